@@ -1,0 +1,19 @@
+package dev.wildhearth.consensus;
+
+import java.util.List;
+import java.util.function.Supplier;
+
+/** Replicated state. It changes only in {@link #apply} and {@link #restoreSnapshot}, and reads no clock. */
+public interface StateMachine {
+    /** Applies the next committed command. After a restart, the commands since the last snapshot are applied again. */
+    void apply(byte[] command);
+
+    /**
+     * Captures the current state without work proportional to its size. Each supplier encodes one immutable part of at
+     * most 16 MiB, and may be called later, repeatedly and on any thread.
+     */
+    List<Supplier<byte[]>> takeSnapshot();
+
+    /** Replaces all state with the {@code parts} of a snapshot, in their original order. */
+    void restoreSnapshot(List<byte[]> parts);
+}

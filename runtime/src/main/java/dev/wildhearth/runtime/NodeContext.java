@@ -1,0 +1,13 @@
+package dev.wildhearth.runtime;
+
+import java.util.random.RandomGenerator;
+
+/** Everything outside a node's protocol logic. Production and the simulator differ only in these implementations. */
+public record NodeContext(
+        NodeId nodeId,
+        EventLoop loop,
+        Network network,
+        Topology topology,
+        Disk disk,
+        RandomGenerator random,
+        Metrics metrics) {}
