@@ -1,0 +1,77 @@
+package dev.wildhearth.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class LongTableTest {
+    @Property(tries = 50, seed = "1")
+    void matchesTreeMapAndIsolatesSnapshotsFromLaterWrites(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        var table = new LongTable(2, 4);
+        var expectedValues = new TreeMap<Long, Long>();
+        applyRandomWrites(random, table, expectedValues);
+        var expectedSnapshotValues = new TreeMap<>(expectedValues);
+        var parts = table.takeSnapshot();
+        applyRandomWrites(random, table, expectedValues);
+
+        var restoredTable = new LongTable(2, 4);
+        restoredTable.insertRow(Long.MIN_VALUE);
+        restoredTable.restoreSnapshot(encodeParts(parts));
+
+        assertThat(readValues(table)).isEqualTo(expectedValues);
+        assertThat(readValues(restoredTable)).isEqualTo(expectedSnapshotValues);
+        assertThat(encodeParts(restoredTable.takeSnapshot())).containsExactlyElementsOf(encodeParts(parts));
+    }
+
+    @Test
+    void splitsLargeTableIntoPartsThatRestoreTheSameIterationOrder() {
+        var table = new LongTable(3, 1024);
+        new SplittableRandom(1).longs(200_000).forEach(table::insertRow);
+        var parts = encodeParts(table.takeSnapshot());
+        var restoredTable = new LongTable(3, 1024);
+
+        restoredTable.restoreSnapshot(parts);
+
+        assertThat(parts).hasSizeGreaterThan(5).allMatch(part -> part.length < 2 << 20);
+        for (int bucketIndex = 0; bucketIndex < table.getBucketCount(); bucketIndex++) {
+            assertThat(restoredTable.getKeys(bucketIndex)).isSorted().isEqualTo(table.getKeys(bucketIndex));
+        }
+    }
+
+    private static void applyRandomWrites(SplittableRandom random, LongTable table, Map<Long, Long> expectedValues) {
+        double removalProbability = random.nextDouble();
+        for (int count = 0; count < 2000; count++) {
+            long key = random.nextLong(-200, 200);
+            if (random.nextDouble() < removalProbability) {
+                assertThat(table.removeRow(key)).isEqualTo(expectedValues.remove(key) != null);
+            } else {
+                long row = table.insertRow(key);
+                table.setValue(row, 1, table.getValue(row, 1) + count);
+                expectedValues.merge(key, (long) count, Long::sum);
+            }
+        }
+    }
+
+    private static Map<Long, Long> readValues(LongTable table) {
+        var values = new TreeMap<Long, Long>();
+        for (int bucketIndex = 0; bucketIndex < table.getBucketCount(); bucketIndex++) {
+            for (long key : table.getKeys(bucketIndex)) {
+                values.put(key, table.getValue(table.findRow(key), 1));
+            }
+        }
+        assertThat(values).hasSize(table.getRowCount());
+        return values;
+    }
+
+    private static List<byte[]> encodeParts(List<Supplier<byte[]>> parts) {
+        return parts.stream().map(Supplier::get).toList();
+    }
+}
