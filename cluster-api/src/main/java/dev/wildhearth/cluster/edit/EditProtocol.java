@@ -1,0 +1,22 @@
+package dev.wildhearth.cluster.edit;
+
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import java.util.List;
+
+/**
+ * Gateways send players' requests to workers. A gateway sends one player's requests in order, and to one worker at a
+ * time. Each request gets one reply unless the connection closes; edits that run are answered in order.
+ */
+public final class EditProtocol {
+    public static final Protocol<Requests, Replies> PROTOCOL =
+            Protocol.of("edit", 1, Requests.class, Replies.class, Role.GATEWAY);
+
+    /** Requests of many players. */
+    public record Requests(List<PlayerRequest> requests) {}
+
+    /** Replies to many players. */
+    public record Replies(List<PlayerReply> replies) {}
+
+    private EditProtocol() {}
+}

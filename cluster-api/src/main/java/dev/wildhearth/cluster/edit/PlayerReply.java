@@ -1,0 +1,49 @@
+package dev.wildhearth.cluster.edit;
+
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.ResourceId;
+
+/** The answer to a {@link PlayerRequest}. It reveals only committed state. */
+public sealed interface PlayerReply {
+    long requestId();
+
+    /** The login is committed at or before {@code position}. */
+    @Tag(1)
+    record LoggedIn(long requestId, long epoch, long lastSequenceNumber, long position) implements PlayerReply {}
+
+    /** The login's {@code expectedEpoch} was wrong. The gateway retries if the client is still connected. */
+    @Tag(2)
+    record EpochMismatch(long requestId, long currentEpoch) implements PlayerReply {}
+
+    /**
+     * The request was not run, because of a later login.
+     *
+     * @param currentClientId the client that made it; if that is the requester's own, the client may reconnect
+     */
+    @Tag(3)
+    record Superseded(long requestId, long currentClientId) implements PlayerReply {}
+
+    /** The position is saved. */
+    @Tag(4)
+    record LoggedOut(long requestId) implements PlayerReply {}
+
+    /** The edit's outcome is committed at or before {@code position}. */
+    @Tag(5)
+    record Completed(long requestId, Outcome outcome, long position, int lockWaitMicros) implements PlayerReply {}
+
+    /**
+     * The request may or may not land, because of overload, a failover or a missing predecessor. After a delay, the
+     * gateway resends all of the player's unanswered requests in order.
+     */
+    @Tag(6)
+    record Retry(long requestId) implements PlayerReply {}
+
+    /** The edit was not run. It uses a hot chunk, so the gateway sends it, then its successors, by that chunk. */
+    @Tag(7)
+    record Redirect(long requestId, ResourceId anchorChunk) implements PlayerReply {}
+
+    /** The edit ran so long ago that its outcome is forgotten. The client has broken the limit on outstanding edits. */
+    @Tag(8)
+    record OutcomeUnknown(long requestId) implements PlayerReply {}
+}

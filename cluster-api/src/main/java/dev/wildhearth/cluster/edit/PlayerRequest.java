@@ -1,0 +1,51 @@
+package dev.wildhearth.cluster.edit;
+
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
+
+/** A request on one player's record. Any of them may be resent, to any worker. */
+public sealed interface PlayerRequest {
+    /** Chosen by the gateway for each transmission, and repeated in the reply. */
+    long requestId();
+
+    long playerId();
+
+    /**
+     * Raises the connection epoch to {@code expectedEpoch + 1}. The comparison stops a delayed login from disabling a
+     * newer connection.
+     *
+     * @param isResume whether the login requires that {@code clientId} made the previous one
+     */
+    @Tag(1)
+    record Login(long requestId, long playerId, long expectedEpoch, long clientId, boolean isResume)
+            implements PlayerRequest {}
+
+    /** Saves the player's position, if {@code epoch} is current. */
+    @Tag(2)
+    record Logout(long requestId, long playerId, long epoch, BlockPosition position) implements PlayerRequest {}
+
+    /**
+     * Runs a game rule exactly once.
+     *
+     * @param anchorChunk the chunk by which the gateway routed the edit
+     * @param isRedirected whether a worker chose {@code anchorChunk}, in which case none redirects the edit again
+     */
+    @Tag(3)
+    record Edit(
+            long requestId,
+            Actor actor,
+            long epoch,
+            long sequenceNumber,
+            int actionId,
+            byte[] payload,
+            ResourceId anchorChunk,
+            boolean isRedirected)
+            implements PlayerRequest {
+        @Override
+        public long playerId() {
+            return actor.playerId();
+        }
+    }
+}

@@ -1,0 +1,58 @@
+package dev.wildhearth.cluster.lock;
+
+import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+
+/**
+ * A worker's session with the lock service. It hides leader changes: requests take effect once and in order, and
+ * events arrive once and in order. When a session expires, the next one opens automatically. No callback runs inside
+ * a call.
+ */
+public interface LockSession {
+    /** Receives session and lease events. */
+    interface Listener {
+        void onSessionOpened(SessionId sessionId);
+
+        /** All leases and pending requests of the session have ended. */
+        void onSessionExpired();
+
+        /** A renewal succeeded, so {@link #isValid} may have become true. */
+        void onSessionRenewed();
+
+        void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters);
+
+        /** Another session now waits for the lease. This may cross a release of {@code token}. */
+        void onRevocationRequested(ResourceId resourceId, FencingToken token);
+
+        /** A majority of lock replicas has answered {@code probeNumber} or a later probe. */
+        void onProbeConfirmed(long probeNumber);
+    }
+
+    /** Queues for a lease that this session neither holds nor waits for. Requires an open session. */
+    void acquireLease(ResourceId resourceId);
+
+    void releaseLease(ResourceId resourceId, FencingToken token);
+
+    /** Sends a renewal if one is due. Only the tick loop calls this, so a stuck worker loses its leases. */
+    void renewIfDue();
+
+    /** Returns whether a session is open and its local deadline has not passed. */
+    boolean isValid();
+
+    /**
+     * Sends a probe to the lock replicas now, and resends until it is confirmed.
+     *
+     * @return the probe number, which is positive and increases across sessions
+     */
+    long sendProbe();
+
+    /** Sends best-effort input to the placement planner. */
+    void reportLoad(LoadReport report);
+
+    /** Removes this worker from the placement for the rest of the process's life, while it keeps its leases. */
+    void startDraining();
+
+    /** Ends the session and all its leases, opens no other, and then calls {@code onClosed}. */
+    void close(Runnable onClosed);
+}

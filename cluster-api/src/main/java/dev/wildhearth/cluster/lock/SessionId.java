@@ -1,0 +1,14 @@
+package dev.wildhearth.cluster.lock;
+
+/** Identifies one lock-service session of one worker process. A later session has a higher id, across restores too. */
+public record SessionId(long value) {
+    private static final int COUNTER_BITS = 24;
+
+    /** Returns the id of the {@code counter}-th session of {@code generation}. */
+    public static SessionId of(int generation, long counter) {
+        if (counter < 1 || counter >= 1 << COUNTER_BITS) {
+            throw new IllegalArgumentException("session counter out of range: counter=" + counter);
+        }
+        return new SessionId(((long) generation << COUNTER_BITS) | counter);
+    }
+}

@@ -1,0 +1,45 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+
+/**
+ * A worker's connection to the commit log. It resends across leader changes until it has an answer, because a timeout
+ * never means that a request failed. No callback runs inside a call.
+ */
+public interface CommitStream {
+    /** Receives committed answers. Batches are answered in submission order. */
+    interface Listener {
+        /**
+         * No lower token can write the resource any more. A copy read at {@code minReadPosition} or later is current.
+         */
+        void onFenced(ResourceId resourceId, FencingToken token, long minReadPosition);
+
+        /** The token is stale or at most its bucket's floor. The worker needs a new grant. */
+        void onFenceRefused(ResourceId resourceId, FencingToken token);
+
+        /** The oldest unanswered batch is durable at or before {@code position}, which is a committed position. */
+        void onBatchAccepted(long position);
+
+        /**
+         * The oldest unanswered batch was refused, and no batch submitted after it will land or be answered. The next
+         * {@link #submitBatch} starts a new stream in the same session.
+         */
+        void onBatchRefused(String reason);
+    }
+
+    /** Abandons all unanswered requests, which may still land, and sends later ones under {@code sessionId}. */
+    void startSession(SessionId sessionId);
+
+    void fenceResource(ResourceId resourceId, FencingToken token);
+
+    /** Reports that an uncontended lease has ended and has no unanswered batch, so the log may evict its entry. */
+    void retireFence(ResourceId resourceId, FencingToken token);
+
+    /** Sends {@code batch} at once, without waiting for earlier batches. */
+    void submitBatch(Batch batch);
+
+    /** Returns whether the log retains so much for {@code partition} that new edits to it must wait. */
+    boolean isPartitionBlocked(int partition);
+}

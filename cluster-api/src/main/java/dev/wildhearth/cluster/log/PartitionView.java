@@ -1,0 +1,16 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.NodeId;
+import java.util.List;
+
+/** The latest known assignment of partitions to chunk stores, which is replicated state of the commit log. */
+public interface PartitionView {
+    /** Returns the stores that serve {@code partition}; empty until the assignment is known. */
+    List<NodeId> getServingStores(int partition);
+
+    /** Returns the stores that are to copy {@code partition} and then serve it. */
+    List<NodeId> getJoiningStores(int partition);
+
+    /** Registers {@code listener} to run after each change. */
+    void addListener(Runnable listener);
+}

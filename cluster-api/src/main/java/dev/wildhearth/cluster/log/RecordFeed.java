@@ -1,0 +1,39 @@
+package dev.wildhearth.cluster.log;
+
+/**
+ * A chunk store's subscription to accepted records. Each partition's events arrive once, in position order and without
+ * gaps, whichever log replica serves them. No callback runs inside a call.
+ */
+public interface RecordFeed {
+    /** Receives the events of followed partitions. */
+    interface Listener {
+        /** The partition's share of the batch at {@code position}: concatenated encodings of {@code ResourceDelta}. */
+        void onRecord(int partition, long position, long wallClockMillis, byte[] deltas);
+
+        /** An administrator requested a consistent snapshot of the world at {@code position}, which holds no batch. */
+        void onMarker(int partition, long position);
+
+        /** All of the partition's events up to {@code position} have been delivered. */
+        void onWatermark(int partition, long position);
+
+        /** The log no longer has the next records, and the partition is no longer followed. Copy it from a peer. */
+        void onTruncated(int partition);
+    }
+
+    /** Starts or restarts delivery after {@code position}. A new world starts at its initial counter. */
+    void followPartition(int partition, long position);
+
+    void unfollowPartition(int partition);
+
+    /** Stops or resumes requesting records, so that a store that is behind buffers a bounded amount. */
+    void setPaused(boolean isPaused);
+
+    /**
+     * Reports that this store's copy is complete and durable up to {@code position}. This permits truncation, and turns
+     * a joining copy that has nearly caught up into a serving one.
+     */
+    void reportFlushed(int partition, long position);
+
+    /** Withdraws this store's earlier reports for a copy that it has lost. */
+    void reportLost(int partition);
+}

@@ -1,0 +1,18 @@
+package dev.wildhearth.cluster.placement;
+
+import dev.wildhearth.world.AreaId;
+import java.util.List;
+
+/**
+ * What one worker ran during the last {@code periodMillis}, counting player edits and machine steps.
+ *
+ * @param areas edits by the area of their anchor chunk; may omit nearly idle areas
+ * @param links edits that used chunks of two areas, whether or not both are on this worker
+ */
+public record LoadReport(int periodMillis, int editCount, List<AreaLoad> areas, List<AreaLink> links) {
+    /** Edits anchored in one area. */
+    public record AreaLoad(AreaId areaId, int editCount) {}
+
+    /** Edits anchored in {@code anchorArea} that also used {@code otherArea}. */
+    public record AreaLink(AreaId anchorArea, AreaId otherArea, int editCount) {}
+}

@@ -1,0 +1,25 @@
+package dev.wildhearth.cluster.placement;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import java.util.List;
+import java.util.Optional;
+
+/** The latest known assignment of areas to workers. It is a routing hint: any worker may edit any chunk. */
+public interface PlacementView {
+    /** Returns the worker for {@code areaId}, unless no worker is known to be live. Cheap enough for every edit. */
+    Optional<NodeId> findOwner(AreaId areaId);
+
+    /** Returns whether {@code areaId} is so busy that edits should move to it instead of revoking its leases. */
+    boolean isHot(AreaId areaId);
+
+    /** Returns the workers that have a session and are not draining, in ascending order. */
+    List<NodeId> getLiveWorkers();
+
+    /** Returns true only if {@code sessionId} has ended for good. This is committed state, never a guess. */
+    boolean hasSessionEnded(SessionId sessionId);
+
+    /** Registers {@code listener} to run after each change. */
+    void addListener(Runnable listener);
+}

@@ -1,0 +1,34 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+
+/**
+ * A gateway's subscriptions to committed resources. It hides store failures: a resource's versions never decrease, and
+ * each delta is the successor of the previous event. No callback runs inside a call.
+ */
+public interface ViewSource {
+    /** Receives the events of subscribed resources, each with a committed log position that includes it. */
+    interface Listener {
+        /**
+         * The first event, which can recur after a change of store. A chunk has state and terrain, and a player has
+         * state and custom data.
+         */
+        void onSnapshot(ResourceImage image, long position);
+
+        void onDelta(ResourceDelta delta, long position);
+
+        /** {@link #getWatermark} has advanced for some resources. */
+        void onWatermarkAdvanced();
+    }
+
+    /** Requests a snapshot at {@code minPosition} or later, and then deltas. If subscribed, requests a new snapshot. */
+    void subscribe(ResourceId resourceId, long minPosition);
+
+    /** Ends a subscription. No further event of it is delivered. */
+    void unsubscribe(ResourceId resourceId);
+
+    /** Returns the position up to which all changes have been delivered, for a resource that has had its snapshot. */
+    long getWatermark(ResourceId resourceId);
+}

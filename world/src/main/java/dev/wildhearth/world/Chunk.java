@@ -1,0 +1,152 @@
+package dev.wildhearth.world;
+
+import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetMachine;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A column of 16x16x256 blocks. Blocks are an immutable compressed {@link Terrain} and the changes made since, so a
+ * block edit can be applied, stored and sent without loading or recompressing the terrain.
+ */
+public final class Chunk extends Resource {
+    private static final int BLOCK_CHANGE_HEAP_BYTES = 16;
+
+    private final Int2ObjectMap<Machine> machines = new Int2ObjectAVLTreeMap<>();
+    /** Block type by block index, allocated with the first change. */
+    private @Nullable Int2IntOpenHashMap blockChanges;
+
+    private @Nullable Terrain terrain;
+    /** The version of the last edit that set a block. */
+    long blockVersion;
+
+    Chunk(ResourceId id) {
+        super(id);
+    }
+
+    public boolean hasTerrain() {
+        return terrain != null;
+    }
+
+    public Terrain getTerrain() {
+        if (terrain == null) {
+            throw new IllegalStateException("terrain is not loaded: chunkId=" + getId());
+        }
+        return terrain;
+    }
+
+    /** Loads or, with {@code null}, unloads the terrain that this copy's block changes are relative to. */
+    public void setTerrain(@Nullable Terrain newTerrain) {
+        terrain = newTerrain;
+    }
+
+    /** Takes the terrain and block changes of {@code source}, a copy with equal blocks that is not used afterwards. */
+    public void takeBlocks(Chunk source) {
+        if (source.blockVersion != blockVersion) {
+            throw new IllegalStateException("copies differ: chunkId=%s blockVersion=%d sourceBlockVersion=%d"
+                    .formatted(getId(), blockVersion, source.blockVersion));
+        }
+        terrain = source.getTerrain();
+        blockChanges = source.blockChanges;
+    }
+
+    /** Merges the block changes into the loaded terrain. No block and no version changes. */
+    public void compactBlocks() {
+        terrain = getTerrain().withChanges(getBlockChanges());
+        blockChanges = null;
+    }
+
+    /** Returns a block's type. The terrain must be loaded. */
+    public int getBlock(int blockIndex) {
+        int changedType = blockChanges == null ? -1 : blockChanges.getOrDefault(blockIndex, -1);
+        return changedType >= 0 ? changedType : getTerrain().getBlock(blockIndex);
+    }
+
+    public long getBlockVersion() {
+        return blockVersion;
+    }
+
+    public int getBlockChangeCount() {
+        return blockChanges == null ? 0 : blockChanges.size();
+    }
+
+    /** Returns the changes relative to the terrain, each packed by {@link SetBlock#pack}. */
+    public int[] getBlockChanges() {
+        var packedChanges = new IntArrayList(getBlockChangeCount());
+        if (blockChanges != null) {
+            blockChanges
+                    .int2IntEntrySet()
+                    .fastForEach(
+                            entry -> packedChanges.add(new SetBlock(entry.getIntKey(), entry.getIntValue()).pack()));
+        }
+        return packedChanges.toIntArray();
+    }
+
+    public @Nullable Machine getMachine(int blockIndex) {
+        return machines.get(blockIndex);
+    }
+
+    /** Returns the machines by block index. */
+    public Int2ObjectMap<Machine> getMachines() {
+        return Int2ObjectMaps.unmodifiable(machines);
+    }
+
+    @Override
+    public long estimateHeapBytes() {
+        long terrainBytes = terrain == null ? 0 : terrain.estimateHeapBytes();
+        return super.estimateHeapBytes() + (long) BLOCK_CHANGE_HEAP_BYTES * getBlockChangeCount() + terrainBytes;
+    }
+
+    @Override
+    public void apply(Mutation mutation) {
+        switch (mutation) {
+            case SetBlock(int blockIndex, int blockType) -> setBlock(blockIndex, blockType);
+            case SetMachine(int blockIndex, Optional<Machine> machine) -> setMachine(blockIndex, machine.orElse(null));
+            default -> super.apply(mutation);
+        }
+    }
+
+    @Override
+    public void advanceVersion(List<Mutation> appliedMutations) {
+        super.advanceVersion(appliedMutations);
+        for (Mutation mutation : appliedMutations) {
+            if (mutation instanceof SetBlock) {
+                blockVersion = version;
+                return;
+            }
+        }
+    }
+
+    @Override
+    public Mutation.Reversible computeInverse(Mutation.Reversible mutation) {
+        return switch (mutation) {
+            case SetBlock set -> new SetBlock(set.blockIndex(), getBlock(set.blockIndex()));
+            case SetMachine set -> new SetMachine(set.blockIndex(), Optional.ofNullable(getMachine(set.blockIndex())));
+            default -> super.computeInverse(mutation);
+        };
+    }
+
+    private void setBlock(int blockIndex, int blockType) {
+        if (blockChanges == null) {
+            blockChanges = new Int2IntOpenHashMap(4);
+        }
+        blockChanges.put(blockIndex, blockType);
+    }
+
+    private void setMachine(int blockIndex, @Nullable Machine machine) {
+        Machine previousMachine = machine == null ? machines.remove(blockIndex) : machines.put(blockIndex, machine);
+        contentBytes += computeMachineBytes(machine) - computeMachineBytes(previousMachine);
+    }
+
+    private static int computeMachineBytes(@Nullable Machine machine) {
+        return machine == null
+                ? 0
+                : 2 * ENTRY_OVERHEAD_BYTES + machine.label().length() + machine.configuration().length;
+    }
+}

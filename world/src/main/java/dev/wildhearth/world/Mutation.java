@@ -1,0 +1,59 @@
+package dev.wildhearth.world;
+
+import dev.wildhearth.codec.Tag;
+import java.util.Optional;
+
+/** A physical change to one resource. Applying it runs no game logic. */
+public sealed interface Mutation {
+    /** A change that a game rule can make, and a transaction can undo. */
+    sealed interface Reversible extends Mutation {}
+
+    /** Sets a block of a chunk. */
+    @Tag(1)
+    record SetBlock(int blockIndex, int blockType) implements Reversible {
+        public SetBlock {
+            if ((blockIndex | blockType) >>> 16 != 0) {
+                throw new IllegalArgumentException(
+                        "blockIndex and blockType must be from 0 to 65535: blockIndex=%d blockType=%d"
+                                .formatted(blockIndex, blockType));
+            }
+        }
+
+        public static SetBlock unpack(int blockChange) {
+            return new SetBlock(blockChange & 0xFFFF, blockChange >>> 16);
+        }
+
+        /** Returns the block change in the form that storage and the player protocol use. */
+        public int pack() {
+            return (blockType << 16) | blockIndex;
+        }
+    }
+
+    /** Sets a slot. {@code containerKey} is a block index, or {@link PlayerRecord#INVENTORY_KEY}. */
+    @Tag(2)
+    record SetSlot(int containerKey, int slotIndex, ItemStack stack) implements Reversible {}
+
+    /** Creates, resizes or removes a container. Every slot that this removes is already empty. */
+    @Tag(3)
+    record SetContainer(int containerKey, Optional<ContainerSpec> spec) implements Reversible {}
+
+    /** Starts, replaces or removes a machine of a chunk. */
+    @Tag(4)
+    record SetMachine(int blockIndex, Optional<Machine> machine) implements Reversible {}
+
+    /** Sets an entry of custom data. An empty {@code value} removes it. */
+    @Tag(5)
+    record SetCustomData(String key, byte[] value) implements Reversible {}
+
+    /** Records a player's login, which disables connections with a lower {@code epoch}. */
+    @Tag(6)
+    record SetConnection(long epoch, long clientId) implements Mutation {}
+
+    /** Records where a player's next login starts. */
+    @Tag(7)
+    record SetPosition(BlockPosition position) implements Mutation {}
+
+    /** Consumes a player's next sequence number. */
+    @Tag(8)
+    record RecordOutcome(long sequenceNumber, Outcome outcome) implements Mutation {}
+}

@@ -1,0 +1,102 @@
+package dev.wildhearth.world;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.world.Mutation.RecordOutcome;
+import dev.wildhearth.world.Mutation.SetConnection;
+import dev.wildhearth.world.Mutation.SetContainer;
+import dev.wildhearth.world.Mutation.SetPosition;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** A player's inventory, custom data, position, connection epoch and recent outcomes. */
+public final class PlayerRecord extends Resource {
+    public static final int INVENTORY_KEY = 0;
+    /** Number of most recent edits whose outcomes are kept. It bounds a client's outstanding edits. */
+    public static final int OUTCOME_WINDOW = 128;
+    /** Custom data under this key prefix is sent to the player. */
+    public static final String CLIENT_DATA_PREFIX = "client/";
+
+    private static final int INITIAL_SLOT_COUNT = 36;
+    private static final int INITIAL_STACK_LIMIT = 64;
+
+    /** The edits in the window that were not saved, in ascending order. */
+    final List<RecordOutcome> unsavedOutcomes = new ArrayList<>();
+
+    long lastSequenceNumber;
+    private SetConnection connection = new SetConnection(0, 0);
+    private @Nullable BlockPosition position;
+
+    PlayerRecord(ResourceId id) {
+        super(id);
+        apply(new SetContainer(
+                INVENTORY_KEY,
+                Optional.of(new ContainerSpec(INITIAL_SLOT_COUNT, INITIAL_STACK_LIMIT, id.getPlayerId()))));
+    }
+
+    public Container getInventory() {
+        return requireNonNull(getContainer(INVENTORY_KEY));
+    }
+
+    /** Returns the number of logins. Only the connection that made the last one may edit. */
+    public long getEpoch() {
+        return connection.epoch();
+    }
+
+    /** Returns the client instance that logged in last. */
+    public long getClientId() {
+        return connection.clientId();
+    }
+
+    public Optional<BlockPosition> getPosition() {
+        return Optional.ofNullable(position);
+    }
+
+    public long getLastSequenceNumber() {
+        return lastSequenceNumber;
+    }
+
+    /** Returns the outcome of an edit, unless it has not run or has left the window. */
+    public Optional<Outcome> findOutcome(long sequenceNumber) {
+        if (!isInWindow(sequenceNumber)) {
+            return Optional.empty();
+        }
+        return unsavedOutcomes.stream()
+                .filter(recorded -> recorded.sequenceNumber() == sequenceNumber)
+                .map(RecordOutcome::outcome)
+                .findFirst()
+                .or(() -> Optional.of(Outcome.SAVED));
+    }
+
+    @Override
+    public void apply(Mutation mutation) {
+        switch (mutation) {
+            case RecordOutcome recorded -> recordOutcome(recorded);
+            case SetConnection newConnection -> connection = newConnection;
+            case SetPosition(BlockPosition newPosition) -> position = newPosition;
+            default -> super.apply(mutation);
+        }
+    }
+
+    private void recordOutcome(RecordOutcome recorded) {
+        if (recorded.sequenceNumber() != lastSequenceNumber + 1) {
+            throw new IllegalStateException(
+                    "sequenceNumber is not the next: playerId=%s lastSequenceNumber=%d sequenceNumber=%d"
+                            .formatted(getId(), lastSequenceNumber, recorded.sequenceNumber()));
+        }
+        lastSequenceNumber = recorded.sequenceNumber();
+        if (!unsavedOutcomes.isEmpty() && !isInWindow(unsavedOutcomes.getFirst().sequenceNumber())) {
+            unsavedOutcomes.removeFirst();
+        }
+        if (recorded.outcome().status() != Outcome.Status.SAVED) {
+            unsavedOutcomes.add(recorded);
+        }
+    }
+
+    private boolean isInWindow(long sequenceNumber) {
+        return sequenceNumber > Math.max(0, lastSequenceNumber - OUTCOME_WINDOW)
+                && sequenceNumber <= lastSequenceNumber;
+    }
+}

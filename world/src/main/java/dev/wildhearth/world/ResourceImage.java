@@ -1,0 +1,135 @@
+package dev.wildhearth.world;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.world.Mutation.RecordOutcome;
+import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetConnection;
+import dev.wildhearth.world.Mutation.SetContainer;
+import dev.wildhearth.world.Mutation.SetCustomData;
+import dev.wildhearth.world.Mutation.SetMachine;
+import dev.wildhearth.world.Mutation.SetPosition;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * An encoded resource, in three parts that are stored and fetched separately. An empty array is an absent part.
+ *
+ * @param state everything else; absent if the resource was never written
+ * @param terrain from the same copy as {@code state}, because copies compact their blocks independently
+ */
+public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain, byte[] customData) {
+    private static final Codec<State> STATE_CODEC = Codecs.derive(State.class);
+    private static final Codec<List<SetCustomData>> CUSTOM_DATA_CODEC =
+            Codecs.createListCodec(Codecs.derive(SetCustomData.class));
+
+    record State(long version, List<ContainerState> containers, Details details) {}
+
+    record ContainerState(int key, ContainerSpec spec, List<ItemStack> slots) {}
+
+    sealed interface Details {}
+
+    @Tag(1)
+    record ChunkDetails(long blockVersion, long[] blockChanges, List<SetMachine> machines) implements Details {}
+
+    @Tag(2)
+    record PlayerDetails(
+            SetConnection connection,
+            Optional<BlockPosition> position,
+            long lastSequenceNumber,
+            List<RecordOutcome> unsavedOutcomes)
+            implements Details {}
+
+    /** Encodes all loaded parts of {@code resource}. */
+    public static ResourceImage of(Resource resource) {
+        byte[] terrain = resource instanceof Chunk chunk && chunk.hasTerrain()
+                ? chunk.getTerrain().getEncoding()
+                : new byte[0];
+        return new ResourceImage(resource.getId(), encodeState(resource), terrain, encodeCustomData(resource));
+    }
+
+    public static byte[] encodeState(Resource resource) {
+        var containers = new ArrayList<ContainerState>();
+        resource.getContainers()
+                .forEach((key, container) ->
+                        containers.add(new ContainerState(key, container.getSpec(), container.getSlots())));
+        Details details = switch (resource) {
+            case Chunk chunk -> captureDetails(chunk);
+            case PlayerRecord player ->
+                new PlayerDetails(
+                        new SetConnection(player.getEpoch(), player.getClientId()),
+                        player.getPosition(),
+                        player.lastSequenceNumber,
+                        player.unsavedOutcomes);
+        };
+        return STATE_CODEC.encode(new State(resource.version, containers, details));
+    }
+
+    public static byte[] encodeCustomData(Resource resource) {
+        var entries = new ArrayList<SetCustomData>();
+        resource.getCustomData().forEach((key, value) -> entries.add(new SetCustomData(key, value)));
+        return entries.isEmpty() ? new byte[0] : CUSTOM_DATA_CODEC.encode(entries);
+    }
+
+    /** Decodes a new mutable copy. */
+    public Resource toResource() {
+        Resource resource = Resource.createInitial(resourceId);
+        if (state.length > 0) {
+            restoreState(resource, STATE_CODEC.decode(state));
+        }
+        if (customData.length > 0) {
+            CUSTOM_DATA_CODEC.decode(customData).forEach(resource::apply);
+        }
+        if (terrain.length > 0 && resource instanceof Chunk chunk) {
+            chunk.setTerrain(Terrain.wrap(terrain));
+        }
+        return resource;
+    }
+
+    private static ChunkDetails captureDetails(Chunk chunk) {
+        var machines = new ArrayList<SetMachine>();
+        chunk.getMachines()
+                .forEach((blockIndex, machine) -> machines.add(new SetMachine(blockIndex, Optional.of(machine))));
+        int[] changes = chunk.getBlockChanges();
+        long[] unsignedChanges = new long[changes.length];
+        Arrays.setAll(unsignedChanges, index -> Integer.toUnsignedLong(changes[index]));
+        return new ChunkDetails(chunk.blockVersion, unsignedChanges, machines);
+    }
+
+    private static void restoreState(Resource resource, State state) {
+        resource.version = state.version();
+        state.containers().forEach(container -> restoreContainer(resource, container));
+        if (resource instanceof Chunk chunk && state.details() instanceof ChunkDetails details) {
+            chunk.blockVersion = details.blockVersion();
+            for (long blockChange : details.blockChanges()) {
+                chunk.apply(SetBlock.unpack((int) blockChange));
+            }
+            details.machines().forEach(chunk::apply);
+        } else if (resource instanceof PlayerRecord player && state.details() instanceof PlayerDetails details) {
+            player.apply(details.connection());
+            details.position().map(SetPosition::new).ifPresent(player::apply);
+            player.lastSequenceNumber = details.lastSequenceNumber();
+            player.unsavedOutcomes.addAll(details.unsavedOutcomes());
+        } else {
+            throw new DecodingException("state is for another kind of resource: resourceId=" + resource.getId());
+        }
+    }
+
+    private static void restoreContainer(Resource resource, ContainerState state) {
+        if (state.slots().size() > state.spec().slotCount()) {
+            throw new DecodingException("too many slots: slotCount=%d spec=%s"
+                    .formatted(state.slots().size(), state.spec()));
+        }
+        resource.apply(new SetContainer(state.key(), Optional.of(state.spec())));
+        Container container = requireNonNull(resource.getContainer(state.key()));
+        for (int slotIndex = 0; slotIndex < state.slots().size(); slotIndex++) {
+            container.setSlot(slotIndex, state.slots().get(slotIndex));
+        }
+    }
+}

@@ -1,0 +1,87 @@
+package dev.wildhearth.world;
+
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.world.Mutation.SetBlock;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A chunk's blocks in the one encoding that stores, gateways and clients share: 16 length-prefixed {@link Section}s from
+ * the bottom up, where length 0 means air. Sections are decoded on first use. Not thread-safe.
+ */
+public final class Terrain {
+    static final int SECTION_COUNT = 16;
+
+    private final byte[] encoding;
+    private @Nullable Section @Nullable [] decodedSections;
+    private int decodedSectionCount;
+
+    private Terrain(byte[] encoding) {
+        this.encoding = encoding;
+    }
+
+    /** Wraps {@code encoding} without copying it. If it is malformed, reading blocks throws {@code DecodingException}. */
+    public static Terrain wrap(byte[] encoding) {
+        return new Terrain(encoding);
+    }
+
+    static Terrain ofEncodedSections(IntFunction<byte[]> sectionEncoder) {
+        var writer = new ByteWriter(8192);
+        for (int sectionIndex = 0; sectionIndex < SECTION_COUNT; sectionIndex++) {
+            writer.writeBytes(sectionEncoder.apply(sectionIndex));
+        }
+        return new Terrain(writer.toByteArray());
+    }
+
+    /** Returns the encoding, which callers must not modify. */
+    public byte[] getEncoding() {
+        return encoding;
+    }
+
+    public int getBlock(int blockIndex) {
+        return getSection(blockIndex / Section.BLOCK_COUNT).getBlock(blockIndex % Section.BLOCK_COUNT);
+    }
+
+    /** Returns a terrain with {@code blockChanges} applied. Only the sections that they touch are compressed again. */
+    public Terrain withChanges(int[] blockChanges) {
+        var changedSections = new Int2ObjectOpenHashMap<int[]>();
+        for (int blockChange : blockChanges) {
+            SetBlock change = SetBlock.unpack(blockChange);
+            int[] blockTypes = changedSections.computeIfAbsent(
+                    change.blockIndex() / Section.BLOCK_COUNT,
+                    (int sectionIndex) -> getSection(sectionIndex).toBlockTypes());
+            blockTypes[change.blockIndex() % Section.BLOCK_COUNT] = change.blockType();
+        }
+        return ofEncodedSections(sectionIndex -> changedSections.containsKey(sectionIndex)
+                ? Section.ofBlockTypes(changedSections.get(sectionIndex)).encode()
+                : readEncodedSection(sectionIndex));
+    }
+
+    public long estimateHeapBytes() {
+        return encoding.length + (long) decodedSectionCount * Section.BLOCK_COUNT;
+    }
+
+    private Section getSection(int sectionIndex) {
+        if (decodedSections == null) {
+            decodedSections = new Section[SECTION_COUNT];
+        }
+        Section section = decodedSections[sectionIndex];
+        if (section == null) {
+            byte[] encodedSection = readEncodedSection(sectionIndex);
+            section = encodedSection.length == 0 ? Section.AIR : Section.decode(encodedSection);
+            decodedSectionCount += encodedSection.length == 0 ? 0 : 1;
+            decodedSections[sectionIndex] = section;
+        }
+        return section;
+    }
+
+    private byte[] readEncodedSection(int sectionIndex) {
+        var reader = new ByteReader(encoding);
+        for (int index = 0; index < sectionIndex; index++) {
+            reader.skipBytes(reader.readLength());
+        }
+        return reader.readBytes();
+    }
+}

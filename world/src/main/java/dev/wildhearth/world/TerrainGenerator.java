@@ -1,0 +1,71 @@
+package dev.wildhearth.world;
+
+import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
+
+/**
+ * Version 1 of the seeded generator. Its blocks are part of the storage format, because edits to a chunk that was never
+ * stored are relative to them. It uses integer arithmetic only and is thread-safe.
+ */
+public final class TerrainGenerator {
+    /** All generated blocks at and above this height are air. */
+    public static final int MAX_HEIGHT = 208;
+
+    public static final int SEA_LEVEL = 176;
+
+    private static final int MIN_SURFACE_HEIGHT = 160;
+    private static final int NOISE_BITS = 12;
+
+    private final long seed;
+
+    public TerrainGenerator(WorldSettings settings) {
+        seed = HashCommon.murmurHash3(settings.seed());
+    }
+
+    public Terrain generateTerrain(ResourceId chunkId) {
+        int[] surfaceHeights = new int[BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE];
+        Arrays.setAll(surfaceHeights, columnIndex -> {
+            var column = BlockPosition.ofBlockIndex(chunkId, columnIndex);
+            return getSurfaceHeight(column.x(), column.z());
+        });
+        return new TerrainBuilder(surfaceHeights, hashPoint(chunkId.getChunkX(), chunkId.getChunkZ(), 0)).build();
+    }
+
+    /** Returns the y of the highest ground block in a column, not counting water or trees. */
+    public int getSurfaceHeight(int blockX, int blockZ) {
+        int noise = 26 * sampleNoise(blockX, blockZ, 8)
+                + 11 * sampleNoise(blockX, blockZ, 6)
+                + 4 * sampleNoise(blockX, blockZ, 4);
+        return MIN_SURFACE_HEIGHT + (noise >> NOISE_BITS);
+    }
+
+    /** Returns value noise in {@code [0, 2^NOISE_BITS)} on a lattice whose cells are {@code 2^cellBits} blocks wide. */
+    private int sampleNoise(int blockX, int blockZ, int cellBits) {
+        int cellX = blockX >> cellBits;
+        int cellZ = blockZ >> cellBits;
+        int weightX = computeWeight(blockX, cellBits);
+        int near = interpolate(
+                getLatticeValue(cellX, cellZ, cellBits), getLatticeValue(cellX + 1, cellZ, cellBits), weightX);
+        int far = interpolate(
+                getLatticeValue(cellX, cellZ + 1, cellBits), getLatticeValue(cellX + 1, cellZ + 1, cellBits), weightX);
+        return interpolate(near, far, computeWeight(blockZ, cellBits));
+    }
+
+    /** Returns the smoothstep of the coordinate's offset in its cell, in fixed point. */
+    private static int computeWeight(int coordinate, int cellBits) {
+        long fraction = (long) (coordinate & ((1 << cellBits) - 1)) << (NOISE_BITS - cellBits);
+        return (int) ((fraction * fraction * ((3L << NOISE_BITS) - 2 * fraction)) >> (2 * NOISE_BITS));
+    }
+
+    private static int interpolate(int start, int end, int weight) {
+        return start + (((end - start) * weight) >> NOISE_BITS);
+    }
+
+    private int getLatticeValue(int cellX, int cellZ, int cellBits) {
+        return (int) (hashPoint(cellX, cellZ, cellBits) >>> (Long.SIZE - NOISE_BITS));
+    }
+
+    private long hashPoint(int x, int z, int layer) {
+        return HashCommon.murmurHash3(seed + (((long) layer << 56) | ((long) x << 28) | z));
+    }
+}

@@ -1,0 +1,44 @@
+package dev.wildhearth.world;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * Parameters that are fixed when a world is created or restored.
+ *
+ * @param generation number of restores from backup in this world's history
+ * @param instanceId random for each creation or restore; distinguishes two restores of one backup
+ */
+public record WorldSettings(
+        long seed, int generatorVersion, int sideChunks, int partitionCount, int generation, long instanceId) {
+    public static final int MAX_GENERATION = 2047;
+    public static final WorldSettings DEFAULTS = new WorldSettings(1, 1, 6325, 256, 0, 0);
+
+    public WorldSettings {
+        requireRange("generator_version", generatorVersion, 1, 1);
+        requireRange("side_chunks", sideChunks, 1, ResourceId.MAX_SIDE_CHUNKS);
+        requireRange("partition_count", partitionCount, 1, 4096);
+        requireRange("generation", generation, 0, MAX_GENERATION);
+    }
+
+    /** Returns the partition of a player, or of a chunk's area. This function is part of the storage format. */
+    public int getPartition(ResourceId resourceId) {
+        ResourceId key = resourceId.isChunk() ? AreaId.ofChunk(resourceId).getFirstChunk() : resourceId;
+        return Math.floorMod(HashCommon.murmurHash3(key.value()), partitionCount);
+    }
+
+    public boolean contains(ResourceId resourceId) {
+        return !resourceId.isChunk() || (resourceId.getChunkX() < sideChunks && resourceId.getChunkZ() < sideChunks);
+    }
+
+    /** Returns the initial log position and token counter, which exceed all values of earlier generations. */
+    public long getInitialCounter() {
+        return (long) generation << 48;
+    }
+
+    private static void requireRange(String field, int value, int min, int max) {
+        if (value < min || value > max) {
+            throw new IllegalArgumentException(
+                    "%s must be from %d to %d: %s=%d".formatted(field, min, max, field, value));
+        }
+    }
+}
