@@ -1,0 +1,15 @@
+package dev.wildhearth.protocol.auth;
+
+import java.util.List;
+
+/** The claims of a verified token. */
+public record PlayerIdentity(long playerId, List<String> permissions) {
+    private static final long MAX_PLAYER_ID = Long.MAX_VALUE >> 1;
+
+    public PlayerIdentity {
+        if (playerId < 1 || playerId > MAX_PLAYER_ID) {
+            throw new IllegalArgumentException("playerId must be from 1 to 2^62-1: playerId=" + playerId);
+        }
+        permissions = List.copyOf(permissions);
+    }
+}
