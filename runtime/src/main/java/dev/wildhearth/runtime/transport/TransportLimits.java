@@ -1,0 +1,23 @@
+package dev.wildhearth.runtime.transport;
+
+import java.time.Duration;
+
+/** Timeouts and queue bounds that the real and the simulated transport share. */
+public final class TransportLimits {
+    /** An idle connection sends one ping per period. */
+    public static final Duration KEEPALIVE_PERIOD = Duration.ofSeconds(1);
+
+    /** A connection closes after this many consecutive periods without input. A local pause counts as one period. */
+    public static final int MAX_SILENT_PERIODS = 5;
+
+    /** A connection becomes unwritable above this many queued bytes. */
+    public static final int HIGH_WATERMARK_BYTES = 2 << 20;
+
+    /** An unwritable connection becomes writable below this many queued bytes. */
+    public static final int LOW_WATERMARK_BYTES = 1 << 20;
+
+    /** A connection closes when a message is sent while more than this many bytes are queued. */
+    public static final int MAX_QUEUED_BYTES = 64 << 20;
+
+    private TransportLimits() {}
+}

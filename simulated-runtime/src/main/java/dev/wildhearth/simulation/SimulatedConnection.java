@@ -1,0 +1,239 @@
+package dev.wildhearth.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.Idempotent;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.transport.TransportLimits;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One end of a connection. It holds the encoded messages that are in flight towards it, and delivers them in order.
+ *
+ * @param <S> messages that this end sends
+ * @param <M> messages that this end receives
+ */
+final class SimulatedConnection<S, M> implements Connection<S> {
+    /** A message, or the end of the stream if {@code bytes} is null. */
+    private record Packet(long arrivalNanos, byte @Nullable [] bytes) {}
+
+    private final SimulatedNetwork network;
+    private final SimulatedProcess process;
+    private final NodeId peer;
+    private final Codec<S> sendCodec;
+    private final Codec<M> receiveCodec;
+    private final Deque<Packet> inboundPackets = new ArrayDeque<>();
+    private final List<byte[]> messagesBeforeHandshake = new ArrayList<>();
+    private @Nullable SimulatedConnection<?, ?> remote;
+    private @Nullable ConnectionHandler<M> handler;
+    private long queuedBytes;
+    private int silentPeriodCount;
+    private boolean isWritable = true;
+    private boolean isDeliveryScheduled;
+    private boolean isInputEnded;
+    private boolean isClosed;
+
+    SimulatedConnection(
+            SimulatedNetwork network,
+            SimulatedProcess process,
+            NodeId peer,
+            Codec<S> sendCodec,
+            Codec<M> receiveCodec) {
+        this.network = network;
+        this.process = process;
+        this.peer = peer;
+        this.sendCodec = sendCodec;
+        this.receiveCodec = receiveCodec;
+    }
+
+    @Override
+    public NodeId getPeer() {
+        return peer;
+    }
+
+    @Override
+    public void send(S message) {
+        if (isClosed) {
+            return;
+        }
+        byte[] bytes = sendCodec.encode(message);
+        if (bytes.length > Protocol.MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException("message is too large: sizeBytes=" + bytes.length);
+        }
+        if (queuedBytes > TransportLimits.MAX_QUEUED_BYTES) {
+            reset();
+            return;
+        }
+        transmitMessage(bytes);
+        if (message instanceof Idempotent && network.drawDuplication()) {
+            transmitMessage(bytes);
+        }
+        if (network.drawReset()) {
+            reset();
+        }
+    }
+
+    @Override
+    public boolean isWritable() {
+        return isWritable && !isClosed;
+    }
+
+    @Override
+    public void close() {
+        closeSilently();
+        if (remote != null) {
+            remote.receiveClose();
+        }
+    }
+
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    /** Returns whether the handshake can still have an effect. */
+    boolean isConnecting() {
+        return !isInputEnded && !process.getLoop().isTerminated() && !(isClosed && messagesBeforeHandshake.isEmpty());
+    }
+
+    void setHandler(ConnectionHandler<M> newHandler) {
+        handler = newHandler;
+    }
+
+    void attachRemote(SimulatedConnection<?, ?> newRemote) {
+        remote = newRemote;
+        messagesBeforeHandshake.forEach(newRemote::receivePacket);
+        messagesBeforeHandshake.clear();
+        if (isClosed) {
+            newRemote.receiveClose();
+        }
+    }
+
+    /** Breaks the connection, losing a random suffix of the messages in flight in each direction. */
+    void reset() {
+        dropInboundSuffix();
+        receiveClose();
+        if (remote != null) {
+            remote.dropInboundSuffix();
+            remote.receiveClose();
+        }
+    }
+
+    /** Closes this end because its process died. The last messages that it sent may be lost. */
+    void abort(boolean notifiesPeer) {
+        closeSilently();
+        if (remote != null) {
+            remote.dropInboundSuffix();
+            if (notifiesPeer) {
+                remote.receiveClose();
+            }
+        }
+    }
+
+    void receiveClose() {
+        receivePacket(null);
+    }
+
+    /** Models one period of the real transport's keepalive, without sending pings. */
+    void checkKeepalive() {
+        if (isClosed || process.getLoop().isPaused()) {
+            return;
+        }
+        boolean isReachable = !network.isBlocked(peer, process.getNodeId()) && network.hasPower(peer);
+        if (remote != null && remote.isClosed && isReachable) {
+            receiveClose();
+        } else if (remote != null && isReachable && !remote.process.getLoop().isPaused()) {
+            silentPeriodCount = 0;
+        } else if (++silentPeriodCount > TransportLimits.MAX_SILENT_PERIODS) {
+            process.getLoop().scheduleInput(0, this::reportClose);
+        }
+    }
+
+    void scheduleDelivery() {
+        Packet packet = inboundPackets.peek();
+        if (packet != null && !isDeliveryScheduled) {
+            isDeliveryScheduled = true;
+            process.getLoop().scheduleInput(packet.arrivalNanos() - network.getNowNanos(), this::deliverPacket);
+        }
+    }
+
+    private void transmitMessage(byte[] bytes) {
+        queuedBytes += bytes.length;
+        isWritable &= queuedBytes <= TransportLimits.HIGH_WATERMARK_BYTES;
+        if (remote == null) {
+            messagesBeforeHandshake.add(bytes);
+        } else {
+            remote.receivePacket(bytes);
+        }
+    }
+
+    private void receivePacket(byte @Nullable [] bytes) {
+        if (!isClosed && !isInputEnded) {
+            isInputEnded = bytes == null;
+            inboundPackets.add(new Packet(network.getNowNanos() + network.drawDelayNanos(), bytes));
+            scheduleDelivery();
+        }
+    }
+
+    private void deliverPacket() {
+        isDeliveryScheduled = false;
+        if (inboundPackets.isEmpty() || network.isBlocked(peer, process.getNodeId())) {
+            return;
+        }
+        byte[] bytes = inboundPackets.remove().bytes();
+        // A packet that has already arrived precedes the tasks that this one's handler submits.
+        scheduleDelivery();
+        if (bytes == null) {
+            reportClose();
+            return;
+        }
+        silentPeriodCount = 0;
+        network.recordDelivery(bytes);
+        requireNonNull(remote).releaseQueuedBytes(bytes.length);
+        requireNonNull(handler).onMessage(receiveCodec.decode(bytes));
+    }
+
+    private void releaseQueuedBytes(int byteCount) {
+        queuedBytes -= byteCount;
+        if (!isWritable && queuedBytes < TransportLimits.LOW_WATERMARK_BYTES) {
+            isWritable = true;
+            process.getLoop().scheduleInput(0, () -> {
+                if (isWritable()) {
+                    requireNonNull(handler).onWritable();
+                }
+            });
+        }
+    }
+
+    private void dropInboundSuffix() {
+        if (!isInputEnded) {
+            for (int count = network.drawLossCount(inboundPackets.size()); count > 0; count--) {
+                inboundPackets.removeLast();
+            }
+        }
+    }
+
+    private void reportClose() {
+        if (!isClosed) {
+            isInputEnded = true;
+            close();
+            requireNonNull(handler).onClose();
+        }
+    }
+
+    private void closeSilently() {
+        isClosed = true;
+        inboundPackets.clear();
+    }
+}

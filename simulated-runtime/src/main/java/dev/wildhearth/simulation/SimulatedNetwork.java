@@ -1,0 +1,204 @@
+package dev.wildhearth.simulation;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.transport.TransportLimits;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.random.RandomGenerator;
+
+/**
+ * The links between all nodes, and their faults. A blocked link holds its data as TCP would: the data arrives after
+ * the link is unblocked, unless the keepalive has closed the connection.
+ */
+public final class SimulatedNetwork {
+    private record Link(NodeId source, NodeId destination) {}
+
+    private static final long CONNECT_RETRANSMISSION_NANOS = 200_000_000;
+    private static final long CONNECT_TIMEOUT_NANOS =
+            TransportLimits.KEEPALIVE_PERIOD.toNanos() * TransportLimits.MAX_SILENT_PERIODS;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final Map<NodeId, SimulatedNode> nodes;
+    private final Set<Link> blockedLinks = new HashSet<>();
+    private final List<SimulatedConnection<?, ?>> connections = new ArrayList<>();
+    private long minDelayNanos = 100_000;
+    private long maxDelayNanos = 1_000_000;
+    private double delaySpikeProbability;
+    private long maxDelaySpikeNanos;
+    private double resetProbability;
+    private double duplicationProbability;
+    private long deliveredMessageCount;
+    private long deliveredBytes;
+
+    SimulatedNetwork(Scheduler scheduler, RandomGenerator random, Map<NodeId, SimulatedNode> nodes) {
+        this.scheduler = scheduler;
+        this.random = random;
+        this.nodes = nodes;
+        checkKeepalives();
+    }
+
+    /** Sets the range of the uniform one-way delay. The default is 0.1 ms to 1 ms. */
+    public void setDelay(Duration minDelay, Duration maxDelay) {
+        minDelayNanos = minDelay.toNanos();
+        maxDelayNanos = maxDelay.toNanos();
+    }
+
+    /** With {@code probability}, delays a message, and those behind it, by up to {@code maxDelay} more. */
+    public void setDelaySpikes(double probability, Duration maxDelay) {
+        delaySpikeProbability = probability;
+        maxDelaySpikeNanos = maxDelay.toNanos();
+    }
+
+    /** Sets the probability, per message, that its connection breaks and loses messages in flight. */
+    public void setResetProbability(double probability) {
+        resetProbability = probability;
+    }
+
+    /** Sets the probability that an {@link dev.wildhearth.runtime.Idempotent} message is delivered twice. */
+    public void setDuplicationProbability(double probability) {
+        duplicationProbability = probability;
+    }
+
+    /** Holds what {@code source} sends to {@code destination}. New connections need both directions. */
+    public void blockLink(NodeId source, NodeId destination) {
+        if (!source.equals(destination)) {
+            blockedLinks.add(new Link(source, destination));
+        }
+    }
+
+    public void unblockLink(NodeId source, NodeId destination) {
+        blockedLinks.remove(new Link(source, destination));
+        connections.forEach(SimulatedConnection::scheduleDelivery);
+    }
+
+    /** Blocks both directions between the two sides. */
+    public void partition(Collection<NodeId> firstSide, Collection<NodeId> secondSide) {
+        partitionOneWay(firstSide, secondSide);
+        partitionOneWay(secondSide, firstSide);
+    }
+
+    public void partitionOneWay(Collection<NodeId> sources, Collection<NodeId> destinations) {
+        sources.forEach(source -> destinations.forEach(destination -> blockLink(source, destination)));
+    }
+
+    /** Blocks both directions between {@code nodeId} and every other existing node. */
+    public void isolateNode(NodeId nodeId) {
+        partition(List.of(nodeId), nodes.keySet());
+    }
+
+    /** Unblocks every link. */
+    public void heal() {
+        blockedLinks.clear();
+        connections.forEach(SimulatedConnection::scheduleDelivery);
+    }
+
+    /** Breaks every connection of {@code nodeId}, losing messages in flight. */
+    public void resetConnections(NodeId nodeId) {
+        for (var connection : connections) {
+            if (!connection.isClosed() && connection.getProcess().getNodeId().equals(nodeId)) {
+                connection.reset();
+            }
+        }
+    }
+
+    public long getDeliveredMessageCount() {
+        return deliveredMessageCount;
+    }
+
+    public long getDeliveredBytes() {
+        return deliveredBytes;
+    }
+
+    void registerConnection(SimulatedConnection<?, ?> connection) {
+        connections.add(connection);
+    }
+
+    void openConnection(SimulatedConnection<?, ?> client, Protocol<?, ?> protocol) {
+        registerConnection(client);
+        long deadlineNanos = getNowNanos() + CONNECT_TIMEOUT_NANOS;
+        scheduler.schedule(
+                drawDelayNanos() + drawDelayNanos(), () -> attemptHandshake(client, protocol, deadlineNanos));
+    }
+
+    void abortConnections(SimulatedProcess process, boolean notifiesPeers) {
+        if (notifiesPeers) {
+            process.refuseBacklog();
+        }
+        for (var connection : connections) {
+            if (connection.getProcess().equals(process) && !connection.isClosed()) {
+                connection.abort(notifiesPeers);
+            }
+        }
+    }
+
+    boolean isBlocked(NodeId source, NodeId destination) {
+        return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination));
+    }
+
+    boolean hasPower(NodeId nodeId) {
+        SimulatedNode node = nodes.get(nodeId);
+        return node == null || node.hasPower();
+    }
+
+    long getNowNanos() {
+        return scheduler.getNowNanos();
+    }
+
+    long drawDelayNanos() {
+        long spikeNanos = drawEvent(delaySpikeProbability) ? random.nextLong(maxDelaySpikeNanos + 1) : 0;
+        return spikeNanos + random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    boolean drawReset() {
+        return drawEvent(resetProbability);
+    }
+
+    boolean drawDuplication() {
+        return drawEvent(duplicationProbability);
+    }
+
+    int drawLossCount(int messageCount) {
+        return random.nextInt(messageCount + 1);
+    }
+
+    void recordDelivery(byte[] message) {
+        deliveredMessageCount++;
+        deliveredBytes += message.length;
+        scheduler.recordTrace(Arrays.hashCode(message));
+    }
+
+    private boolean drawEvent(double probability) {
+        return probability > 0 && random.nextDouble() < probability;
+    }
+
+    private void attemptHandshake(SimulatedConnection<?, ?> client, Protocol<?, ?> protocol, long deadlineNanos) {
+        if (!client.isConnecting() || getNowNanos() > deadlineNanos) {
+            return;
+        }
+        NodeId clientId = client.getProcess().getNodeId();
+        NodeId serverId = client.getPeer();
+        SimulatedNode node = nodes.get(serverId);
+        SimulatedProcess server = node == null ? null : node.getProcess();
+        if (isBlocked(clientId, serverId) || isBlocked(serverId, clientId) || !hasPower(serverId)) {
+            scheduler.schedule(CONNECT_RETRANSMISSION_NANOS, () -> attemptHandshake(client, protocol, deadlineNanos));
+        } else if (server == null) {
+            client.receiveClose();
+        } else {
+            server.enqueueConnection(client, protocol);
+        }
+    }
+
+    private void checkKeepalives() {
+        connections.removeIf(SimulatedConnection::isClosed);
+        connections.forEach(SimulatedConnection::checkKeepalive);
+        scheduler.schedule(TransportLimits.KEEPALIVE_PERIOD.toNanos(), this::checkKeepalives);
+    }
+}

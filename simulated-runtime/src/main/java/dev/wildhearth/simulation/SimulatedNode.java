@@ -1,0 +1,127 @@
+package dev.wildhearth.simulation;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A machine with a clock and a disk, which runs at most one process at a time. */
+public final class SimulatedNode {
+    private final Simulation simulation;
+    private final NodeId nodeId;
+    private final SplittableRandom random;
+    private final SimulatedClock clock;
+    private final SimulatedDisk disk;
+    private final SimulatedMetrics metrics = new SimulatedMetrics();
+    private @Nullable SimulatedProcess process;
+    private @Nullable NodeContext context;
+    private Predicate<RuntimeException> isExpectedFailure = _ -> false;
+    private boolean hasPower = true;
+
+    SimulatedNode(Simulation simulation, NodeId nodeId, SplittableRandom random) {
+        this.simulation = simulation;
+        this.nodeId = nodeId;
+        this.random = random;
+        clock = new SimulatedClock(simulation.getScheduler(), random);
+        disk = new SimulatedDisk(random.split());
+    }
+
+    /** Starts a new process on the existing disk. The caller constructs the server from the returned context. */
+    public NodeContext start() {
+        if (process != null) {
+            throw new IllegalStateException("node is already running: nodeId=" + nodeId);
+        }
+        hasPower = true;
+        var loop = new SimulatedEventLoop(simulation.getScheduler(), this, random.split());
+        process = new SimulatedProcess(simulation.getNetwork(), nodeId, loop);
+        context = new NodeContext(nodeId, loop, process, simulation.getTopology(), disk, random.split(), metrics);
+        return context;
+    }
+
+    /** Kills the process, if any. Its callbacks never run, its connections close, and unsynced writes survive. */
+    public void crash() {
+        SimulatedProcess killedProcess = process;
+        if (killedProcess != null) {
+            process = null;
+            context = null;
+            killedProcess.getLoop().terminate();
+            simulation.getNetwork().abortConnections(killedProcess, hasPower);
+        }
+    }
+
+    /** Kills the process without notifying its peers, and loses or tears unsynced writes. */
+    public void losePower() {
+        hasPower = false;
+        crash();
+        disk.losePower();
+    }
+
+    /** Suspends the process, if any, like SIGSTOP. Its clocks keep running. */
+    public void pause() {
+        if (process != null) {
+            process.getLoop().pause();
+        }
+    }
+
+    public void resume() {
+        if (process != null) {
+            process.getLoop().resume();
+        }
+    }
+
+    /** Makes matching exceptions that escape a callback crash the node. All others also fail the simulation. */
+    public void setExpectedFailures(Predicate<RuntimeException> predicate) {
+        isExpectedFailure = predicate;
+    }
+
+    public boolean isRunning() {
+        return process != null;
+    }
+
+    public boolean isPaused() {
+        return process != null && process.getLoop().isPaused();
+    }
+
+    public NodeId getId() {
+        return nodeId;
+    }
+
+    public NodeContext getContext() {
+        return requireNonNull(context, () -> "node is not running: nodeId=" + nodeId);
+    }
+
+    public SimulatedClock getClock() {
+        return clock;
+    }
+
+    public SimulatedDisk getDisk() {
+        return disk;
+    }
+
+    /** Returns the metrics, which accumulate across restarts. */
+    public SimulatedMetrics getMetrics() {
+        return metrics;
+    }
+
+    @Nullable
+    SimulatedProcess getProcess() {
+        return process;
+    }
+
+    boolean hasPower() {
+        return hasPower;
+    }
+
+    void handleFailure(RuntimeException failure) {
+        crash();
+        if (!isExpectedFailure.test(failure)) {
+            throw new AssertionError(
+                    "node failed: nodeId=%s seed=%d timeNanos=%d cause=%s"
+                            .formatted(nodeId, simulation.getSeed(), simulation.getNowNanos(), failure),
+                    failure);
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.wildhearth.simulation;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The cluster file of a simulation. All nodes observe a change immediately. */
+public final class SimulatedTopology implements Topology {
+    private final Map<NodeId, String> zonesByNode = new LinkedHashMap<>();
+    private final Map<Role, List<NodeId>> cachedNodesByRole = new EnumMap<>(Role.class);
+
+    public void addNode(NodeId nodeId, String zone) {
+        zonesByNode.put(nodeId, zone);
+        cachedNodesByRole.remove(nodeId.role());
+    }
+
+    /** Removes {@code nodeId} from the list without stopping it. */
+    public void removeNode(NodeId nodeId) {
+        zonesByNode.remove(nodeId);
+        cachedNodesByRole.remove(nodeId.role());
+    }
+
+    @Override
+    public List<NodeId> getNodes(Role role) {
+        return cachedNodesByRole.computeIfAbsent(
+                role,
+                _ -> zonesByNode.keySet().stream()
+                        .filter(nodeId -> nodeId.role() == role)
+                        .sorted()
+                        .toList());
+    }
+
+    @Override
+    public String getZone(NodeId nodeId) {
+        return zonesByNode.getOrDefault(nodeId, "");
+    }
+}
