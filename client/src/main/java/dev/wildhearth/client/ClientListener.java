@@ -1,0 +1,34 @@
+package dev.wildhearth.client;
+
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.Welcome;
+
+/** The events of one client, delivered on its {@link Scheduler}. A callback may call the client. */
+public interface ClientListener {
+    /** Reports the login, and each reconnection. */
+    default void onConnected(Welcome welcome, int gatewayIndex) {}
+
+    /** Delivers each frame unchanged, before the results of the edits that it answers. */
+    default void onFrame(ServerFrame frame, int frameBytes) {}
+
+    /** Reports that {@code edit} has its sequence number and is about to be sent for the first time. */
+    default void onEditSent(Edit edit) {}
+
+    /** Reports the final outcome of a sent edit once, even if it was already reported as unknown. */
+    default void onEditResolved(EditResult result) {}
+
+    /** Reports a call of {@link WildhearthClient#closeContainer}. */
+    default void onContainerClosed(Position position) {}
+
+    /** Reports the loss of an established connection. The client reconnects by itself. */
+    default void onConnectionLost(String reason) {}
+
+    /** Reports an attempt that ended before its login. The client tries the next gateway. */
+    default void onConnectionFailed(int gatewayIndex, String reason) {}
+
+    /** Reports the end of the client. The code is {@code CODE_UNSPECIFIED} if the client itself closed. */
+    default void onClosed(Disconnect cause) {}
+}

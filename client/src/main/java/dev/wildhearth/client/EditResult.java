@@ -1,0 +1,42 @@
+package dev.wildhearth.client;
+
+import dev.wildhearth.protocol.EditReply;
+
+/**
+ * The result of a submitted edit.
+ *
+ * @param sequenceNumber 0 if the edit was never sent
+ * @param reason empty if the edit was saved
+ */
+public record EditResult(Status status, long sequenceNumber, String reason, int lockWaitMicros) {
+    /** Every status except {@code UNKNOWN} is final. */
+    public enum Status {
+        /** Durable and applied once. */
+        SAVED,
+        /** Refused by a game rule or a limit, and never applied. */
+        REJECTED,
+        /** Still waiting for leases at the server's deadline, and never applied. */
+        EXPIRED,
+        /** Never left this client, and never applied. */
+        NOT_SENT,
+        /**
+         * Sent, but unanswered when the timeout elapsed or the client closed. It may be applied, at most once. An open
+         * client keeps resending it, and reports the outcome to {@link ClientListener#onEditResolved}.
+         */
+        UNKNOWN
+    }
+
+    static EditResult ofFinalReply(EditReply reply) {
+        Status status = switch (reply.getOutcome()) {
+            case SAVED -> Status.SAVED;
+            case REJECTED -> Status.REJECTED;
+            case EXPIRED -> Status.EXPIRED;
+            default -> throw new IllegalArgumentException("outcome is not final: outcome=" + reply.getOutcome());
+        };
+        return new EditResult(status, reply.getSequenceNumber(), reply.getReason(), reply.getLockWaitMicros());
+    }
+
+    public boolean isSaved() {
+        return status == Status.SAVED;
+    }
+}

@@ -1,0 +1,158 @@
+package dev.wildhearth.client;
+
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.ServerFrame;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps one connection to some gateway. It replaces a connection that closes, is silent or does not log in. */
+final class GatewayConnector {
+    private static final int MIN_RECONNECT_DELAY_MILLIS = 100;
+    private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
+    /** Longest interval without an outgoing frame, so that the gateway can detect a half-open connection. */
+    private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
+
+    private static final ClientFrame PING =
+            ClientFrame.newBuilder().setPing(true).build();
+
+    /** One connection attempt. Events of any attempt but the current one are ignored. */
+    private final class Attempt implements Transport.Handler {
+        final Transport.Connection connection = transport.connect(gatewayIndex, this);
+        final long startNanos = scheduler.getMonotonicNanos();
+        long lastReceiveNanos;
+        long lastSendNanos;
+        long pingSendNanos;
+        boolean isPingOutstanding;
+        boolean isLoggedIn;
+
+        @Override
+        public void onOpen() {
+            if (attempt == this) {
+                handler.onOpen();
+            }
+        }
+
+        @Override
+        public void onFrame(ServerFrame frame, int frameBytes) {
+            if (attempt == this) {
+                lastReceiveNanos = scheduler.getMonotonicNanos();
+                isPingOutstanding = false;
+                isLoggedIn |= frame.hasWelcome();
+                handler.onFrame(frame, frameBytes);
+            }
+        }
+
+        @Override
+        public void onClose(String reason) {
+            if (attempt == this) {
+                reconnect(reason);
+            }
+        }
+    }
+
+    private final Scheduler scheduler;
+    private final Transport transport;
+    private final RandomGenerator random;
+    private final ClientSettings settings;
+    private final Transport.Handler handler;
+
+    private @Nullable Attempt attempt;
+    private int gatewayIndex;
+    private boolean isClosed;
+
+    GatewayConnector(
+            Scheduler scheduler,
+            Transport transport,
+            RandomGenerator random,
+            ClientSettings settings,
+            Transport.Handler handler) {
+        this.scheduler = scheduler;
+        this.transport = transport;
+        this.random = random;
+        this.settings = settings;
+        this.handler = handler;
+        int gatewayCount = transport.getGatewayCount();
+        gatewayIndex = Objects.checkIndex(
+                settings.initialGatewayIndex().orElseGet(() -> random.nextInt(gatewayCount)), gatewayCount);
+    }
+
+    int getGatewayIndex() {
+        return gatewayIndex;
+    }
+
+    boolean isLoggedIn() {
+        return attempt != null && attempt.isLoggedIn;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void connect() {
+        if (!isClosed) {
+            attempt = new Attempt();
+        }
+    }
+
+    void sendFrame(ClientFrame frame) {
+        if (attempt != null) {
+            attempt.lastSendNanos = scheduler.getMonotonicNanos();
+            attempt.connection.send(frame);
+        }
+    }
+
+    /** The reply to a ping is timed from its sending, so a pause of this process does not end a healthy connection. */
+    void checkTimeouts(long nowNanos) {
+        if (attempt == null) {
+            return;
+        }
+        long pingTimeoutNanos = settings.silenceTimeout().toNanos() / 2;
+        if (!attempt.isLoggedIn) {
+            if (nowNanos - attempt.startNanos >= settings.loginTimeout().toNanos()) {
+                reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());
+            }
+        } else if (attempt.isPingOutstanding) {
+            if (nowNanos - attempt.pingSendNanos >= pingTimeoutNanos) {
+                reconnect("no frame received: silenceTimeout=" + settings.silenceTimeout());
+            }
+        } else if (nowNanos - attempt.lastReceiveNanos >= pingTimeoutNanos
+                || nowNanos - attempt.lastSendNanos >= KEEPALIVE_INTERVAL_NANOS) {
+            attempt.isPingOutstanding = true;
+            attempt.pingSendNanos = nowNanos;
+            sendFrame(PING);
+        }
+    }
+
+    /**
+     * Ends the current attempt. The players of a failed gateway move to random others, which spreads their load; failed
+     * attempts then proceed in order, which reaches every gateway.
+     */
+    void reconnect(String reason) {
+        if (attempt == null) {
+            return;
+        }
+        int gatewayCount = transport.getGatewayCount();
+        int offset = attempt.isLoggedIn && gatewayCount > 1 ? random.nextInt(1, gatewayCount) : 1;
+        closeAttempt();
+        handler.onClose(reason);
+        gatewayIndex = (gatewayIndex + offset) % gatewayCount;
+        scheduler.schedule(
+                Duration.ofMillis(random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS)),
+                this::connect);
+    }
+
+    void close() {
+        isClosed = true;
+        closeAttempt();
+    }
+
+    private void closeAttempt() {
+        Attempt closedAttempt = attempt;
+        attempt = null;
+        if (closedAttempt != null) {
+            closedAttempt.connection.close();
+        }
+    }
+}

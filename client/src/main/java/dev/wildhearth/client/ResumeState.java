@@ -1,0 +1,77 @@
+package dev.wildhearth.client;
+
+import com.google.protobuf.ByteString;
+import dev.wildhearth.protocol.ChunkDelta;
+import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.protocol.ChunkVersion;
+import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.Hello;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** What a new connection needs to continue the view of the previous one. It holds no terrain. */
+final class ResumeState {
+    /** The version of each loaded chunk, keyed by chunk x in the high half and chunk z in the low half. */
+    private final Long2LongOpenHashMap chunkVersions = new Long2LongOpenHashMap();
+
+    private final Set<Position> openContainers = new LinkedHashSet<>();
+    private ByteString cursor = ByteString.EMPTY;
+    private @Nullable Position position;
+    private boolean hasLoggedIn;
+
+    @Nullable
+    Position getPosition() {
+        return position;
+    }
+
+    void setPosition(Position newPosition) {
+        position = newPosition;
+    }
+
+    Set<Position> getOpenContainers() {
+        return openContainers;
+    }
+
+    void applyFrame(ServerFrame frame) {
+        hasLoggedIn |= frame.hasWelcome();
+        for (ChunkVersion chunk : frame.getUnloadedChunksList()) {
+            chunkVersions.remove(computeChunkKey(chunk.getChunkX(), chunk.getChunkZ()));
+        }
+        for (ChunkSnapshot snapshot : frame.getChunkSnapshotsList()) {
+            chunkVersions.put(computeChunkKey(snapshot.getChunkX(), snapshot.getChunkZ()), snapshot.getVersion());
+        }
+        for (ChunkDelta delta : frame.getChunkDeltasList()) {
+            chunkVersions.replace(computeChunkKey(delta.getChunkX(), delta.getChunkZ()), delta.getVersion());
+        }
+        for (ContainerUpdate update : frame.getContainerUpdatesList()) {
+            if (!update.getCloseReason().isEmpty()) {
+                openContainers.remove(update.getPosition());
+            }
+        }
+        if (!frame.getCursor().isEmpty()) {
+            cursor = frame.getCursor();
+        }
+    }
+
+    Hello.Builder createHello() {
+        var hello = Hello.newBuilder().setResume(hasLoggedIn).setCursor(cursor);
+        if (position != null) {
+            hello.setPosition(position);
+        }
+        chunkVersions
+                .long2LongEntrySet()
+                .fastForEach(entry -> hello.addKnownChunks(ChunkVersion.newBuilder()
+                        .setChunkX((int) (entry.getLongKey() >>> 32))
+                        .setChunkZ((int) entry.getLongKey())
+                        .setVersion(entry.getLongValue())));
+        return hello;
+    }
+
+    static long computeChunkKey(int chunkX, int chunkZ) {
+        return ((long) chunkX << 32) | Integer.toUnsignedLong(chunkZ);
+    }
+}

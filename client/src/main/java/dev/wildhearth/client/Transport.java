@@ -1,0 +1,33 @@
+package dev.wildhearth.client;
+
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.ServerFrame;
+
+/** Opens connections to gateways. All calls and callbacks run on the client's {@link Scheduler}. */
+public interface Transport {
+    /** An ordered, reliable stream of frames in each direction. */
+    interface Connection {
+        /** Sends {@code frame}. Legal only after {@link Handler#onOpen}. */
+        void send(ClientFrame frame);
+
+        /** Suspends or resumes reading from the socket. A transport without flow control ignores this. */
+        default void setReading(boolean isReading) {}
+
+        void close();
+    }
+
+    /** The events of one connection. None is delivered before {@link Transport#connect} has returned. */
+    interface Handler {
+        void onOpen();
+
+        /** Delivers a frame whose encoded size was {@code frameBytes}. */
+        void onFrame(ServerFrame frame, int frameBytes);
+
+        /** Reports that the connection ended or could not be opened. */
+        void onClose(String reason);
+    }
+
+    int getGatewayCount();
+
+    Connection connect(int gatewayIndex, Handler handler);
+}

@@ -1,0 +1,196 @@
+package dev.wildhearth.client;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.protocol.ChunkDelta;
+import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.DataEntry;
+import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.PlayerUpdate;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.Slot;
+import dev.wildhearth.protocol.game.TradeOffer;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Terrain;
+import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** An optional listener that keeps everything the player can see. Read it on the client's {@link Scheduler}. */
+public final class WorldView implements ClientListener {
+    private static final String TRADE_KEY_PREFIX = "client/trade/";
+
+    private static final class ChunkView {
+        final Terrain terrain;
+        final Int2IntOpenHashMap changedBlocks = new Int2IntOpenHashMap(0);
+        long version;
+
+        ChunkView(Terrain terrain) {
+            this.terrain = terrain;
+        }
+
+        void applyChanges(long newVersion, List<Integer> blockChanges) {
+            version = newVersion;
+            for (int blockChange : blockChanges) {
+                SetBlock change = SetBlock.unpack(blockChange);
+                changedBlocks.put(change.blockIndex(), change.blockType());
+            }
+        }
+
+        int getBlock(int blockIndex) {
+            return changedBlocks.containsKey(blockIndex) ? changedBlocks.get(blockIndex) : terrain.getBlock(blockIndex);
+        }
+    }
+
+    private final Long2ObjectMap<ChunkView> chunks = new Long2ObjectOpenHashMap<>();
+    private final Map<Position, List<Items>> containers = new LinkedHashMap<>();
+    private final List<Items> inventory = new ArrayList<>();
+    private final SortedMap<String, ByteString> playerData = new TreeMap<>();
+    private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
+
+    /** Returns a block's type, if its chunk is loaded. */
+    public OptionalInt getBlock(Position position) {
+        int blockIndex = new BlockPosition(position.getX(), position.getY(), position.getZ()).getBlockIndex();
+        ChunkView chunk =
+                findChunk(position.getX() / BlockPosition.CHUNK_SIDE, position.getZ() / BlockPosition.CHUNK_SIDE);
+        return chunk == null ? OptionalInt.empty() : OptionalInt.of(chunk.getBlock(blockIndex));
+    }
+
+    public OptionalLong getChunkVersion(int chunkX, int chunkZ) {
+        ChunkView chunk = findChunk(chunkX, chunkZ);
+        return chunk == null ? OptionalLong.empty() : OptionalLong.of(chunk.version);
+    }
+
+    public int getLoadedChunkCount() {
+        return chunks.size();
+    }
+
+    /** Returns a copy of the inventory's slots. An empty slot has count 0. */
+    public List<Items> getInventory() {
+        return List.copyOf(inventory);
+    }
+
+    public long countInventoryItems(int itemType) {
+        return inventory.stream()
+                .filter(items -> items.getType() == itemType)
+                .mapToLong(Items::getCount)
+                .sum();
+    }
+
+    /** Returns a copy of a container's slots, if it is open and its contents have arrived. */
+    public Optional<List<Items>> getContainer(Position position) {
+        return Optional.ofNullable(containers.get(position)).map(List::copyOf);
+    }
+
+    /** Returns the player's custom data whose keys start with {@code client/}. */
+    public SortedMap<String, ByteString> getPlayerData() {
+        return Collections.unmodifiableSortedMap(playerData);
+    }
+
+    /** Returns the offers that other players have made to this one. */
+    public List<TradeOffer> getTradeOffers() {
+        var offers = new ArrayList<TradeOffer>();
+        playerData
+                .subMap(TRADE_KEY_PREFIX, TRADE_KEY_PREFIX + Character.MAX_VALUE)
+                .forEach((key, value) -> {
+                    try {
+                        offers.add(TradeOffer.parseFrom(value));
+                    } catch (InvalidProtocolBufferException e) {
+                        throw new UncheckedIOException("malformed trade offer: key=" + key, e);
+                    }
+                });
+        return offers;
+    }
+
+    /** Returns positions by player id. */
+    public Map<Long, Position> getNearbyPlayers() {
+        return Collections.unmodifiableMap(nearbyPlayers);
+    }
+
+    @Override
+    public void onFrame(ServerFrame frame, int frameBytes) {
+        frame.getUnloadedChunksList()
+                .forEach(chunk -> chunks.remove(ResumeState.computeChunkKey(chunk.getChunkX(), chunk.getChunkZ())));
+        for (ChunkSnapshot snapshot : frame.getChunkSnapshotsList()) {
+            var chunk = new ChunkView(Terrain.wrap(snapshot.getTerrain().toByteArray()));
+            chunk.applyChanges(snapshot.getVersion(), snapshot.getBlockChangesList());
+            chunks.put(ResumeState.computeChunkKey(snapshot.getChunkX(), snapshot.getChunkZ()), chunk);
+        }
+        for (ChunkDelta delta : frame.getChunkDeltasList()) {
+            ChunkView chunk = findChunk(delta.getChunkX(), delta.getChunkZ());
+            if (chunk != null) {
+                chunk.applyChanges(delta.getVersion(), delta.getBlockChangesList());
+            }
+        }
+        frame.getContainerUpdatesList().forEach(this::applyContainerUpdate);
+        frame.getPlayerUpdatesList().forEach(this::applyPlayerUpdate);
+        frame.getNearbyPlayers().getRemovedPlayerIdsList().forEach(nearbyPlayers::remove);
+        frame.getNearbyPlayers()
+                .getMovedPlayersList()
+                .forEach(player -> nearbyPlayers.put(player.getPlayerId(), player.getPosition()));
+    }
+
+    @Override
+    public void onContainerClosed(Position position) {
+        containers.remove(position);
+    }
+
+    /** The next gateway does not know which players the previous one announced. */
+    @Override
+    public void onConnectionLost(String reason) {
+        nearbyPlayers.clear();
+    }
+
+    private @Nullable ChunkView findChunk(int chunkX, int chunkZ) {
+        return chunks.get(ResumeState.computeChunkKey(chunkX, chunkZ));
+    }
+
+    private void applyContainerUpdate(ContainerUpdate update) {
+        if (!update.getCloseReason().isEmpty()) {
+            containers.remove(update.getPosition());
+        } else if (update.getIsSnapshot()) {
+            containers.put(update.getPosition(), new ArrayList<>());
+        }
+        List<Items> slots = containers.get(update.getPosition());
+        if (slots != null) {
+            applySlots(slots, update.getSlotCount(), update.getSlotsList());
+        }
+    }
+
+    private void applyPlayerUpdate(PlayerUpdate update) {
+        if (update.getIsSnapshot()) {
+            inventory.clear();
+            playerData.clear();
+        }
+        applySlots(inventory, update.getSlotCount(), update.getSlotsList());
+        for (DataEntry entry : update.getDataList()) {
+            playerData.compute(entry.getKey(), (_, _) -> entry.getValue().isEmpty() ? null : entry.getValue());
+        }
+    }
+
+    /** A {@code slotCount} of 0 leaves the size unchanged. */
+    private static void applySlots(List<Items> slots, int slotCount, List<Slot> changedSlots) {
+        while (slots.size() < slotCount) {
+            slots.add(Items.getDefaultInstance());
+        }
+        changedSlots.forEach(slot -> slots.set(slot.getIndex(), slot.getItems()));
+        if (slotCount > 0) {
+            slots.subList(slotCount, slots.size()).clear();
+        }
+    }
+}

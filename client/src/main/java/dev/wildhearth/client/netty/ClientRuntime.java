@@ -1,0 +1,76 @@
+package dev.wildhearth.client.netty;
+
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Event loops and a TLS context that any number of clients share. It uses epoll and BoringSSL where they load. */
+public final class ClientRuntime implements AutoCloseable {
+    private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
+
+    private final EventLoopGroup eventLoopGroup;
+    private final List<ClientLoop> loops = new ArrayList<>();
+    private final AtomicInteger nextLoopIndex = new AtomicInteger();
+
+    /**
+     * Starts {@code threadCount} event loops.
+     *
+     * @param gateways their host names or addresses must appear in their certificates
+     * @param certificateAuthorityFile the PEM certificate of the cluster's authority, which is the only one trusted
+     */
+    public ClientRuntime(List<InetSocketAddress> gateways, Path certificateAuthorityFile, int threadCount)
+            throws IOException {
+        if (gateways.isEmpty() || threadCount < 1) {
+            throw new IllegalArgumentException(
+                    "at least one gateway and one thread are required: gateways=%s threadCount=%d"
+                            .formatted(gateways, threadCount));
+        }
+        SslContext sslContext;
+        try (InputStream certificate = Files.newInputStream(certificateAuthorityFile)) {
+            sslContext = SslContextBuilder.forClient()
+                    .trustManager(certificate)
+                    .endpointIdentificationAlgorithm("HTTPS")
+                    .protocols("TLSv1.3")
+                    .build();
+        }
+        eventLoopGroup = new MultiThreadIoEventLoopGroup(
+                threadCount,
+                new DefaultThreadFactory("wildhearth-client", true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        eventLoopGroup.forEach(
+                executor -> loops.add(new ClientLoop((EventLoop) executor, sslContext, List.copyOf(gateways))));
+    }
+
+    public List<ClientLoop> getLoops() {
+        return Collections.unmodifiableList(loops);
+    }
+
+    /** Returns the loops in rotation. */
+    public ClientLoop selectLoop() {
+        return loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
+    }
+
+    /** Closes all connections and stops the threads. */
+    @Override
+    public void close() {
+        eventLoopGroup
+                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+    }
+}

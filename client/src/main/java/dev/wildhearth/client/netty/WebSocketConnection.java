@@ -1,0 +1,138 @@
+package dev.wildhearth.client.netty;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.client.Transport;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.ServerFrame;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
+import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import java.net.InetSocketAddress;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One TLS WebSocket connection to a gateway. */
+@SuppressWarnings(
+        "FutureReturnValueIgnored") // Every failure of the channel reaches exceptionCaught or channelInactive.
+final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSocketFrame>
+        implements Transport.Connection {
+    private static final Logger LOGGER = LoggerFactory.getLogger(WebSocketConnection.class);
+    private static final String PATH = "/play";
+    private static final int MAX_FRAME_BYTES = 16 << 20;
+    private static final int MAX_HTTP_RESPONSE_BYTES = 8 << 10;
+
+    private final Transport.Handler handler;
+    private final Channel channel;
+    private boolean isClosed;
+
+    WebSocketConnection(
+            Bootstrap bootstrap, SslContext sslContext, InetSocketAddress gateway, Transport.Handler handler) {
+        super(BinaryWebSocketFrame.class);
+        this.handler = handler;
+        var webSocketConfig = WebSocketClientProtocolConfig.newBuilder()
+                .webSocketUri(
+                        "wss://" + NetUtil.toSocketAddressString(gateway.getHostString(), gateway.getPort()) + PATH)
+                .maxFramePayloadLength(MAX_FRAME_BYTES)
+                .withUTF8Validator(false)
+                .build();
+        bootstrap.handler(new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel newChannel) {
+                newChannel
+                        .pipeline()
+                        .addLast(
+                                sslContext.newHandler(newChannel.alloc(), gateway.getHostString(), gateway.getPort()),
+                                new HttpClientCodec(),
+                                new HttpObjectAggregator(MAX_HTTP_RESPONSE_BYTES),
+                                new WebSocketClientProtocolHandler(webSocketConfig),
+                                new WebSocketFrameAggregator(MAX_FRAME_BYTES),
+                                WebSocketConnection.this);
+            }
+        });
+        channel = bootstrap
+                .connect(gateway)
+                .addListener(future -> {
+                    if (!future.isSuccess()) {
+                        // A connection can fail synchronously, and no event may precede the return of
+                        // Transport.connect.
+                        bootstrap
+                                .config()
+                                .group()
+                                .execute(() -> reportClose(future.cause().toString()));
+                    }
+                })
+                .channel();
+    }
+
+    @Override
+    public void send(ClientFrame frame) {
+        if (!isClosed) {
+            channel.writeAndFlush(
+                    new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.toByteArray())), channel.voidPromise());
+        }
+    }
+
+    @Override
+    public void setReading(boolean isReading) {
+        channel.config().setAutoRead(isReading);
+    }
+
+    @Override
+    public void close() {
+        isClosed = true;
+        channel.close();
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame message)
+            throws InvalidProtocolBufferException {
+        if (isClosed) {
+            return;
+        }
+        ByteBuf content = message.content();
+        ServerFrame frame = ServerFrame.parseFrom(content.nioBuffer());
+        try {
+            handler.onFrame(frame, content.readableBytes());
+        } catch (RuntimeException e) {
+            LOGGER.error("frame handler failed: gateway={}", channel.remoteAddress(), e);
+            reportClose(e.toString());
+        }
+    }
+
+    @Override
+    public void userEventTriggered(ChannelHandlerContext context, Object event) {
+        if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE && !isClosed) {
+            handler.onOpen();
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        reportClose("connection closed by the gateway");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        reportClose(cause.toString());
+    }
+
+    private void reportClose(String reason) {
+        if (!isClosed) {
+            close();
+            handler.onClose(reason);
+        }
+    }
+}
