@@ -73,6 +73,12 @@
         <scope>import</scope>
       </dependency>
       <dependency>
+        <groupId>io.microraft</groupId>
+        <artifactId>microraft</artifactId>
+        <!-- RaftCore uses implementation classes; review it before changing this version. -->
+        <version>0.9</version>
+      </dependency>
+      <dependency>
         <groupId>it.unimi.dsi</groupId>
         <artifactId>fastutil-core</artifactId>
         <version>8.5.18</version>

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** One member of a consensus group. Methods and callbacks run on the node's event loop, and are never reentrant. */
 public interface Replica extends Server {
+    /** Limit on one command, which leaves room for other entries in the same message. */
+    int MAX_COMMAND_BYTES = 48 << 20;
+
     /** Starts a node's replica. Its group is the nodes that have the same role. */
     interface Factory {
         /** Calls neither argument before it returns. */

@@ -1,0 +1,62 @@
+package dev.wildhearth.consensus.raft;
+
+import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.consensus.storage.LogRecord;
+import dev.wildhearth.runtime.Metrics;
+import org.jspecify.annotations.Nullable;
+
+/** Decides when to take a snapshot, and how much of the log stays in memory for followers that are slightly behind. */
+final class LogCompactor {
+    /** A new snapshot restarts a transfer in progress, so it is deferred for up to this many intervals. */
+    private static final int MAX_DEFERRED_INTERVALS = 3;
+
+    private final RaftContext raft;
+    private final StateMachine stateMachine;
+    private final Metrics.Counter snapshots;
+    private long appliedBytes;
+    private long appliedEntryCount;
+    /** The random fraction of an interval at which the next snapshot is due, so replicas write at different times. */
+    private double dueFraction;
+
+    LogCompactor(RaftContext raft, StateMachine stateMachine) {
+        this.raft = raft;
+        this.stateMachine = stateMachine;
+        snapshots = raft.node().metrics().getCounter("raft_snapshots_total", "Snapshots taken");
+        startInterval();
+    }
+
+    /** Is called right after the state machine has applied {@code entry}. */
+    void handleAppliedEntry(LogRecord.Entry entry, @Nullable Leader leader) {
+        appliedBytes += entry.operation().getSizeBytes();
+        appliedEntryCount++;
+        // An interval is never smaller than the state, so snapshots write no more bytes than a busy log does.
+        double intervalBytes = (double)
+                Math.max(raft.settings().snapshotLogBytes(), raft.store().getSnapshotBytes());
+        double intervals = Math.max(
+                (double) appliedBytes / intervalBytes,
+                (double) appliedEntryCount / raft.settings().snapshotEntryCount());
+        boolean isDue = intervals >= dueFraction && (leader == null || !leader.hasFollowerCatchingUp());
+        if (isDue || intervals >= MAX_DEFERRED_INTERVALS || raft.core().isSnapshotRequired(entry.index())) {
+            raft.core().compactLog(entry, stateMachine.takeSnapshot(), findFirstRetainedIndex(entry.index()));
+            snapshots.increment();
+            startInterval();
+        }
+    }
+
+    void startInterval() {
+        appliedBytes = 0;
+        appliedEntryCount = 0;
+        dueFraction = raft.node().random().nextDouble(0.75, 1);
+    }
+
+    /** Retains half an interval. */
+    private long findFirstRetainedIndex(long snapshotIndex) {
+        long index = snapshotIndex;
+        long remainingBytes = raft.settings().snapshotLogBytes() / 2;
+        long lowestIndex = snapshotIndex - raft.settings().snapshotEntryCount() / 2;
+        while (index > lowestIndex && remainingBytes > 0 && raft.core().containsEntry(index)) {
+            remainingBytes -= raft.core().getEntry(index--).operation().getSizeBytes();
+        }
+        return index + 1;
+    }
+}

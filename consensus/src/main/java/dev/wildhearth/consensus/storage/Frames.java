@@ -1,0 +1,74 @@
+package dev.wildhearth.consensus.storage;
+
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * The checksummed unit of segment and snapshot files: an 8-byte marker, a CRC-32C of the rest, a 4-byte length and the
+ * payload. The marker encodes the file's number and the frame's offset, so the frames left in a recycled file, or
+ * written to the wrong location, are invalid.
+ */
+final class Frames {
+    static final int HEADER_BYTES = 16;
+    /** The first field of every file's first frame. */
+    static final int FORMAT_VERSION = 1;
+
+    private static final int CHECKSUM_OFFSET = 8;
+    private static final int LENGTH_OFFSET = 12;
+    private static final long MARKER_MASK = 0xD7A3_91C5_6E2B_48F1L;
+
+    private Frames() {}
+
+    /** Encodes {@code value} as one frame. The result shares the buffer of {@code writer}, which is cleared first. */
+    static <T> ByteBuffer encodeFrame(ByteWriter writer, long fileNumber, long fileOffset, Codec<T> codec, T value) {
+        writer.clear();
+        writer.writeRaw(new byte[HEADER_BYTES], 0, HEADER_BYTES);
+        codec.write(writer, value);
+        ByteBuffer frame = ByteBuffer.wrap(writer.getBuffer(), 0, writer.size());
+        frame.putLong(0, computeMarker(fileNumber, fileOffset)).putInt(LENGTH_OFFSET, writer.size() - HEADER_BYTES);
+        return frame.putInt(CHECKSUM_OFFSET, computeChecksum(frame, 0, writer.size()));
+    }
+
+    /** Returns whether {@code bytes} has an intact frame at {@code index}, which was read from {@code fileOffset}. */
+    static boolean isValidFrame(ByteBuffer bytes, int index, long fileNumber, long fileOffset) {
+        int availableBytes = bytes.limit() - index;
+        if (availableBytes < HEADER_BYTES || bytes.getLong(index) != computeMarker(fileNumber, fileOffset)) {
+            return false;
+        }
+        int frameBytes = getFrameBytes(bytes, index);
+        return frameBytes >= HEADER_BYTES
+                && frameBytes <= availableBytes
+                && bytes.getInt(index + CHECKSUM_OFFSET) == computeChecksum(bytes, index, frameBytes);
+    }
+
+    /** Returns the size, header included, that the frame at {@code index} declares. */
+    static int getFrameBytes(ByteBuffer bytes, int index) {
+        return HEADER_BYTES + bytes.getInt(index + LENGTH_OFFSET);
+    }
+
+    static ByteReader readPayload(byte[] bytes, int index) {
+        return new ByteReader(bytes, index + HEADER_BYTES, getFrameBytes(ByteBuffer.wrap(bytes), index) - HEADER_BYTES);
+    }
+
+    /** An intact file of another version is not corrupt, so it stops the node instead of being set aside. */
+    static void requireFormatVersion(String fileName, long version) throws IOException {
+        if (version != FORMAT_VERSION) {
+            throw new IOException("unsupported format: file=%s version=%d supportedVersion=%d"
+                    .formatted(fileName, version, FORMAT_VERSION));
+        }
+    }
+
+    private static long computeMarker(long fileNumber, long fileOffset) {
+        return Long.rotateLeft(fileNumber, Integer.SIZE) ^ fileOffset ^ MARKER_MASK;
+    }
+
+    private static int computeChecksum(ByteBuffer bytes, int index, int frameBytes) {
+        var checksum = new CRC32C();
+        checksum.update(bytes.slice(index + LENGTH_OFFSET, frameBytes - LENGTH_OFFSET));
+        return (int) checksum.getValue();
+    }
+}
