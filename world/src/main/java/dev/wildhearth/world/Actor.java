@@ -28,6 +28,6 @@ public record Actor(long playerId, BlockPosition position, List<String> permissi
     }
 
     public boolean canAccess(ContainerSpec container) {
-        return container.ownerId() == ContainerSpec.NO_OWNER || container.ownerId() == playerId;
+        return container.isAccessibleTo(playerId);
     }
 }

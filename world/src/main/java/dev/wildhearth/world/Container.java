@@ -36,13 +36,18 @@ public final class Container {
         return -1;
     }
 
-    /** Returns the slots in order, up to the last one that is not empty. */
-    public List<ItemStack> getSlots() {
+    /** Returns the number of slots up to the last one that is not empty. */
+    public int getUsedSlotCount() {
         int slotCount = slots.length;
         while (slotCount > 0 && slots[slotCount - 1] == 0) {
             slotCount--;
         }
-        var stacks = new ItemStack[slotCount];
+        return slotCount;
+    }
+
+    /** Returns the first {@link #getUsedSlotCount} slots. */
+    public List<ItemStack> getSlots() {
+        var stacks = new ItemStack[getUsedSlotCount()];
         Arrays.setAll(stacks, this::getSlot);
         return Arrays.asList(stacks);
     }

@@ -12,4 +12,8 @@ public record ContainerSpec(int slotCount, int stackLimit, long ownerId) {
                             .formatted(MAX_SLOT_COUNT, slotCount, stackLimit));
         }
     }
+
+    public boolean isAccessibleTo(long playerId) {
+        return ownerId == NO_OWNER || ownerId == playerId;
+    }
 }

@@ -115,19 +115,16 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     }
 
     private void setContainer(int containerKey, Optional<ContainerSpec> spec) {
-        Container container = containers.remove(containerKey);
-        if (container != null) {
-            contentBytes -= computeContainerBytes(container.getSpec());
+        Container container = containers.get(containerKey);
+        int previousBytes = container == null ? 0 : computeContainerBytes(container.getSpec());
+        if (spec.isEmpty()) {
+            containers.remove(containerKey);
+        } else if (container == null) {
+            containers.put(containerKey, new Container(spec.get()));
+        } else {
+            container.setSpec(spec.get());
         }
-        if (spec.isPresent()) {
-            if (container == null) {
-                container = new Container(spec.get());
-            } else {
-                container.setSpec(spec.get());
-            }
-            containers.put(containerKey, container);
-            contentBytes += computeContainerBytes(spec.get());
-        }
+        contentBytes += spec.map(Resource::computeContainerBytes).orElse(0) - previousBytes;
     }
 
     private void setCustomData(String key, byte[] value) {

@@ -26,7 +26,7 @@ final class TerrainBuilder {
     private static final int SNOW_HEIGHT = 193;
     private static final int SOIL_DEPTH = 4;
     /** Chosen so that a chunk compresses to the 5-6 KB of chunks in played worlds. */
-    private static final int ORE_VEIN_COUNT = 430;
+    private static final int ORE_VEIN_COUNT = 505;
 
     /** Plain natural blocks are their own palette index; the two special ones follow. */
     private static final int[] PALETTE = IntStream.concat(
@@ -76,7 +76,7 @@ final class TerrainBuilder {
         int blockIndex = nextRandomInt(rockBlockCount);
         // Ores are numbered by rarity, and the rarer ones occur only at depth.
         int oreTypeCount = 2 + 4 * (rockBlockCount - 1 - blockIndex) / rockBlockCount;
-        byte oreType = (byte) (COAL_ORE + Math.min(nextRandomInt(oreTypeCount), nextRandomInt(oreTypeCount)));
+        byte oreType = (byte) (COAL_ORE + nextRandomInt(1 + nextRandomInt(oreTypeCount)));
         for (int count = 2 + nextRandomInt(8); count > 0 && blockIndex >= 0 && blockIndex < rockBlockCount; count--) {
             blocks[blockIndex] = oreType;
             blockIndex += NEIGHBOR_OFFSETS[nextRandomInt(NEIGHBOR_OFFSETS.length)];

@@ -1,0 +1,134 @@
+package dev.wildhearth.engine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.api.Inventory;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Mutation.SetContainer;
+import dev.wildhearth.world.Mutation.SetSlot;
+import dev.wildhearth.world.Resource;
+import java.util.List;
+import java.util.Optional;
+
+/** A rule's access to one container. It enforces the slot count and the stack limit. */
+record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKey) implements Inventory {
+    @Override
+    public ContainerSpec getSpec() {
+        return getContainer().getSpec();
+    }
+
+    @Override
+    public void setSpec(ContainerSpec spec) {
+        List<ItemStack> slots = getContainer().getSlots();
+        if (slots.size() > spec.slotCount() || slots.stream().anyMatch(stack -> stack.count() > spec.stackLimit())) {
+            throw new RejectionException("contents do not fit: spec=" + spec);
+        }
+        workingSet.applyMutation(resource, new SetContainer(containerKey, Optional.of(spec)));
+    }
+
+    @Override
+    public ItemStack getSlot(int slotIndex) {
+        return getContainer().getSlot(slotIndex);
+    }
+
+    @Override
+    public int getUsedSlotCount() {
+        return getContainer().getUsedSlotCount();
+    }
+
+    @Override
+    public void setSlot(int slotIndex, ItemStack stack) {
+        if (stack.count() > getSpec().stackLimit()) {
+            throw new RejectionException("stack is too large: count=" + stack.count() + " stackLimit="
+                    + getSpec().stackLimit());
+        }
+        writeSlot(slotIndex, stack);
+    }
+
+    @Override
+    public long countItems(ItemStack stack) {
+        return countItems(getContainer(), stack, Long.MAX_VALUE);
+    }
+
+    @Override
+    public boolean tryAddItems(ItemStack items) {
+        Container container = getContainer();
+        if (!hasRoom(container, items)) {
+            return false;
+        }
+        int remainingCount = fillSlots(container, items, items, items.count());
+        fillSlots(container, ItemStack.EMPTY, items, remainingCount);
+        return true;
+    }
+
+    @Override
+    public void removeItems(ItemStack items) {
+        Container container = getContainer();
+        long availableCount = countItems(container, items, items.count());
+        if (availableCount < items.count()) {
+            throw new RejectionException("too few items: type=" + items.type() + " count=" + items.count()
+                    + " availableCount=" + availableCount);
+        }
+        int slotIndex = -1;
+        for (int remainingCount = items.count(); remainingCount > 0; ) {
+            slotIndex = container.findSlot(items, slotIndex + 1);
+            int presentCount = container.getSlot(slotIndex).count();
+            int removedCount = Math.min(remainingCount, presentCount);
+            writeSlot(slotIndex, items.withCount(presentCount - removedCount));
+            remainingCount -= removedCount;
+        }
+    }
+
+    /** Counts the item of {@code stack}, stopping once {@code sufficientCount} is reached. */
+    private static long countItems(Container container, ItemStack stack, long sufficientCount) {
+        long count = 0;
+        int slotIndex = -1;
+        while (count < sufficientCount && (slotIndex = container.findSlot(stack, slotIndex + 1)) >= 0) {
+            count += container.getSlot(slotIndex).count();
+        }
+        return count;
+    }
+
+    private static boolean hasRoom(Container container, ItemStack items) {
+        long missingRoom = subtractRoom(container, items, items.count());
+        return subtractRoom(container, ItemStack.EMPTY, missingRoom) <= 0;
+    }
+
+    /** Subtracts the room in slots that match {@code slotItem} from {@code requiredRoom}, until none is required. */
+    private static long subtractRoom(Container container, ItemStack slotItem, long requiredRoom) {
+        long missingRoom = requiredRoom;
+        int slotIndex = -1;
+        while (missingRoom > 0 && (slotIndex = container.findSlot(slotItem, slotIndex + 1)) >= 0) {
+            missingRoom -= container.getSpec().stackLimit()
+                    - container.getSlot(slotIndex).count();
+        }
+        return missingRoom;
+    }
+
+    /** Adds up to {@code count} of {@code item} to slots that match {@code slotItem}, and returns the remainder. */
+    private int fillSlots(Container container, ItemStack slotItem, ItemStack item, int count) {
+        int remainingCount = count;
+        int slotIndex = -1;
+        while (remainingCount > 0 && (slotIndex = container.findSlot(slotItem, slotIndex + 1)) >= 0) {
+            int presentCount = container.getSlot(slotIndex).count();
+            int addedCount = Math.min(remainingCount, container.getSpec().stackLimit() - presentCount);
+            if (addedCount > 0) {
+                writeSlot(slotIndex, item.withCount(presentCount + addedCount));
+                remainingCount -= addedCount;
+            }
+        }
+        return remainingCount;
+    }
+
+    private void writeSlot(int slotIndex, ItemStack stack) {
+        workingSet.applyMutation(resource, new SetSlot(containerKey, slotIndex, stack));
+    }
+
+    private Container getContainer() {
+        workingSet.countAccess();
+        return requireNonNull(resource.getContainer(containerKey), "container was removed");
+    }
+}

@@ -1,0 +1,34 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** A rule's access to one resource's custom data. */
+record CustomDataAccess(WorkingSet workingSet, Resource resource) implements CustomData {
+    @Override
+    public byte[] getValue(String key) {
+        workingSet.countAccess();
+        return resource.getCustomData().getOrDefault(key, new byte[0]).clone();
+    }
+
+    @Override
+    public void setValue(String key, byte[] value) {
+        // An unpaired surrogate would be stored as another key than the cached one.
+        if (!StandardCharsets.UTF_8.newEncoder().canEncode(key)) {
+            throw new RejectionException("custom data key is not valid Unicode");
+        }
+        workingSet.applyMutation(resource, new Mutation.SetCustomData(key, value.clone()));
+    }
+
+    @Override
+    public List<String> listKeys(String prefix) {
+        workingSet.countAccess();
+        return resource.getCustomData().tailMap(prefix).keySet().stream()
+                .takeWhile(key -> key.startsWith(prefix))
+                .toList();
+    }
+}

@@ -1,0 +1,17 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/** What a transaction needs from the worker or test fixture that runs it. */
+public interface Environment {
+    /** Returns the current contents of a resource, or null if the edit cannot use it yet. */
+    @Nullable
+    Resource findResource(ResourceId resourceId);
+
+    /** Returns a nonzero id that no worker has ever returned. */
+    long allocateUniqueItemId();
+
+    long getWallClockMillis();
+}

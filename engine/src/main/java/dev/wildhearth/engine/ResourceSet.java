@@ -1,0 +1,78 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.api.ResourceDeclaration;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.util.Arrays;
+
+/** The resources of one edit, in lock order. It only grows. */
+public final class ResourceSet implements ResourceDeclaration {
+    private final WorldSettings world;
+    private ResourceId[] resourceIds = new ResourceId[4];
+    private boolean[] needsBlocks = new boolean[4];
+    private int size;
+
+    ResourceSet(WorldSettings world, ResourceId firstResourceId) {
+        this.world = world;
+        resourceIds[size++] = firstResourceId;
+    }
+
+    public int size() {
+        return size;
+    }
+
+    public ResourceId getResourceId(int index) {
+        return resourceIds[index];
+    }
+
+    /** Returns whether the edit reads or writes the blocks of the chunk at {@code index}. */
+    public boolean needsBlocks(int index) {
+        return needsBlocks[index];
+    }
+
+    @Override
+    public void addChunk(BlockPosition position) {
+        addResource(position.getChunkId(), false);
+    }
+
+    @Override
+    public void addChunkWithBlocks(BlockPosition position) {
+        addResource(position.getChunkId(), true);
+    }
+
+    @Override
+    public void addPlayer(long playerId) {
+        addResource(ResourceId.ofPlayer(playerId), false);
+    }
+
+    void addResource(ResourceId resourceId, boolean withBlocks) {
+        int index = Arrays.binarySearch(resourceIds, 0, size, resourceId);
+        if (index >= 0) {
+            needsBlocks[index] |= withBlocks;
+        } else {
+            insertResource(-index - 1, resourceId, withBlocks);
+        }
+    }
+
+    private void insertResource(int index, ResourceId resourceId, boolean withBlocks) {
+        if (!world.contains(resourceId)) {
+            throw new RejectionException(
+                    "outside the world: chunkId=" + resourceId + " sideChunks=" + world.sideChunks());
+        }
+        if (size == MAX_RESOURCE_COUNT) {
+            throw new RejectionException("too many resources: maxResourceCount=" + MAX_RESOURCE_COUNT);
+        }
+        if (size == resourceIds.length) {
+            needsBlocks = Arrays.copyOf(needsBlocks, 2 * size);
+            resourceIds = Arrays.copyOf(resourceIds, 2 * size);
+        }
+        for (int target = size++; target > index; target--) {
+            resourceIds[target] = resourceIds[target - 1];
+            needsBlocks[target] = needsBlocks[target - 1];
+        }
+        resourceIds[index] = resourceId;
+        needsBlocks[index] = withBlocks;
+    }
+}

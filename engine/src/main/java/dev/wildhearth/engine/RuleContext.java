@@ -1,0 +1,154 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.Inventory;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.api.Transaction;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetContainer;
+import dev.wildhearth.world.Mutation.SetMachine;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Translates the operations that all rules share into mutations of a {@link WorkingSet}. */
+abstract class RuleContext implements Transaction {
+    private final WorkingSet workingSet;
+
+    RuleContext(WorkingSet workingSet) {
+        this.workingSet = workingSet;
+    }
+
+    @Override
+    public int getBlock(BlockPosition position) {
+        return getChunk(position, true).getBlock(position.getBlockIndex());
+    }
+
+    @Override
+    public void setBlock(BlockPosition position, int blockType) {
+        workingSet.applyMutation(getChunk(position, true), new SetBlock(position.getBlockIndex(), blockType));
+    }
+
+    @Override
+    public Optional<Inventory> findContainer(BlockPosition position) {
+        Chunk chunk = getChunk(position, false);
+        return chunk.getContainer(position.getBlockIndex()) == null
+                ? Optional.empty()
+                : Optional.of(new ContainerAccess(workingSet, chunk, position.getBlockIndex()));
+    }
+
+    @Override
+    public Inventory createContainer(BlockPosition position, ContainerSpec spec) {
+        if (findContainer(position).isPresent()) {
+            throw new RejectionException("container exists: position=" + position);
+        }
+        workingSet.applyMutation(
+                getChunk(position, false), new SetContainer(position.getBlockIndex(), Optional.of(spec)));
+        return getContainer(position);
+    }
+
+    @Override
+    public List<ItemStack> removeContainer(BlockPosition position) {
+        Inventory container = getContainer(position);
+        var contents = new ArrayList<ItemStack>();
+        for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {
+            ItemStack stack = container.getSlot(slotIndex);
+            if (!stack.isEmpty()) {
+                contents.add(stack);
+                container.setSlot(slotIndex, ItemStack.EMPTY);
+            }
+        }
+        workingSet.applyMutation(
+                getChunk(position, false), new SetContainer(position.getBlockIndex(), Optional.empty()));
+        return contents;
+    }
+
+    @Override
+    public Inventory getInventory(long playerId) {
+        return new ContainerAccess(workingSet, getPlayer(playerId), PlayerRecord.INVENTORY_KEY);
+    }
+
+    @Override
+    public Optional<Machine> findMachine(BlockPosition position) {
+        return Optional.ofNullable(getChunk(position, false).getMachine(position.getBlockIndex()))
+                .map(RuleContext::copyMachine);
+    }
+
+    @Override
+    public void setMachine(BlockPosition position, Machine machine) {
+        workingSet.applyMutation(
+                getChunk(position, false), new SetMachine(position.getBlockIndex(), Optional.of(copyMachine(machine))));
+    }
+
+    @Override
+    public void removeMachine(BlockPosition position) {
+        workingSet.applyMutation(getChunk(position, false), new SetMachine(position.getBlockIndex(), Optional.empty()));
+    }
+
+    @Override
+    public CustomData getChunkData(BlockPosition position) {
+        return new CustomDataAccess(workingSet, getChunk(position, false));
+    }
+
+    @Override
+    public CustomData getPlayerData(long playerId) {
+        return new CustomDataAccess(workingSet, getPlayer(playerId));
+    }
+
+    @Override
+    public void declareCreated(ItemStack items) {
+        if (items.uniqueId() != 0) {
+            throw new RejectionException("only createUniqueItem creates unique items: uniqueId=" + items.uniqueId());
+        }
+        workingSet.ledger.subtractItems(items);
+    }
+
+    @Override
+    public void declareDestroyed(ItemStack items) {
+        workingSet.ledger.addItems(items);
+    }
+
+    @Override
+    public ItemStack createUniqueItem(int itemType) {
+        workingSet.countAccess();
+        var item = new ItemStack(itemType, 1, workingSet.environment.allocateUniqueItemId());
+        workingSet.ledger.subtractItems(item);
+        return item;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return workingSet.environment.getWallClockMillis();
+    }
+
+    @Override
+    public boolean isInsideWorld(int x, int y, int z) {
+        int sideBlocks = workingSet.world.sideChunks() * BlockPosition.CHUNK_SIDE;
+        return x >= 0 && x < sideBlocks && z >= 0 && z < sideBlocks && y >= 0 && y < BlockPosition.WORLD_HEIGHT;
+    }
+
+    private Chunk getChunk(BlockPosition position, boolean withBlocks) {
+        return (Chunk) workingSet.getResource(position.getChunkId(), withBlocks);
+    }
+
+    private Resource getPlayer(long playerId) {
+        return workingSet.getResource(ResourceId.ofPlayer(playerId), false);
+    }
+
+    /** A rule must not share a mutable array with the cache. */
+    private static Machine copyMachine(Machine machine) {
+        return new Machine(
+                machine.ruleId(),
+                machine.label(),
+                machine.schedule(),
+                machine.configuration().clone());
+    }
+}

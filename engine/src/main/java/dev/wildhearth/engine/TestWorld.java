@@ -1,0 +1,131 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.api.Transaction;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.WorldSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** An in-memory world for testing rules. It uses the production engine and terrain, and needs no cluster. */
+public final class TestWorld {
+    private final TerrainGenerator generator = new TerrainGenerator(WorldSettings.DEFAULTS);
+    private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
+    private final Engine engine;
+    private final Environment environment = new Environment() {
+        private long lastUniqueItemId;
+
+        @Override
+        public Resource findResource(ResourceId resourceId) {
+            return resources.computeIfAbsent(resourceId, TestWorld.this::createResource);
+        }
+
+        @Override
+        public long allocateUniqueItemId() {
+            return ++lastUniqueItemId;
+        }
+
+        @Override
+        public long getWallClockMillis() {
+            return tick * Machine.Schedule.TICK_DURATION.toMillis();
+        }
+    };
+    private long lastSequenceNumber;
+    private long tick;
+
+    public TestWorld(GamePlugin... plugins) {
+        engine = new Engine(new RuleRegistry(List.of(plugins)), WorldSettings.DEFAULTS);
+    }
+
+    /** Runs a player's edit. */
+    public Outcome runAction(Actor actor, int actionId, byte[] payload) {
+        return executeEdit(engine.prepareAction(actor, ++lastSequenceNumber, actionId, payload));
+    }
+
+    /** Runs {@code body} as a transaction, to arrange a test. A rejection fails the test. */
+    public void update(Consumer<Transaction> body) {
+        var origin = new BlockPosition(0, 0, 0);
+        var edit = new PreparedEdit(
+                new ResourceSet(WorldSettings.DEFAULTS, origin.getChunkId()),
+                workingSet -> body.accept(new MachineContext(workingSet, origin, tick)));
+        Outcome outcome = executeEdit(edit);
+        if (!outcome.equals(Outcome.SAVED)) {
+            throw new AssertionError("transaction was rejected: reason=" + outcome.reason());
+        }
+    }
+
+    /** Returns what {@code body} reads in a transaction. */
+    public <T> T query(Function<Transaction, T> body) {
+        var results = new ArrayList<T>();
+        update(transaction -> results.add(body.apply(transaction)));
+        return results.getFirst();
+    }
+
+    /** Creates {@code items} in a player's inventory. */
+    public void giveItems(long playerId, ItemStack items) {
+        update(transaction -> {
+            transaction.declareCreated(items);
+            transaction.getInventory(playerId).addItems(items);
+        });
+    }
+
+    /** Counts the interchangeable items of {@code itemType} in a player's inventory. */
+    public long countPlayerItems(long playerId, int itemType) {
+        return query(transaction -> transaction.getInventory(playerId).countItems(ItemStack.of(itemType, 1)));
+    }
+
+    /** Counts the interchangeable items of {@code itemType} in a container. */
+    public long countContainerItems(BlockPosition position, int itemType) {
+        return query(transaction -> transaction.getContainer(position).countItems(ItemStack.of(itemType, 1)));
+    }
+
+    /** Advances time, runs each machine step that becomes due, and returns the steps' outcomes. */
+    public List<Outcome> advanceTicks(int tickCount) {
+        var outcomes = new ArrayList<Outcome>();
+        for (int count = 0; count < tickCount; count++) {
+            tick++;
+            for (Resource resource : List.copyOf(resources.values())) {
+                if (resource instanceof Chunk chunk) {
+                    runDueMachines(chunk, outcomes);
+                }
+            }
+        }
+        return outcomes;
+    }
+
+    private void runDueMachines(Chunk chunk, List<Outcome> outcomes) {
+        for (int blockIndex : chunk.getMachines().keySet().toIntArray()) {
+            Machine machine = chunk.getMachine(blockIndex);
+            if (machine != null && machine.schedule().getNextTick(tick - 1) == tick) {
+                outcomes.add(executeEdit(engine.prepareMachineStep(
+                        BlockPosition.ofBlockIndex(chunk.getId(), blockIndex), machine, tick)));
+            }
+        }
+    }
+
+    private Outcome executeEdit(PreparedEdit edit) {
+        return engine.executeEdit(edit, environment) instanceof ExecutionResult.Rejected(String reason)
+                ? new Outcome(Outcome.Status.REJECTED, reason)
+                : Outcome.SAVED;
+    }
+
+    private Resource createResource(ResourceId resourceId) {
+        Resource resource = Resource.createInitial(resourceId);
+        if (resource instanceof Chunk chunk) {
+            chunk.setTerrain(generator.generateTerrain(resourceId));
+        }
+        return resource;
+    }
+}

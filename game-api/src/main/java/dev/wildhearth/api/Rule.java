@@ -1,0 +1,23 @@
+package dev.wildhearth.api;
+
+import java.io.IOException;
+
+/**
+ * Game logic for one kind of action or machine. A rule may be started several times for one edit, on any worker, and
+ * at most one run takes effect. It must therefore keep no state, act only through its transaction, and never block. Any
+ * exception rejects the edit and discards its changes.
+ *
+ * @param <P> the decoded payload, which must be immutable
+ */
+public interface Rule<P, T extends Transaction> {
+    /** Decodes a player's untrusted payload, or a machine's configuration. */
+    P decodePayload(byte[] payload) throws IOException;
+
+    /**
+     * Names the resources to load before {@link #apply}. The acting player or the machine's chunk is included already.
+     * Using another resource is allowed, but may restart the rule.
+     */
+    default void declareResources(P payload, ResourceDeclaration resources) {}
+
+    void apply(P payload, T transaction);
+}

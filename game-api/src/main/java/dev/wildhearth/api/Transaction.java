@@ -1,0 +1,61 @@
+package dev.wildhearth.api;
+
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Exclusive access to the world for one edit, valid only during {@link Rule#apply}. All changes are saved together or
+ * not at all. The edit is rejected unless the change in items equals what it declares as created and destroyed.
+ */
+public interface Transaction {
+    int getBlock(BlockPosition position);
+
+    /** Sets a block type from 0 to 65,535. A container or machine at the position is not affected. */
+    void setBlock(BlockPosition position, int blockType);
+
+    Optional<Inventory> findContainer(BlockPosition position);
+
+    /** Returns the container at {@code position}, or rejects the edit. */
+    default Inventory getContainer(BlockPosition position) {
+        return findContainer(position).orElseThrow(() -> new RejectionException("no container: position=" + position));
+    }
+
+    /** Creates an empty container, or rejects the edit if the position has one. */
+    Inventory createContainer(BlockPosition position, ContainerSpec spec);
+
+    /** Removes a container and returns its contents, which the rule must store elsewhere or declare as destroyed. */
+    List<ItemStack> removeContainer(BlockPosition position);
+
+    Inventory getInventory(long playerId);
+
+    Optional<Machine> findMachine(BlockPosition position);
+
+    /** Starts or replaces the machine at {@code position}. */
+    void setMachine(BlockPosition position, Machine machine);
+
+    void removeMachine(BlockPosition position);
+
+    /** Returns the custom data of the chunk at {@code position}. No client receives it. */
+    CustomData getChunkData(BlockPosition position);
+
+    /** Returns a player's custom data. That player receives the entries whose keys start with {@code client/}. */
+    CustomData getPlayerData(long playerId);
+
+    /** Declares that the edit creates interchangeable {@code items}. */
+    void declareCreated(ItemStack items);
+
+    void declareDestroyed(ItemStack items);
+
+    /** Returns an item whose id no other item has ever had, and declares it as created. */
+    ItemStack createUniqueItem(int itemType);
+
+    /** Returns the worker's Unix time. It differs between workers and may step backward. */
+    long getWallClockMillis();
+
+    /** Returns whether the coordinates are inside the world. Using a position outside it rejects the edit. */
+    boolean isInsideWorld(int x, int y, int z);
+}

@@ -1,0 +1,137 @@
+package dev.wildhearth.game;
+
+import static dev.wildhearth.game.Payloads.createRule;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.game.AcceptTrade;
+import dev.wildhearth.protocol.game.ActionId;
+import dev.wildhearth.protocol.game.CancelTrade;
+import dev.wildhearth.protocol.game.OfferTrade;
+import dev.wildhearth.protocol.game.TradeOffer;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.PlayerRecord;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Trades between two consenting players. An offer records only the sender's consent, in the recipient's record. Items
+ * stay in the inventories until the accepting edit swaps them, so none can be left in an abandoned offer.
+ */
+final class TradeRules {
+    private static final String KEY_PREFIX = PlayerRecord.CLIENT_DATA_PREFIX + "trade/";
+    private static final Duration OFFER_LIFETIME = Duration.ofMinutes(5);
+    private static final int MAX_OFFERS_PER_RECIPIENT = 64;
+    private static final int MAX_STACKS_PER_SIDE = 16;
+
+    private TradeRules() {}
+
+    static void registerRules(GameRegistry registry) {
+        registry.addAction(
+                ActionId.OFFER_TRADE_VALUE,
+                createRule(
+                        OfferTrade.parser(),
+                        (action, resources) -> resources.addPlayer(action.getRecipientId()),
+                        TradeRules::offerTrade));
+        registry.addAction(
+                ActionId.ACCEPT_TRADE_VALUE,
+                createRule(
+                        AcceptTrade.parser(),
+                        (action, resources) -> resources.addPlayer(action.getSenderId()),
+                        TradeRules::acceptTrade));
+        registry.addAction(
+                ActionId.CANCEL_TRADE_VALUE,
+                createRule(
+                        CancelTrade.parser(),
+                        (action, resources) -> resources.addPlayer(action.getRecipientId()),
+                        TradeRules::cancelTrade));
+    }
+
+    private static void offerTrade(OfferTrade action, ActionTransaction transaction) {
+        long senderId = transaction.getActor().playerId();
+        if (action.getRecipientId() == senderId) {
+            throw new RejectionException("recipientId is the sender: recipientId=" + senderId);
+        }
+        if (toItemStacks(action.getOfferedList()).size()
+                        + toItemStacks(action.getRequestedList()).size()
+                == 0) {
+            throw new RejectionException("offer has no items");
+        }
+        CustomData offers = transaction.getPlayerData(action.getRecipientId());
+        TradeOffer offer = TradeOffer.newBuilder()
+                .setSenderId(senderId)
+                .setOfferId(transaction.getSequenceNumber())
+                .addAllOffered(copyKnownFields(action.getOfferedList()))
+                .addAllRequested(copyKnownFields(action.getRequestedList()))
+                .setExpirationUnixMillis(transaction.getWallClockMillis() + OFFER_LIFETIME.toMillis())
+                .build();
+        offers.setValue(KEY_PREFIX + senderId, offer.toByteArray());
+        List<String> keys = offers.listKeys(KEY_PREFIX);
+        if (keys.size() > MAX_OFFERS_PER_RECIPIENT) {
+            offers.removeValue(Collections.min(
+                    keys, Comparator.comparingLong(key -> readOffer(offers, key).getExpirationUnixMillis())));
+        }
+    }
+
+    private static void acceptTrade(AcceptTrade action, ActionTransaction transaction) {
+        CustomData offers = transaction.getPlayerData(transaction.getActor().playerId());
+        String key = KEY_PREFIX + action.getSenderId();
+        TradeOffer offer = readOffer(offers, key);
+        if (offer.getOfferId() != action.getOfferId()
+                || offer.getExpirationUnixMillis() < transaction.getWallClockMillis()) {
+            throw new RejectionException("offer was replaced or has expired: offerId=" + action.getOfferId());
+        }
+        offers.removeValue(key);
+        ContainerRules.swapItems(
+                transaction.getInventory(offer.getSenderId()),
+                toItemStacks(offer.getOfferedList()),
+                transaction.getActorInventory(),
+                toItemStacks(offer.getRequestedList()));
+    }
+
+    private static void cancelTrade(CancelTrade action, ActionTransaction transaction) {
+        long playerId = transaction.getActor().playerId();
+        if (playerId != action.getSenderId() && playerId != action.getRecipientId()) {
+            throw new RejectionException("player is not a party to the offer: playerId=" + playerId);
+        }
+        transaction.getPlayerData(action.getRecipientId()).removeValue(KEY_PREFIX + action.getSenderId());
+    }
+
+    private static TradeOffer readOffer(CustomData offers, String key) {
+        byte[] encodedOffer = offers.getValue(key);
+        if (encodedOffer.length == 0) {
+            throw new RejectionException("no such offer: key=" + key);
+        }
+        try {
+            return TradeOffer.parseFrom(encodedOffer);
+        } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException("stored offer is malformed: key=" + key, e);
+        }
+    }
+
+    /** Protobuf preserves unknown fields, which would let a sender store arbitrary bytes in the recipient's record. */
+    private static List<Items> copyKnownFields(List<Items> side) {
+        return side.stream()
+                .map(items -> Items.newBuilder()
+                        .setType(items.getType())
+                        .setCount(items.getCount())
+                        .setUniqueId(items.getUniqueId())
+                        .build())
+                .toList();
+    }
+
+    private static List<ItemStack> toItemStacks(List<Items> side) {
+        if (side.size() > MAX_STACKS_PER_SIDE) {
+            throw new RejectionException(
+                    "too many stacks: stackCount=" + side.size() + " maxStackCount=" + MAX_STACKS_PER_SIDE);
+        }
+        return side.stream().map(Payloads::toItemStack).toList();
+    }
+}
