@@ -25,6 +25,9 @@ public interface RecordFeed {
 
     void unfollowPartition(int partition);
 
+    /** Returns the highest committed position that a replica has reported, or -1 before the first report. */
+    long getLogPosition();
+
     /** Stops or resumes requesting records, so that a store that is behind buffers a bounded amount. */
     void setPaused(boolean isPaused);
 

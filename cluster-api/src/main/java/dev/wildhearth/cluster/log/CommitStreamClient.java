@@ -1,0 +1,184 @@
+package dev.wildhearth.cluster.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.CommitRequest.Fence;
+import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
+import dev.wildhearth.cluster.log.CommitRequest.UpdateFences;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each request until it is answered, and resends in each new epoch. The caller bounds its unanswered batches. */
+public final class CommitStreamClient implements CommitStream {
+    private static final Duration FENCE_INTERVAL = Duration.ofMillis(1);
+
+    /**
+     * A retirement waits one to two periods. Evicting a recent token would raise its bucket's floor above tokens whose
+     * fences are still in flight.
+     */
+    private static final Duration RETIREMENT_PERIOD = Duration.ofSeconds(1);
+
+    private final Listener listener;
+    private final LeaderConnection<CommitRequest> leader;
+    private final Pacer fencePacer;
+    private final EventLoop.Timer retirementTimer;
+    private final BitSet blockedPartitions = new BitSet();
+    private final List<Fence> unsentFences = new ArrayList<>();
+    private final List<Fence> unsentRetirements = new ArrayList<>();
+
+    /** Keyed by request number, which increases across sessions. */
+    private final Map<Long, UpdateFences> unansweredFences = new LinkedHashMap<>();
+
+    /** The stream's batches from sequence number {@code acceptedCount + 1}. */
+    private final Deque<SubmitBatch> unansweredBatches = new ArrayDeque<>();
+
+    private @Nullable SessionId sessionId;
+    private long streamNumber;
+    private long acceptedCount;
+    private long lastRequestNumber;
+
+    /** The length of the prefix of {@code unsentRetirements} that the next period sends. */
+    private int dueRetirementCount;
+
+    public CommitStreamClient(NodeContext context, Listener listener) {
+        this.listener = listener;
+        leader = new LeaderConnection<>(context, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
+        fencePacer = new Pacer(context.loop(), FENCE_INTERVAL, this::sendFences);
+        retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
+    }
+
+    @Override
+    public void startSession(SessionId sessionId) {
+        this.sessionId = sessionId;
+        unsentFences.clear();
+        unansweredFences.clear();
+        startStream();
+    }
+
+    @Override
+    public void fenceResource(ResourceId resourceId, FencingToken token) {
+        unsentFences.add(new Fence(resourceId, token));
+        fencePacer.requestRun();
+    }
+
+    @Override
+    public void retireFence(ResourceId resourceId, FencingToken token) {
+        unsentRetirements.add(new Fence(resourceId, token));
+    }
+
+    @Override
+    public void submitBatch(Batch batch) {
+        var header = new Submission.Header(getSessionId(), streamNumber, acceptedCount + unansweredBatches.size() + 1);
+        var request = new SubmitBatch(Submission.encode(header, batch));
+        unansweredBatches.add(request);
+        leader.send(request);
+    }
+
+    @Override
+    public boolean isPartitionBlocked(int partition) {
+        return blockedPartitions.get(partition);
+    }
+
+    public void close() {
+        retirementTimer.cancel();
+        leader.close();
+    }
+
+    private SessionId getSessionId() {
+        return requireNonNull(sessionId, "startSession must precede requests");
+    }
+
+    private void startStream() {
+        streamNumber++;
+        acceptedCount = 0;
+        unansweredBatches.clear();
+    }
+
+    private void sendFences() {
+        drainInGroups(unsentFences, fences -> sendUpdate(fences, List.of()));
+    }
+
+    private void sendRetirements() {
+        drainInGroups(unsentRetirements.subList(0, dueRetirementCount), fences -> sendUpdate(List.of(), fences));
+        dueRetirementCount = unsentRetirements.size();
+    }
+
+    private static void drainInGroups(List<Fence> fences, Consumer<List<Fence>> consumer) {
+        for (int startIndex = 0; startIndex < fences.size(); startIndex += UpdateFences.MAX_FENCE_COUNT) {
+            int endIndex = Math.min(fences.size(), startIndex + UpdateFences.MAX_FENCE_COUNT);
+            consumer.accept(List.copyOf(fences.subList(startIndex, endIndex)));
+        }
+        fences.clear();
+    }
+
+    private void sendUpdate(List<Fence> fences, List<Fence> retiredFences) {
+        var request = new UpdateFences(getSessionId(), ++lastRequestNumber, fences, retiredFences);
+        unansweredFences.put(request.requestNumber(), request);
+        leader.send(request);
+    }
+
+    private void resendRequests() {
+        unansweredFences.values().forEach(leader::send);
+        unansweredBatches.forEach(leader::send);
+    }
+
+    private void handleMessage(LeaderMessage message) {
+        if (message instanceof LeaderMessage.StreamStatus status) {
+            handleStreamStatus(status);
+        } else if (message instanceof LeaderMessage.FenceResults results) {
+            handleFenceResults(results);
+        } else if (message instanceof LeaderMessage.BlockedPartitions blocked) {
+            blockedPartitions.clear();
+            blocked.partitions().forEach(blockedPartitions::set);
+        }
+    }
+
+    private void handleStreamStatus(LeaderMessage.StreamStatus status) {
+        // Any callback may start another session.
+        while (isCurrentStream(status) && acceptedCount < status.acceptedCount()) {
+            unansweredBatches.removeFirst();
+            acceptedCount++;
+            listener.onBatchAccepted(status.position());
+        }
+        if (isCurrentStream(status) && status.refusalReason().isPresent()) {
+            startStream();
+            listener.onBatchRefused(status.refusalReason().get());
+        }
+    }
+
+    private boolean isCurrentStream(LeaderMessage.StreamStatus status) {
+        return status.sessionId().equals(sessionId) && status.streamNumber() == streamNumber;
+    }
+
+    private void handleFenceResults(LeaderMessage.FenceResults results) {
+        UpdateFences request = unansweredFences.remove(results.requestNumber());
+        if (request == null) {
+            return;
+        }
+        for (int index = 0;
+                index < request.fences().size() && request.sessionId().equals(sessionId);
+                index++) {
+            Fence fence = request.fences().get(index);
+            long minReadPosition = results.minReadPositions()[index];
+            if (minReadPosition == LeaderMessage.FenceResults.REFUSED) {
+                listener.onFenceRefused(fence.resourceId(), fence.token());
+            } else {
+                listener.onFenced(fence.resourceId(), fence.token(), minReadPosition);
+            }
+        }
+    }
+}

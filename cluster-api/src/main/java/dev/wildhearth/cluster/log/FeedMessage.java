@@ -1,0 +1,21 @@
+package dev.wildhearth.cluster.log;
+
+import java.util.List;
+
+/**
+ * New records of all the partitions that a store follows. An empty message is a heartbeat.
+ *
+ * @param followCount the number of this connection's {@link FeedRequest.Follow} requests that the message reflects
+ * @param position the replica's applied position: the watermark of every followed partition that is not lagging
+ * @param laggingPartitions partitions that have more records up to {@code position} than were sent
+ * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
+ */
+public record FeedMessage(
+        long followCount,
+        long position,
+        List<Slice> slices,
+        List<Integer> laggingPartitions,
+        List<Integer> truncatedPartitions) {
+    /** Consecutive records of one partition, in the format of {@link RecordCursor}. */
+    public record Slice(int partition, byte[] records) {}
+}

@@ -1,0 +1,152 @@
+package dev.wildhearth.cluster.log;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sends requests to the commit log's latest leader. It stays connected to every replica, and a new leader announces
+ * itself, so a failover costs neither a timeout nor a handshake.
+ */
+final class LeaderConnection<Q> {
+    private static final Duration CHECK_PERIOD = Duration.ofMillis(200);
+
+    /** Silence is counted in checks, so that a local pause does not count against the replica. */
+    private static final int SILENCE_TIMEOUT_CHECKS = 8;
+
+    /** Each attempt without an answer extends the timeout, up to this many checks, for slow handshakes. */
+    private static final int MAX_EXTRA_CHECKS = 12;
+
+    private final NodeContext context;
+    private final Protocol<Q, LeaderMessage> protocol;
+    private final Runnable onEpochStarted;
+    private final Consumer<LeaderMessage> onLeaderMessage;
+    private final Map<NodeId, ReplicaLink> links = new TreeMap<>();
+    private EventLoop.Timer checkTimer;
+    private @Nullable ReplicaLink leaderLink;
+    private long epoch;
+
+    /** {@code onEpochStarted} must resend all unanswered requests. */
+    LeaderConnection(
+            NodeContext context,
+            Protocol<Q, LeaderMessage> protocol,
+            Runnable onEpochStarted,
+            Consumer<LeaderMessage> onLeaderMessage) {
+        this.context = context;
+        this.protocol = protocol;
+        this.onEpochStarted = onEpochStarted;
+        this.onLeaderMessage = onLeaderMessage;
+        checkTimer = context.loop().schedule(Duration.ZERO, this::checkLinks);
+    }
+
+    /** Sends {@code request}, or drops it while no leader is known. */
+    void send(Q request) {
+        if (leaderLink != null) {
+            requireNonNull(leaderLink.connection).send(request);
+        }
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    Optional<NodeId> findLeader() {
+        return Optional.ofNullable(leaderLink).map(link -> link.replica);
+    }
+
+    /** Returns the other replicas whose connections have delivered a recent heartbeat. */
+    List<NodeId> listResponsiveFollowers() {
+        return links.values().stream()
+                .filter(link -> !link.equals(leaderLink)
+                        && link.hasAnswered
+                        && link.silentCheckCount <= SILENCE_TIMEOUT_CHECKS / 2)
+                .map(link -> link.replica)
+                .toList();
+    }
+
+    void close() {
+        checkTimer.cancel();
+        links.values().forEach(ReplicaLink::disconnect);
+    }
+
+    private void checkLinks() {
+        List<NodeId> replicas = context.topology().getNodes(Role.COMMITLOG);
+        replicas.forEach(replica -> links.computeIfAbsent(replica, ReplicaLink::new));
+        links.values().forEach(ReplicaLink::checkSilence);
+        // A replica that left the topology may lead until its removal commits, so its connection is kept while open.
+        links.values().removeIf(link -> link.connection == null && !replicas.contains(link.replica));
+        links.values().forEach(ReplicaLink::ensureConnected);
+        checkTimer = context.loop().schedule(CHECK_PERIOD, this::checkLinks);
+    }
+
+    private final class ReplicaLink implements ConnectionHandler<LeaderMessage> {
+        private final NodeId replica;
+        private @Nullable Connection<Q> connection;
+        private int silentCheckCount;
+        private int timeoutCount;
+        private boolean hasAnswered;
+
+        ReplicaLink(NodeId replica) {
+            this.replica = replica;
+        }
+
+        @Override
+        public void onMessage(LeaderMessage message) {
+            silentCheckCount = 0;
+            timeoutCount = 0;
+            hasAnswered = true;
+            if (message instanceof LeaderMessage.EpochStarted started) {
+                if (started.epoch() > epoch || (started.epoch() == epoch && leaderLink == null)) {
+                    epoch = started.epoch();
+                    leaderLink = this;
+                    onEpochStarted.run();
+                }
+            } else if (equals(leaderLink)) {
+                onLeaderMessage.accept(message);
+            }
+        }
+
+        @Override
+        public void onClose() {
+            connection = null;
+            hasAnswered = false;
+            if (equals(leaderLink)) {
+                leaderLink = null;
+            }
+        }
+
+        void ensureConnected() {
+            if (connection == null) {
+                silentCheckCount = 0;
+                connection = context.network().connect(replica, protocol, this);
+            }
+        }
+
+        void checkSilence() {
+            if (++silentCheckCount > SILENCE_TIMEOUT_CHECKS + Math.min(timeoutCount, MAX_EXTRA_CHECKS)) {
+                timeoutCount++;
+                disconnect();
+            }
+        }
+
+        void disconnect() {
+            if (connection != null) {
+                connection.close();
+                onClose();
+            }
+        }
+    }
+}

@@ -1,0 +1,67 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.runtime.Idempotent;
+import java.util.List;
+import java.util.Optional;
+
+/** A replica's message to a client of the leader. All but {@link Heartbeat} report committed state. */
+public sealed interface LeaderMessage extends Idempotent {
+    /** Sent by every replica, so that a client notices a broken connection before it needs it. */
+    @Tag(0)
+    record Heartbeat() implements LeaderMessage {}
+
+    /**
+     * The sender now accepts requests, and may have dropped earlier ones. The replica that announced the highest
+     * {@code epoch} is the latest leader.
+     */
+    @Tag(1)
+    record EpochStarted(long epoch) implements LeaderMessage {}
+
+    /**
+     * The cumulative answer to a session's latest stream.
+     *
+     * @param acceptedCount batches with sequence numbers from 1 to this value were accepted
+     * @param position the position of the last accepted batch
+     * @param refusalReason present if the next batch was refused, which closed the stream
+     */
+    @Tag(2)
+    record StreamStatus(
+            SessionId sessionId, long streamNumber, long acceptedCount, long position, Optional<String> refusalReason)
+            implements LeaderMessage {
+        public StreamStatus withAcceptedBatch(long batchPosition) {
+            return new StreamStatus(sessionId, streamNumber, acceptedCount + 1, batchPosition, Optional.empty());
+        }
+
+        public StreamStatus withRefusal(String reason) {
+            return new StreamStatus(sessionId, streamNumber, acceptedCount, position, Optional.of(reason));
+        }
+    }
+
+    /** For each requested fence in order, its minimum read position or {@link #REFUSED}. */
+    @Tag(3)
+    record FenceResults(long requestNumber, long[] minReadPositions) implements LeaderMessage {
+        public static final long REFUSED = -1;
+    }
+
+    /** Replaces the set of partitions whose new edits must wait. */
+    @Tag(4)
+    record BlockedPartitions(List<Integer> partitions) implements LeaderMessage {}
+
+    /** Replaces the partition map. */
+    @Tag(5)
+    record MapChanged(PartitionMap partitionMap) implements LeaderMessage {}
+
+    /** Lets a store detect that the replica that feeds it is behind the leader. */
+    @Tag(6)
+    record LeaderPosition(long position) implements LeaderMessage {}
+
+    /** Answers {@link LogAdminRequest.AppendMarker}. */
+    @Tag(7)
+    record MarkerAppended(long requestId, long position) implements LeaderMessage {}
+
+    /** Answers {@link LogAdminRequest.FetchStatus}. */
+    @Tag(8)
+    record StatusFetched(long requestId, LogStatus status) implements LeaderMessage {}
+}

@@ -1,0 +1,62 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.NodeContext;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** An administrator's connection to the commit log. It retries each request until it is answered or closed. */
+public final class LogAdminClient {
+    private record PendingRequest(LogAdminRequest request, Consumer<LeaderMessage> callback) {}
+
+    private final RandomGenerator random;
+    private final LeaderConnection<LogAdminRequest> leader;
+    private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+
+    public LogAdminClient(NodeContext context) {
+        random = context.random();
+        leader = new LeaderConnection<>(context, LogProtocols.ADMIN, this::resendRequests, this::handleMessage);
+    }
+
+    /**
+     * Appends a marker after every batch accepted so far, and passes its position to {@code callback}. A leader change
+     * may append a second marker.
+     */
+    public void appendMarker(LongConsumer callback) {
+        sendRequest(
+                new LogAdminRequest.AppendMarker(random.nextLong()),
+                answer -> callback.accept(((LeaderMessage.MarkerAppended) answer).position()));
+    }
+
+    public void fetchStatus(Consumer<LogStatus> callback) {
+        sendRequest(
+                new LogAdminRequest.FetchStatus(random.nextLong()),
+                answer -> callback.accept(((LeaderMessage.StatusFetched) answer).status()));
+    }
+
+    public void close() {
+        leader.close();
+    }
+
+    private void sendRequest(LogAdminRequest request, Consumer<LeaderMessage> callback) {
+        pendingRequests.put(request.requestId(), new PendingRequest(request, callback));
+        leader.send(request);
+    }
+
+    private void resendRequests() {
+        pendingRequests.values().forEach(pending -> leader.send(pending.request()));
+    }
+
+    private void handleMessage(LeaderMessage message) {
+        PendingRequest pending = switch (message) {
+            case LeaderMessage.MarkerAppended answer -> pendingRequests.remove(answer.requestId());
+            case LeaderMessage.StatusFetched answer -> pendingRequests.remove(answer.requestId());
+            default -> null;
+        };
+        if (pending != null) {
+            pending.callback().accept(message);
+        }
+    }
+}

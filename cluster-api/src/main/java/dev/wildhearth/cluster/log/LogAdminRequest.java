@@ -1,0 +1,16 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.codec.Tag;
+
+/** An administrator's request to the leader. The answer repeats the random {@code requestId}. */
+public sealed interface LogAdminRequest {
+    long requestId();
+
+    /** Appends a marker to every partition. */
+    @Tag(0)
+    record AppendMarker(long requestId) implements LogAdminRequest {}
+
+    /** Reads a {@link LogStatus} that includes every batch accepted before the request. */
+    @Tag(1)
+    record FetchStatus(long requestId) implements LogAdminRequest {}
+}

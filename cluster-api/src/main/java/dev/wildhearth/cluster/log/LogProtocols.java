@@ -1,0 +1,34 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+
+/** The commit log's wire protocols. Every replica accepts them all, but only the feed is answered by followers. */
+public final class LogProtocols {
+    public static final Protocol<CommitRequest, LeaderMessage> COMMIT =
+            Protocol.of("log-commit", 1, CommitRequest.class, LeaderMessage.class, Role.WORKER);
+
+    public static final Protocol<FeedRequest, FeedMessage> FEED =
+            Protocol.of("log-feed", 1, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
+
+    public static final Protocol<ProgressReport, LeaderMessage> PROGRESS =
+            Protocol.of("log-progress", 1, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
+
+    public static final Protocol<NoRequest, LeaderMessage> PARTITIONS = Protocol.of(
+            "log-partitions",
+            1,
+            NoRequest.class,
+            LeaderMessage.class,
+            Role.WORKER,
+            Role.GATEWAY,
+            Role.CHUNKSTORE,
+            Role.ADMIN);
+
+    public static final Protocol<LogAdminRequest, LeaderMessage> ADMIN =
+            Protocol.of("log-admin", 1, LogAdminRequest.class, LeaderMessage.class, Role.ADMIN);
+
+    /** The request type of a protocol whose clients only listen. */
+    public record NoRequest() {}
+
+    private LogProtocols() {}
+}

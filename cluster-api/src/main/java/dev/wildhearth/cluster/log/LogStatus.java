@@ -1,0 +1,33 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.NodeId;
+import java.util.List;
+
+/**
+ * The leader's view of the storage tier.
+ *
+ * @param retainedBytes size of the accepted records that the log still holds for stores
+ * @param underReplicatedPartitionCount partitions that have fewer complete serving copies than they should
+ */
+public record LogStatus(
+        long position,
+        long retainedBytes,
+        long retentionBudgetBytes,
+        int fenceEntryCount,
+        int underReplicatedPartitionCount,
+        List<Integer> blockedPartitions,
+        PartitionMap partitionMap,
+        List<Store> stores) {
+    /**
+     * One chunk store's progress.
+     *
+     * @param copyCount partitions that it serves or joins
+     * @param completeCopyCount those that it has confirmed and can bring up to date from the log
+     * @param flushedPosition the lowest flushed position of its complete copies, or 0 if it has none
+     */
+    public record Store(NodeId nodeId, boolean isLive, int copyCount, int completeCopyCount, long flushedPosition) {}
+
+    public boolean isFullyReplicated() {
+        return underReplicatedPartitionCount == 0;
+    }
+}

@@ -1,0 +1,48 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Receives the partition map from the leader, and keeps the last one while there is no leader. */
+public final class PartitionViewClient implements PartitionView {
+    private final LeaderConnection<LogProtocols.NoRequest> leader;
+    private final List<Runnable> listeners = new ArrayList<>();
+    private List<PartitionMap.Assignment> assignments = List.of();
+
+    public PartitionViewClient(NodeContext context) {
+        leader = new LeaderConnection<>(context, LogProtocols.PARTITIONS, () -> {}, this::handleMessage);
+    }
+
+    @Override
+    public List<NodeId> getServingStores(int partition) {
+        return getAssignment(partition).servingStores();
+    }
+
+    @Override
+    public List<NodeId> getJoiningStores(int partition) {
+        return getAssignment(partition).getJoiningStores();
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void close() {
+        leader.close();
+    }
+
+    private PartitionMap.Assignment getAssignment(int partition) {
+        return assignments.isEmpty() ? PartitionMap.Assignment.EMPTY : assignments.get(partition);
+    }
+
+    private void handleMessage(LeaderMessage message) {
+        if (message instanceof LeaderMessage.MapChanged(PartitionMap map)
+                && !map.assignments().equals(assignments)) {
+            assignments = map.assignments();
+            List.copyOf(listeners).forEach(Runnable::run);
+        }
+    }
+}

@@ -1,0 +1,24 @@
+package dev.wildhearth.cluster.log;
+
+import java.util.List;
+
+/**
+ * The state of all of a store's copies. It replaces the store's earlier reports, so a restarted store withdraws
+ * whatever it no longer has.
+ *
+ * @param epoch the leader ignores a report of another epoch, which a later report may have overtaken
+ */
+public record ProgressReport(long epoch, List<Entry> entries) {
+    /** What a store says about one copy. */
+    public enum Kind {
+        /** The copy is complete and durable up to the entry's position. */
+        FLUSHED,
+        /** The store is about to copy from a peer, so it needs no record that all peers have flushed. */
+        COPY_STARTED,
+        /** The store still has no complete copy. */
+        COPYING
+    }
+
+    /** One copy. {@code position} is 0 unless {@code kind} is {@code FLUSHED}. */
+    public record Entry(int partition, Kind kind, long position) {}
+}

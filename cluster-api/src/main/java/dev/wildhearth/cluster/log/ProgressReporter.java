@@ -1,0 +1,71 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Pacer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Sends a store's progress to the leader, after changes and periodically as its sign of liveness. */
+final class ProgressReporter {
+    private static final Duration MIN_REPORT_INTERVAL = Duration.ofMillis(100);
+    private static final Duration MAX_REPORT_INTERVAL = Duration.ofMillis(500);
+
+    private final Map<Integer, ProgressReport.Entry> entriesByPartition = new TreeMap<>();
+    private final LeaderConnection<ProgressReport> leader;
+    private final Pacer pacer;
+    private final EventLoop.Timer timer;
+    private long leaderPosition = -1;
+
+    ProgressReporter(NodeContext context) {
+        leader = new LeaderConnection<>(context, LogProtocols.PROGRESS, this::sendReport, this::handleMessage);
+        pacer = new Pacer(context.loop(), MIN_REPORT_INTERVAL, this::sendReport);
+        timer = context.loop().scheduleRepeating(MAX_REPORT_INTERVAL, pacer::requestRun);
+    }
+
+    void putEntry(int partition, ProgressReport.Kind kind, long position) {
+        entriesByPartition.put(partition, new ProgressReport.Entry(partition, kind, position));
+        pacer.requestRun();
+    }
+
+    /** Stops confirming a copy that the store may delete, so that it cannot count if the partition returns. */
+    void withdrawFlushedEntry(int partition) {
+        entriesByPartition.computeIfPresent(
+                partition, (_, entry) -> entry.kind() == ProgressReport.Kind.FLUSHED ? null : entry);
+        pacer.requestRun();
+    }
+
+    long getLeaderPosition() {
+        return leaderPosition;
+    }
+
+    Optional<NodeId> findLeader() {
+        return leader.findLeader();
+    }
+
+    List<NodeId> listResponsiveFollowers() {
+        return leader.listResponsiveFollowers();
+    }
+
+    void close() {
+        timer.cancel();
+        leader.close();
+    }
+
+    private void sendReport() {
+        leader.send(new ProgressReport(leader.getEpoch(), List.copyOf(entriesByPartition.values())));
+        entriesByPartition.replaceAll((partition, entry) -> entry.kind() == ProgressReport.Kind.COPY_STARTED
+                ? new ProgressReport.Entry(partition, ProgressReport.Kind.COPYING, 0)
+                : entry);
+    }
+
+    private void handleMessage(LeaderMessage message) {
+        if (message instanceof LeaderMessage.LeaderPosition(long position)) {
+            leaderPosition = position;
+        }
+    }
+}

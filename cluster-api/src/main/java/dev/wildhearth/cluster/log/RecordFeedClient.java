@@ -1,0 +1,228 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.FailoverConnection;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/** Follows partitions at one replica, preferably a follower, and leaves a replica that is silent or behind. */
+public final class RecordFeedClient implements RecordFeed {
+    private static final int WINDOW_BYTES = 4 << 20;
+    private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(300);
+    private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
+    private static final int MAX_LAGGING_CHECK_COUNT = 2;
+
+    /** A store stays at the leader for this long, so that moving to a follower does not prolong a failover. */
+    private static final int MAX_LEADER_CHECK_COUNT = 50;
+
+    private static final class Subscription {
+        final int partition;
+
+        /** All events up to this position have been delivered. */
+        long position;
+
+        /** Messages with a lower follow count predate this subscription. */
+        long followNumber;
+
+        boolean hasWatermark;
+        boolean isCancelled;
+
+        Subscription(int partition, long position) {
+            this.partition = partition;
+            this.position = position;
+        }
+
+        boolean isServedBy(FeedMessage message) {
+            return !isCancelled && followNumber <= message.followCount();
+        }
+    }
+
+    private final NodeContext context;
+    private final Listener listener;
+    private final ProgressReporter reporter;
+    private final FailoverConnection<FeedRequest, FeedMessage> feed;
+    private final EventLoop.Timer checkTimer;
+    private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+    private boolean isPaused;
+    private long highestReplicaPosition = -1;
+    private long previousLeaderPosition;
+    private int leaderCheckCount;
+
+    // State of the current connection.
+    private @Nullable NodeId replica;
+    private OptionalLong replicaPosition = OptionalLong.empty();
+    private long followCount;
+    private long ungrantedBytes;
+    private int laggingCheckCount;
+
+    public RecordFeedClient(NodeContext context, Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        reporter = new ProgressReporter(context);
+        feed = new FailoverConnection<>(
+                context, LogProtocols.FEED, this::listReplicas, SILENCE_TIMEOUT, new FeedHandler());
+        checkTimer = context.loop().scheduleRepeating(CHECK_PERIOD, this::checkReplica);
+    }
+
+    @Override
+    public void followPartition(int partition, long position) {
+        cancelSubscription(partition);
+        var subscription = new Subscription(partition, position);
+        subscriptions.put(partition, subscription);
+        sendFollow(subscription);
+    }
+
+    @Override
+    public void unfollowPartition(int partition) {
+        cancelSubscription(partition);
+        feed.send(new FeedRequest.Unfollow(partition));
+        reporter.withdrawFlushedEntry(partition);
+    }
+
+    @Override
+    public long getLogPosition() {
+        return Math.max(highestReplicaPosition, reporter.getLeaderPosition());
+    }
+
+    @Override
+    public void setPaused(boolean isPaused) {
+        this.isPaused = isPaused;
+        grantCredit();
+    }
+
+    @Override
+    public void reportFlushed(int partition, long position) {
+        reporter.putEntry(partition, ProgressReport.Kind.FLUSHED, position);
+    }
+
+    @Override
+    public void reportLost(int partition) {
+        reporter.putEntry(partition, ProgressReport.Kind.COPY_STARTED, 0);
+    }
+
+    public void close() {
+        checkTimer.cancel();
+        feed.close();
+        reporter.close();
+    }
+
+    /** Returns the replicas in an order that differs between stores. */
+    private List<NodeId> listReplicas() {
+        List<NodeId> replicas = new ArrayList<>(context.topology().getNodes(Role.COMMITLOG));
+        Collections.rotate(replicas, -context.nodeId().index());
+        return replicas;
+    }
+
+    private void cancelSubscription(int partition) {
+        Subscription subscription = subscriptions.remove(partition);
+        if (subscription != null) {
+            subscription.isCancelled = true;
+        }
+    }
+
+    private void sendFollow(Subscription subscription) {
+        subscription.followNumber = ++followCount;
+        feed.send(new FeedRequest.Follow(subscription.partition, subscription.position));
+    }
+
+    private void grantCredit() {
+        if (!isPaused && ungrantedBytes >= WINDOW_BYTES / 8) {
+            feed.send(new FeedRequest.AddCredit(ungrantedBytes));
+            ungrantedBytes = 0;
+        }
+    }
+
+    /** A follower that is partitioned from the leader, or has a slow disk, still sends heartbeats. */
+    private void checkReplica() {
+        boolean isLagging = replicaPosition.isPresent() && replicaPosition.getAsLong() < previousLeaderPosition;
+        previousLeaderPosition = reporter.getLeaderPosition();
+        laggingCheckCount = isLagging ? laggingCheckCount + 1 : 0;
+        boolean isFedByLeader =
+                reporter.findLeader().filter(leader -> leader.equals(replica)).isPresent();
+        leaderCheckCount = isFedByLeader ? leaderCheckCount + 1 : 0;
+        if (leaderCheckCount >= MAX_LEADER_CHECK_COUNT) {
+            switchToFollower();
+        } else if (!isFedByLeader && laggingCheckCount >= MAX_LAGGING_CHECK_COUNT) {
+            feed.switchPeer(Optional.empty());
+        }
+    }
+
+    private void switchToFollower() {
+        leaderCheckCount = 0;
+        List<NodeId> followers = reporter.listResponsiveFollowers();
+        if (!followers.isEmpty()) {
+            feed.switchPeer(Optional.of(followers.get(context.random().nextInt(followers.size()))));
+        }
+    }
+
+    private void deliverSlice(FeedMessage message, FeedMessage.Slice slice) {
+        Subscription subscription = subscriptions.get(slice.partition());
+        var cursor = new RecordCursor(slice.records(), slice.records().length);
+        // Any callback may cancel the subscription.
+        while (subscription != null && subscription.isServedBy(message) && cursor.readNext()) {
+            subscription.position = cursor.getPosition();
+            subscription.hasWatermark = false;
+            cursor.deliverRecord(slice.partition(), listener);
+        }
+    }
+
+    private void deliverTruncation(FeedMessage message, int partition) {
+        Subscription subscription = subscriptions.get(partition);
+        if (subscription != null && subscription.isServedBy(message)) {
+            cancelSubscription(partition);
+            reportLost(partition);
+            listener.onTruncated(partition);
+        }
+    }
+
+    private void deliverWatermarks(FeedMessage message) {
+        var laggingPartitions = new BitSet();
+        message.laggingPartitions().forEach(laggingPartitions::set);
+        for (Subscription subscription : new ArrayList<>(subscriptions.values())) {
+            long watermark = laggingPartitions.get(subscription.partition)
+                    ? subscription.position
+                    : Math.max(subscription.position, message.position());
+            if (subscription.isServedBy(message) && (watermark > subscription.position || !subscription.hasWatermark)) {
+                subscription.position = watermark;
+                subscription.hasWatermark = true;
+                listener.onWatermark(subscription.partition, watermark);
+            }
+        }
+    }
+
+    private final class FeedHandler implements FailoverConnection.Listener<FeedMessage> {
+        @Override
+        public void onConnect(NodeId peer) {
+            replica = peer;
+            replicaPosition = OptionalLong.empty();
+            followCount = 0;
+            ungrantedBytes = WINDOW_BYTES;
+            subscriptions.values().forEach(RecordFeedClient.this::sendFollow);
+            grantCredit();
+        }
+
+        @Override
+        public void onMessage(FeedMessage message) {
+            replicaPosition = OptionalLong.of(message.position());
+            highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
+            for (FeedMessage.Slice slice : message.slices()) {
+                ungrantedBytes += slice.records().length;
+                deliverSlice(message, slice);
+            }
+            message.truncatedPartitions().forEach(partition -> deliverTruncation(message, partition));
+            deliverWatermarks(message);
+            grantCredit();
+        }
+    }
+}

@@ -1,0 +1,82 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.LogAdminRequest;
+import dev.wildhearth.cluster.log.LogStatus;
+import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** Appends markers and reports the status of the storage tier. */
+final class AdminService extends LeaderService<LogAdminRequest> {
+    private final Topology topology;
+    private final StoreLiveness liveness;
+
+    AdminService(Leadership leadership, LogStateMachine state, Topology topology, StoreLiveness liveness) {
+        super(leadership, state);
+        this.topology = topology;
+        this.liveness = liveness;
+    }
+
+    @Override
+    void handleRequest(Connection<LeaderMessage> connection, LogAdminRequest request) {
+        switch (request) {
+            case LogAdminRequest.AppendMarker(long requestId) ->
+                leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.AppendMarker(requestId)));
+            case LogAdminRequest.FetchStatus(long requestId) ->
+                leadership.confirmLeadership(
+                        () -> connection.send(new LeaderMessage.StatusFetched(requestId, createStatus())));
+        }
+    }
+
+    int countUnderReplicatedPartitions() {
+        int expectedCount = Math.clamp(topology.getNodes(Role.CHUNKSTORE).size(), 1, PartitionMap.COPY_COUNT);
+        return (int) state.getPartitions()
+                .streamPartitions()
+                .filter(partition -> partition.countCompleteServingCopies()
+                        < Math.max(
+                                expectedCount,
+                                partition.getAssignment().servingStores().size()))
+                .count();
+    }
+
+    private LogStatus createStatus() {
+        PartitionTable partitions = state.getPartitions();
+        Map<NodeId, List<Partition>> partitionsByStore = new TreeMap<>();
+        topology.getNodes(Role.CHUNKSTORE).forEach(store -> partitionsByStore.put(store, new ArrayList<>()));
+        for (Partition partition : partitions.streamPartitions().toList()) {
+            for (Partition.Copy copy : partition.getCopies()) {
+                partitionsByStore
+                        .computeIfAbsent(copy.store(), _ -> new ArrayList<>())
+                        .add(partition);
+            }
+        }
+        return new LogStatus(
+                partitions.getPosition(),
+                partitions.getRetainedBytes(),
+                partitions.getBudgetBytes(),
+                state.getFenceEntryCount(),
+                countUnderReplicatedPartitions(),
+                partitions.listBlockedPartitions(),
+                partitions.getMap(),
+                partitionsByStore.entrySet().stream()
+                        .map(entry -> createStoreStatus(entry.getKey(), entry.getValue()))
+                        .toList());
+    }
+
+    private LogStatus.Store createStoreStatus(NodeId store, List<Partition> partitions) {
+        long[] positions = partitions.stream()
+                .filter(partition -> partition.isComplete(partition.getCopy(store)))
+                .mapToLong(partition -> partition.getCopy(store).position())
+                .toArray();
+        long flushedPosition = Arrays.stream(positions).min().orElse(0);
+        return new LogStatus.Store(store, liveness.isLive(store), partitions.size(), positions.length, flushedPosition);
+    }
+}

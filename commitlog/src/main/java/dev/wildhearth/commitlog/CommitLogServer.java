@@ -1,0 +1,197 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.LogProtocols;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.consensus.Replica;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** One commit log replica: it connects the state machine to consensus, the network services and the timers. */
+public final class CommitLogServer implements Server {
+    private static final Duration MAINTENANCE_PERIOD = Duration.ofMillis(50);
+    private static final Duration PLANNING_PERIOD = Duration.ofMillis(500);
+
+    private final PlacementView placement;
+    private final LogMetrics metrics;
+    private final LogStateMachine state;
+    private final Replica replica;
+    private final Leadership leadership;
+    private final StoreLiveness liveness;
+    private final PartitionController controller;
+    private final FeedService feedService;
+    private final CommitService commitService;
+    private final ProgressService progressService;
+    private final PartitionMapService mapService;
+    private final AdminService adminService;
+    private final List<LeaderService<?>> leaderServices;
+    private final List<EventLoop.Timer> timers;
+
+    /** Starts a replica. {@code placement} tells it which sessions have ended. */
+    public CommitLogServer(
+            NodeContext context,
+            WorldSettings world,
+            CommitLogSettings settings,
+            Replica.Factory replicaFactory,
+            PlacementView placement) {
+        this(context, world, settings, replicaFactory, placement, GuardPolicy.STRICT);
+    }
+
+    /** Starts a replica whose fence check a test has replaced. */
+    public CommitLogServer(
+            NodeContext context,
+            WorldSettings world,
+            CommitLogSettings settings,
+            Replica.Factory replicaFactory,
+            PlacementView placement,
+            GuardPolicy guardPolicy) {
+        this.placement = placement;
+        metrics = new LogMetrics(context.metrics());
+        state = new LogStateMachine(world, guardPolicy, new CommandListener());
+        replica = replicaFactory.startReplica(state, new TermListener());
+        leadership = new Leadership(replica, settings.retentionBudgetBytes());
+        liveness = new StoreLiveness(context.topology(), settings.storeReplacementTimeout());
+        controller = new PartitionController(
+                leadership, state.getPartitions(), context.topology(), liveness, settings.maxConcurrentMoves());
+        feedService = new FeedService(context, replica, state.getPartitions());
+        commitService = new CommitService(leadership, state);
+        progressService = new ProgressService(leadership, state, liveness);
+        mapService = new PartitionMapService(leadership, state);
+        adminService = new AdminService(leadership, state, context.topology(), liveness);
+        leaderServices = List.of(commitService, progressService, mapService, adminService);
+
+        context.network().listen(LogProtocols.FEED, feedService::acceptConnection);
+        context.network().listen(LogProtocols.COMMIT, commitService::acceptConnection);
+        context.network().listen(LogProtocols.PROGRESS, progressService::acceptConnection);
+        context.network().listen(LogProtocols.PARTITIONS, mapService::acceptConnection);
+        context.network().listen(LogProtocols.ADMIN, adminService::acceptConnection);
+        timers = List.of(
+                context.loop().scheduleRepeating(MAINTENANCE_PERIOD, this::runMaintenance),
+                context.loop().scheduleRepeating(PLANNING_PERIOD, this::runPlanning));
+    }
+
+    @Override
+    public State getState() {
+        return replica.getState();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return leadership.isLeader();
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        timers.forEach(EventLoop.Timer::cancel);
+        replica.stop(onStopped);
+    }
+
+    private void runMaintenance() {
+        feedService.sendHeartbeats();
+        if (leadership.isLeader()) {
+            progressService.proposeProgress();
+            progressService.publishPosition();
+            publishChanges();
+            evictEndedSessions();
+        }
+    }
+
+    private void runPlanning() {
+        leaderServices.forEach(service -> service.broadcastMessage(new LeaderMessage.Heartbeat()));
+        if (leadership.isAccepting()) {
+            liveness.advanceTime(PLANNING_PERIOD);
+            progressService.withdrawSilentStores();
+            controller.proposeChanges();
+        }
+        if (leadership.isLeader()) {
+            updateGauges();
+        }
+    }
+
+    private void updateGauges() {
+        metrics.setGauges(
+                state.getFenceEntryCount(),
+                state.getPartitions().getRetainedBytes(),
+                adminService.countUnderReplicatedPartitions());
+    }
+
+    private void publishChanges() {
+        commitService.publishBlockedPartitions();
+        mapService.publishMap();
+    }
+
+    private void evictEndedSessions() {
+        List<SessionId> endedSessions = state.getSessions()
+                .streamOpenSessions()
+                .filter(placement::hasSessionEnded)
+                .toList();
+        if (!endedSessions.isEmpty()) {
+            leadership.proposeCommand(new LogCommand.EndSessions(endedSessions));
+        }
+        if (state.getSessions().isSweepPending()) {
+            leadership.proposeCommand(new LogCommand.SweepFences());
+        }
+    }
+
+    private final class TermListener implements Replica.LeadershipListener {
+        @Override
+        public void onLeadershipGained() {
+            progressService.clearReports();
+            controller.onLeadershipGained();
+            leadership.onLeadershipGained();
+            updateGauges();
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            leadership.onLeadershipLost();
+            metrics.setGauges(0, 0, 0);
+        }
+    }
+
+    private final class CommandListener implements LogStateMachine.Listener {
+        @Override
+        public void onEpochStarted() {
+            leadership.onEpochStarted();
+            if (leadership.isAccepting()) {
+                publishChanges();
+                leaderServices.forEach(LeaderService::broadcastEpoch);
+            }
+        }
+
+        @Override
+        public void onSessionAnswered(SessionId sessionId, LeaderMessage answer) {
+            if (leadership.isLeader()) {
+                commitService.sendAnswer(sessionId, answer);
+            }
+        }
+
+        @Override
+        public void onBatchAccepted(int byteCount) {
+            feedService.requestSend();
+            if (leadership.isLeader()) {
+                metrics.countAcceptedBatch(byteCount);
+            }
+        }
+
+        @Override
+        public void onStaleWriteRejected() {
+            if (leadership.isLeader()) {
+                metrics.countStaleWrite();
+            }
+        }
+
+        @Override
+        public void onMarkerAppended(long requestId, long position) {
+            feedService.requestSend();
+            if (leadership.isLeader()) {
+                adminService.broadcastMessage(new LeaderMessage.MarkerAppended(requestId, position));
+            }
+        }
+    }
+}

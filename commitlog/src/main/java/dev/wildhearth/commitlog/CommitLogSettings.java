@@ -1,0 +1,24 @@
+package dev.wildhearth.commitlog;
+
+import java.time.Duration;
+
+/**
+ * Settings of a commit log replica. Only the leader's take effect, and it replicates those that decide a verdict.
+ *
+ * @param retentionBudgetBytes memory for records that stores have not flushed
+ * @param storeReplacementTimeout how long a store may be silent before its copies are rebuilt on other stores
+ * @param maxConcurrentMoves how many partitions may have a joining copy at once
+ */
+public record CommitLogSettings(long retentionBudgetBytes, Duration storeReplacementTimeout, int maxConcurrentMoves) {
+    /** A quarter of the heap leaves room to receive and restore a snapshot, which contains the retained records. */
+    public static final CommitLogSettings DEFAULTS =
+            new CommitLogSettings(Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30), Duration.ofMinutes(5), 32);
+
+    public CommitLogSettings {
+        if (retentionBudgetBytes < 64 << 10 || storeReplacementTimeout.toSeconds() < 3 || maxConcurrentMoves < 1) {
+            throw new IllegalArgumentException(
+                    "retentionBudgetBytes must be at least 64 KiB, storeReplacementTimeout at least 3 s, and maxConcurrentMoves positive: retentionBudgetBytes=%d storeReplacementTimeout=%s maxConcurrentMoves=%d"
+                            .formatted(retentionBudgetBytes, storeReplacementTimeout, maxConcurrentMoves));
+        }
+    }
+}

@@ -1,0 +1,101 @@
+package dev.wildhearth.commitlog;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.CommitRequest;
+import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.Submission;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.runtime.Connection;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Proposes workers' requests, routes the answers, and tells workers which partitions are blocked. */
+final class CommitService extends LeaderService<CommitRequest> {
+    private static final Logger LOGGER = LoggerFactory.getLogger(CommitService.class);
+
+    /** Answers go to all of a session's connections, since a request can arrive late on one that was abandoned. */
+    private final Map<SessionId, List<Connection<LeaderMessage>>> connectionsBySession = new HashMap<>();
+
+    private final Map<Connection<LeaderMessage>, SessionId> sessionsByConnection = new HashMap<>();
+    private List<Integer> blockedPartitions = List.of();
+
+    CommitService(Leadership leadership, LogStateMachine state) {
+        super(leadership, state);
+    }
+
+    @Override
+    void handleRequest(Connection<LeaderMessage> connection, CommitRequest request) {
+        switch (request) {
+            case CommitRequest.SubmitBatch(byte[] submission) -> handleSubmission(connection, submission);
+            case CommitRequest.UpdateFences update -> {
+                bindSession(connection, update.sessionId());
+                leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.UpdateFences(update)));
+            }
+        }
+    }
+
+    @Override
+    Optional<LeaderMessage> getInitialMessage() {
+        return Optional.of(new LeaderMessage.BlockedPartitions(blockedPartitions));
+    }
+
+    @Override
+    void onDisconnect(Connection<LeaderMessage> connection) {
+        unbindSession(connection);
+    }
+
+    void sendAnswer(SessionId sessionId, LeaderMessage answer) {
+        connectionsBySession.getOrDefault(sessionId, List.of()).forEach(connection -> connection.send(answer));
+    }
+
+    void publishBlockedPartitions() {
+        List<Integer> partitions = state.getPartitions().listBlockedPartitions();
+        if (!partitions.equals(blockedPartitions)) {
+            if (blockedPartitions.isEmpty()) {
+                LOGGER.warn("blocking edits until chunk stores flush: partitions={}", partitions);
+            }
+            blockedPartitions = partitions;
+            broadcastMessage(new LeaderMessage.BlockedPartitions(partitions));
+        }
+    }
+
+    /** Validates only what identifies the batch. A fault in the rest becomes a verdict when the command applies. */
+    private void handleSubmission(Connection<LeaderMessage> connection, byte[] submission) {
+        try {
+            bindSession(
+                    connection,
+                    Submission.readHeader(new ByteReader(submission)).sessionId());
+        } catch (DecodingException e) {
+            LOGGER.warn("invalid submission header: peer={} reason={}", connection.getPeer(), e.getMessage());
+            closeConnection(connection);
+            return;
+        }
+        leadership.proposeRequest(submission);
+    }
+
+    private void bindSession(Connection<LeaderMessage> connection, SessionId sessionId) {
+        if (!sessionId.equals(sessionsByConnection.get(connection))) {
+            unbindSession(connection);
+            sessionsByConnection.put(connection, sessionId);
+            connectionsBySession
+                    .computeIfAbsent(sessionId, _ -> new ArrayList<>())
+                    .add(connection);
+        }
+    }
+
+    private void unbindSession(Connection<LeaderMessage> connection) {
+        SessionId sessionId = sessionsByConnection.remove(connection);
+        if (sessionId != null) {
+            requireNonNull(connectionsBySession.get(sessionId)).remove(connection);
+            connectionsBySession.remove(sessionId, List.of());
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.log.FeedMessage;
+import dev.wildhearth.cluster.log.FeedRequest;
+import dev.wildhearth.runtime.Connection;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+
+/** One store's feed connection: its cursors and its flow-control credit. */
+final class FeedSubscriber {
+    private static final int TARGET_MESSAGE_BYTES = 1 << 20;
+
+    private record Subscription(int partition, RecordPages.Cursor cursor) {}
+
+    private final Connection<FeedMessage> connection;
+    private final PartitionTable partitions;
+
+    /** In the order in which the next message serves them. */
+    private final SequencedMap<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+
+    private long followCount;
+
+    /** Negative by at most one page, so that a record larger than the window is still sent. */
+    private long creditBytes;
+
+    private long sentPosition;
+    private long sentFollowCount;
+    private boolean isLagging;
+    private boolean hasSentSinceHeartbeat;
+
+    FeedSubscriber(Connection<FeedMessage> connection, PartitionTable partitions) {
+        this.connection = connection;
+        this.partitions = partitions;
+    }
+
+    void handleRequest(FeedRequest request) {
+        switch (request) {
+            case FeedRequest.Follow(int partition, long position) -> {
+                followCount++;
+                subscriptions.put(partition, new Subscription(partition, new RecordPages.Cursor(position)));
+            }
+            case FeedRequest.Unfollow(int partition) -> subscriptions.remove(partition);
+            case FeedRequest.AddCredit(long byteCount) -> creditBytes += byteCount;
+        }
+    }
+
+    /** Sends one message if there is news and credit, and returns whether another could follow at once. */
+    boolean sendRecords() {
+        if (creditBytes > 0
+                && (isLagging || sentPosition != partitions.getPosition() || sentFollowCount != followCount)) {
+            sendMessage();
+        }
+        return isLagging && creditBytes > 0;
+    }
+
+    void sendHeartbeatIfIdle() {
+        if (!hasSentSinceHeartbeat) {
+            sendMessage();
+        }
+        hasSentSinceHeartbeat = false;
+    }
+
+    private void sendMessage() {
+        List<Integer> truncatedPartitions = new ArrayList<>();
+        Deque<Subscription> lagging = new ArrayDeque<>();
+        for (Subscription subscription : subscriptions.values()) {
+            RecordPages records = getRecords(subscription);
+            if (records.isTruncatedAfter(subscription.cursor())) {
+                truncatedPartitions.add(subscription.partition());
+            } else if (records.hasRecordsAfter(subscription.cursor())) {
+                lagging.add(subscription);
+            }
+        }
+        truncatedPartitions.forEach(subscriptions::remove);
+        List<FeedMessage.Slice> slices = readSlices(lagging);
+        lagging.reversed().forEach(subscription -> subscriptions.putFirst(subscription.partition(), subscription));
+        List<Integer> laggingPartitions =
+                lagging.stream().map(Subscription::partition).toList();
+        sentPosition = partitions.getPosition();
+        sentFollowCount = followCount;
+        isLagging = !lagging.isEmpty();
+        hasSentSinceHeartbeat = true;
+        connection.send(new FeedMessage(followCount, sentPosition, slices, laggingPartitions, truncatedPartitions));
+    }
+
+    /** Reads pages round-robin, so a partition that is catching up delays no other. Leaves the rest in {@code lagging}. */
+    private List<FeedMessage.Slice> readSlices(Deque<Subscription> lagging) {
+        List<FeedMessage.Slice> slices = new ArrayList<>();
+        long minCreditBytes = Math.max(0, creditBytes - TARGET_MESSAGE_BYTES);
+        while (!lagging.isEmpty() && creditBytes > minCreditBytes) {
+            Subscription subscription = lagging.removeFirst();
+            RecordPages records = getRecords(subscription);
+            byte[] bytes = records.readRecords(subscription.cursor());
+            creditBytes -= bytes.length;
+            slices.add(new FeedMessage.Slice(subscription.partition(), bytes));
+            if (records.hasRecordsAfter(subscription.cursor())) {
+                lagging.addLast(subscription);
+            }
+        }
+        return slices;
+    }
+
+    private RecordPages getRecords(Subscription subscription) {
+        return partitions.getPartition(subscription.partition()).getRecords();
+    }
+}

@@ -1,0 +1,69 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+
+/** The connections of one protocol whose clients connect to every replica and send requests to the leader. */
+abstract class LeaderService<Q> {
+    final Leadership leadership;
+    final LogStateMachine state;
+    private final Set<Connection<LeaderMessage>> connections = new LinkedHashSet<>();
+
+    LeaderService(Leadership leadership, LogStateMachine state) {
+        this.leadership = leadership;
+        this.state = state;
+    }
+
+    abstract void handleRequest(Connection<LeaderMessage> connection, Q request);
+
+    /** Returns the state that a client receives at the start of each epoch. */
+    Optional<LeaderMessage> getInitialMessage() {
+        return Optional.empty();
+    }
+
+    void onConnect(Connection<LeaderMessage> connection) {}
+
+    void onDisconnect(Connection<LeaderMessage> connection) {}
+
+    final ConnectionHandler<Q> acceptConnection(Connection<LeaderMessage> connection) {
+        onConnect(connection);
+        connections.add(connection);
+        if (leadership.isAccepting()) {
+            announceEpoch(connection);
+        }
+        return new ConnectionHandler<>() {
+            @Override
+            public void onMessage(Q request) {
+                handleRequest(connection, request);
+            }
+
+            @Override
+            public void onClose() {
+                closeConnection(connection);
+            }
+        };
+    }
+
+    final void closeConnection(Connection<LeaderMessage> connection) {
+        connection.close();
+        connections.remove(connection);
+        onDisconnect(connection);
+    }
+
+    final void broadcastEpoch() {
+        connections.forEach(this::announceEpoch);
+    }
+
+    final void broadcastMessage(LeaderMessage message) {
+        connections.forEach(connection -> connection.send(message));
+    }
+
+    private void announceEpoch(Connection<LeaderMessage> connection) {
+        connection.send(new LeaderMessage.EpochStarted(state.getEpoch()));
+        getInitialMessage().ifPresent(connection::send);
+    }
+}

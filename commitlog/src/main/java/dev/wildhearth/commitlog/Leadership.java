@@ -1,0 +1,70 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.consensus.Replica;
+
+/**
+ * Whether this replica accepts requests, which it does from the moment that its {@link LogCommand.StartEpoch} applies.
+ *
+ * <p>Clients resend in each epoch, so epochs also implement backpressure: an overloaded leader drops requests and starts
+ * another epoch. That command applies once the backlog has been answered, and clients resend only what was dropped.
+ */
+final class Leadership {
+    private final Replica replica;
+    private final long retentionBudgetBytes;
+    private boolean isLeader;
+    private boolean isAccepting;
+
+    Leadership(Replica replica, long retentionBudgetBytes) {
+        this.replica = replica;
+        this.retentionBudgetBytes = retentionBudgetBytes;
+    }
+
+    /** Returns whether this replica leads and has finished replaying earlier terms. */
+    boolean isLeader() {
+        return isLeader;
+    }
+
+    boolean isAccepting() {
+        return isAccepting;
+    }
+
+    void onLeadershipGained() {
+        isLeader = true;
+        proposeEpoch();
+    }
+
+    void onLeadershipLost() {
+        isLeader = false;
+        isAccepting = false;
+    }
+
+    void onEpochStarted() {
+        isAccepting = isLeader;
+    }
+
+    /** Proposes a client's command, or drops it until the client resends it in the next epoch. */
+    void proposeRequest(byte[] command) {
+        if (isAccepting && replica.isOverloaded()) {
+            proposeEpoch();
+        }
+        if (isAccepting) {
+            replica.propose(command);
+        }
+    }
+
+    /** Proposes one of the leader's own commands, whose rate is bounded. */
+    void proposeCommand(LogCommand command) {
+        replica.propose(LogCommand.CODEC.encode(command));
+    }
+
+    void confirmLeadership(Runnable onConfirmed) {
+        if (isAccepting) {
+            replica.confirmLeadership(onConfirmed);
+        }
+    }
+
+    private void proposeEpoch() {
+        isAccepting = false;
+        proposeCommand(new LogCommand.StartEpoch(retentionBudgetBytes));
+    }
+}

@@ -1,0 +1,53 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.CommitRequest;
+import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.cluster.log.ProgressReport;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.runtime.NodeId;
+import java.util.List;
+
+/** Every log command except a batch, which is an encoded {@link Submission} and has tag 0. */
+sealed interface LogCommand {
+    Codec<LogCommand> CODEC = Codecs.derive(LogCommand.class);
+
+    /** Starts the next epoch, with the proposer's retention budget. */
+    @Tag(1)
+    record StartEpoch(long retentionBudgetBytes) implements LogCommand {}
+
+    @Tag(2)
+    record UpdateFences(CommitRequest.UpdateFences request) implements LogCommand {}
+
+    @Tag(3)
+    record EndSessions(List<SessionId> sessionIds) implements LogCommand {}
+
+    /** Evicts the entries of ended sessions from the next part of the fence table. */
+    @Tag(4)
+    record SweepFences() implements LogCommand {}
+
+    @Tag(5)
+    record AppendMarker(long requestId) implements LogCommand {}
+
+    /** Replaces some stores' progress, and truncates accordingly. */
+    @Tag(6)
+    record RecordProgress(List<StoreProgress> stores) implements LogCommand {}
+
+    /** Sets the first partition map. Like the move commands, it does nothing if its precondition no longer holds. */
+    @Tag(7)
+    record InitializeMap(PartitionMap partitionMap) implements LogCommand {}
+
+    @Tag(8)
+    record StartMove(int partition, PartitionMap.Move move) implements LogCommand {}
+
+    @Tag(9)
+    record FinishMove(int partition, PartitionMap.Move move) implements LogCommand {}
+
+    @Tag(10)
+    record CancelMove(int partition, PartitionMap.Move move) implements LogCommand {}
+
+    /** All that a store confirms; empty for a silent store. */
+    record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}
+}

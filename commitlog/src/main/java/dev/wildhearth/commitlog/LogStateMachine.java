@@ -1,0 +1,249 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.Batch;
+import dev.wildhearth.cluster.log.CommitRequest;
+import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.LeaderMessage.FenceResults;
+import dev.wildhearth.cluster.log.LeaderMessage.StreamStatus;
+import dev.wildhearth.cluster.log.Submission;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.world.WorldSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The commit log's replicated state, and every verdict. Accepted records are part of the state until stores have
+ * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
+ */
+final class LogStateMachine implements StateMachine {
+    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final Codec<SnapshotHeader> SNAPSHOT_HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
+
+    /** Receives the results of commands, on every replica and again in a replay. */
+    interface Listener {
+        default void onEpochStarted() {}
+
+        default void onSessionAnswered(SessionId sessionId, LeaderMessage answer) {}
+
+        default void onBatchAccepted(int byteCount) {}
+
+        /** A batch was refused because its lease had ended. Resends of it do not repeat this call. */
+        default void onStaleWriteRejected() {}
+
+        default void onMarkerAppended(long requestId, long position) {}
+    }
+
+    private record SnapshotHeader(
+            int generation,
+            long epoch,
+            SessionTable.Snapshot sessions,
+            PartitionTable.Snapshot partitions,
+            int entryPartCount,
+            int floorPartCount) {}
+
+    private record Refusal(String reason, boolean isStaleWrite) {}
+
+    private final WorldSettings world;
+    private final GuardPolicy guardPolicy;
+    private final Listener listener;
+    private final SessionTable sessions = new SessionTable();
+    private final FenceTable fences;
+    private final PartitionTable partitions;
+    private long epoch;
+
+    LogStateMachine(WorldSettings world, GuardPolicy guardPolicy, Listener listener) {
+        this.world = world;
+        this.guardPolicy = guardPolicy;
+        this.listener = listener;
+        fences = new FenceTable(world.getInitialCounter());
+        partitions = new PartitionTable(world);
+    }
+
+    long getEpoch() {
+        return epoch;
+    }
+
+    int getFenceEntryCount() {
+        return fences.getEntryCount();
+    }
+
+    SessionTable getSessions() {
+        return sessions;
+    }
+
+    PartitionTable getPartitions() {
+        return partitions;
+    }
+
+    @Override
+    public void apply(byte[] command) {
+        if (new ByteReader(command).readInt() == Submission.FORMAT_TAG) {
+            applySubmission(command);
+            return;
+        }
+        switch (LogCommand.CODEC.decode(command)) {
+            case LogCommand.StartEpoch(long retentionBudgetBytes) -> {
+                epoch++;
+                partitions.setBudgetBytes(retentionBudgetBytes);
+                listener.onEpochStarted();
+            }
+            case LogCommand.UpdateFences(var request) -> applyFences(request);
+            case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
+            case LogCommand.SweepFences() -> sessions.sweepFences(fences);
+            case LogCommand.AppendMarker(long requestId) -> {
+                partitions.appendMarker();
+                listener.onMarkerAppended(requestId, partitions.getPosition());
+            }
+            case LogCommand.RecordProgress(var stores) -> {
+                stores.forEach(partitions::recordProgress);
+                partitions.truncateRecords();
+            }
+            case LogCommand.InitializeMap(var map) -> partitions.initializeMap(map);
+            case LogCommand.StartMove(int index, var move) ->
+                partitions.getPartition(index).startMove(move);
+            case LogCommand.FinishMove(int index, var move) ->
+                partitions.getPartition(index).finishMove(move);
+            case LogCommand.CancelMove(int index, var move) ->
+                partitions.getPartition(index).cancelMove(move);
+        }
+    }
+
+    @Override
+    public List<Supplier<byte[]>> takeSnapshot() {
+        List<Supplier<byte[]>> entryParts = fences.captureEntries();
+        List<Supplier<byte[]>> floorParts = fences.captureFloors();
+        var header = new SnapshotHeader(
+                world.generation(),
+                epoch,
+                sessions.takeSnapshot(),
+                partitions.takeSnapshot(),
+                entryParts.size(),
+                floorParts.size());
+        List<Supplier<byte[]>> parts = new ArrayList<>();
+        parts.add(() -> {
+            var writer = new ByteWriter();
+            writer.writeInt(SNAPSHOT_FORMAT_VERSION);
+            SNAPSHOT_HEADER_CODEC.write(writer, header);
+            return writer.toByteArray();
+        });
+        parts.addAll(entryParts);
+        parts.addAll(floorParts);
+        parts.addAll(partitions.captureRecords());
+        return parts;
+    }
+
+    @Override
+    public void restoreSnapshot(List<byte[]> parts) {
+        SnapshotHeader header = decodeSnapshotHeader(parts.getFirst());
+        int floorStartIndex = 1 + header.entryPartCount();
+        int recordStartIndex = floorStartIndex + header.floorPartCount();
+        epoch = header.epoch();
+        sessions.restoreSnapshot(header.sessions());
+        fences.restoreSnapshot(parts.subList(1, floorStartIndex), parts.subList(floorStartIndex, recordStartIndex));
+        partitions.restoreSnapshot(header.partitions(), parts.subList(recordStartIndex, parts.size()));
+    }
+
+    private SnapshotHeader decodeSnapshotHeader(byte[] part) {
+        var reader = new ByteReader(part);
+        int formatVersion = reader.readInt();
+        if (formatVersion != SNAPSHOT_FORMAT_VERSION) {
+            throw new IllegalStateException("unsupported commit log snapshot: formatVersion=%d supportedVersion=%d"
+                    .formatted(formatVersion, SNAPSHOT_FORMAT_VERSION));
+        }
+        SnapshotHeader header = SNAPSHOT_HEADER_CODEC.read(reader);
+        int partitionCount = header.partitions().partitions().size();
+        if (header.generation() != world.generation() || partitionCount != world.partitionCount()) {
+            throw new IllegalStateException(
+                    "snapshot belongs to another world: generation=%d partitionCount=%d world=%s"
+                            .formatted(header.generation(), partitionCount, world));
+        }
+        return header;
+    }
+
+    private void applyFences(CommitRequest.UpdateFences request) {
+        SessionId sessionId = request.sessionId();
+        sessions.registerSession(sessionId);
+        boolean hasSessionEnded = sessions.hasEnded(sessionId);
+        long[] results = new long[request.fences().size()];
+        for (int index = 0; index < results.length; index++) {
+            results[index] = hasSessionEnded
+                    ? FenceResults.REFUSED
+                    : fences.applyFence(sessionId, request.fences().get(index));
+        }
+        request.retiredFences().forEach(fences::retireFence);
+        listener.onSessionAnswered(sessionId, new FenceResults(request.requestNumber(), results));
+    }
+
+    /** Only a stream's next batch gets a verdict. A duplicate or a batch after a gap changes nothing. */
+    private void applySubmission(byte[] command) {
+        var reader = new ByteReader(command);
+        Submission.Header header = Submission.readHeader(reader);
+        SessionId sessionId = header.sessionId();
+        StreamStatus stream = sessions.registerSession(sessionId);
+        if (header.streamNumber() > stream.streamNumber()) {
+            stream = new StreamStatus(sessionId, header.streamNumber(), 0, 0, Optional.empty());
+        }
+        if (header.streamNumber() == stream.streamNumber()
+                && header.sequenceNumber() == stream.acceptedCount() + 1
+                && stream.refusalReason().isEmpty()) {
+            stream = applyBatch(stream, command, reader);
+            sessions.putStream(stream);
+        }
+        listener.onSessionAnswered(sessionId, stream);
+    }
+
+    private StreamStatus applyBatch(StreamStatus stream, byte[] command, ByteReader bodyReader) {
+        Submission batch;
+        try {
+            batch = Submission.readBody(bodyReader, world.partitionCount());
+        } catch (DecodingException e) {
+            return stream.withRefusal("invalid batch: " + e.getMessage());
+        }
+        Refusal refusal = findRefusal(stream.sessionId(), batch);
+        if (refusal != null) {
+            if (refusal.isStaleWrite()) {
+                listener.onStaleWriteRejected();
+            }
+            return stream.withRefusal(refusal.reason());
+        }
+        partitions.appendBatch(batch, command);
+        for (Batch.Guard guard : batch.guards()) {
+            fences.applyGuard(guard, partitions.getPosition());
+        }
+        listener.onBatchAccepted(command.length);
+        return stream.withAcceptedBatch(partitions.getPosition());
+    }
+
+    private @Nullable Refusal findRefusal(SessionId sessionId, Submission batch) {
+        boolean hasSessionEnded = sessions.hasEnded(sessionId);
+        for (Batch.Guard guard : batch.guards()) {
+            GuardPolicy.Verdict verdict =
+                    hasSessionEnded ? GuardPolicy.Verdict.SESSION_ENDED : fences.checkGuard(guard);
+            if (!guardPolicy.isAccepted(verdict)) {
+                return new Refusal(
+                        "guard failed: verdict=%s resourceId=%s token=%s expectedVersion=%s"
+                                .formatted(
+                                        verdict,
+                                        guard.resourceId(),
+                                        guard.token().value(),
+                                        guard.expectedVersion()),
+                        verdict != GuardPolicy.Verdict.VERSION_MISMATCH);
+            }
+        }
+        for (Submission.DeltaRange range : batch.partitions()) {
+            if (partitions.isAtHardLimit(range.partition())) {
+                return new Refusal("retention limit reached: partition=" + range.partition(), false);
+            }
+        }
+        return null;
+    }
+}
