@@ -1,0 +1,138 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceId;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
+final class ActionTask extends PlayerTask {
+    private static final Outcome EXPIRED = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
+
+    private final PlayerRequest.Edit request;
+    private final long arrivalNanos;
+    private final boolean isInHotArea;
+    /** Decoded on first use, so that a refused request costs little. */
+    private @Nullable PreparedEdit edit;
+
+    private boolean isExpired;
+
+    ActionTask(Session session, PlayerRequest.Edit request, GatewayConnection gateway, long arrivalNanos) {
+        super(session, request, gateway);
+        this.request = request;
+        this.arrivalNanos = arrivalNanos;
+        isInHotArea = session.services.placement().isHot(AreaId.ofChunk(request.anchorChunk()));
+    }
+
+    /** Sends the edit to the owner of a hot chunk that it declares, instead of taking that chunk from a crowd. */
+    boolean tryRedirect() {
+        if (request.isRedirected() || isInHotArea) {
+            return false;
+        }
+        Services services = session.services;
+        ResourceSet resources = getResources();
+        for (int index = 0;
+                index < resources.size() && resources.getResourceId(index).isChunk();
+                index++) {
+            AreaId area = AreaId.ofChunk(resources.getResourceId(index));
+            if (services.placement().isHot(area)
+                    && !services.placement()
+                            .findOwner(area)
+                            .orElse(services.nodeId())
+                            .equals(services.nodeId())) {
+                services.metrics().redirects.increment();
+                sendReply(new PlayerReply.Redirect(request.requestId(), resources.getResourceId(index)));
+                return true;
+            }
+        }
+        return false;
+    }
+
+    @Override
+    Priority getPriority() {
+        return isInHotArea ? Priority.CROWD : Priority.PLAYER;
+    }
+
+    @Override
+    ResourceSet getResources() {
+        return getEdit().getResources();
+    }
+
+    @Override
+    boolean tryExecute() {
+        PlayerRecord player = getPlayerRecord();
+        if (request.epoch() != player.getEpoch()) {
+            commitSuperseded();
+        } else if (request.sequenceNumber() <= player.getLastSequenceNumber()) {
+            repeatOutcome(player.findOutcome(request.sequenceNumber()).orElse(null));
+        } else if (request.sequenceNumber() > player.getLastSequenceNumber() + 1) {
+            onAborted();
+        } else {
+            return tryRunRule(player);
+        }
+        return true;
+    }
+
+    @Override
+    boolean tryExpire() {
+        if (isExpired || getResources().size() == 1) {
+            return false;
+        }
+        isExpired = true;
+        edit = session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
+        return true;
+    }
+
+    private PreparedEdit getEdit() {
+        if (edit == null) {
+            edit = session.services
+                    .engine()
+                    .prepareAction(request.actor(), request.sequenceNumber(), request.actionId(), request.payload());
+        }
+        return edit;
+    }
+
+    private void repeatOutcome(@Nullable Outcome outcome) {
+        commitRead(position -> outcome == null
+                ? new PlayerReply.OutcomeUnknown(request.requestId())
+                : new PlayerReply.Completed(request.requestId(), outcome, position, 0));
+    }
+
+    private boolean tryRunRule(PlayerRecord player) {
+        switch (session.executeEdit(getEdit(), request.anchorChunk())) {
+            case ExecutionResult.Applied(List<ResourceChange> changes) ->
+                commitOutcome(player, changes, isExpired ? EXPIRED : Outcome.SAVED);
+            case ExecutionResult.Rejected(String reason) ->
+                commitOutcome(player, new ArrayList<>(), new Outcome(Outcome.Status.REJECTED, reason));
+            case ExecutionResult.Incomplete() -> {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private void commitOutcome(PlayerRecord player, List<ResourceChange> changes, Outcome outcome) {
+        ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(request.sequenceNumber(), outcome));
+        BlockPosition playerPosition = request.actor().position();
+        if (!playerPosition.equals(player.getPosition().orElse(null))) {
+            ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(playerPosition));
+        }
+        int lockWaitMicros =
+                Math.clamp((session.services.loop().getMonotonicNanos() - arrivalNanos) / 1000, 0, Integer.MAX_VALUE);
+        commitChanges(changes, request.sequenceNumber(), request.actionId(), position -> {
+            session.services.metrics().countEdit(outcome);
+            return new PlayerReply.Completed(request.requestId(), outcome, position, lockWaitMicros);
+        });
+    }
+}

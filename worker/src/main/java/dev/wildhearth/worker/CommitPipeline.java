@@ -1,0 +1,160 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Collects executed edits into batches and submits them without waiting for earlier ones. A closed batch waits for the
+ * partition check: a valid session, and a majority's answer to a probe sent after the batch closed.
+ */
+final class CommitPipeline {
+    private static final long TARGET_BATCH_BYTES = 1 << 20;
+    private static final long MAX_UNCOMMITTED_BYTES = 24 << 20;
+    /** During an outage, further edits join one growing batch instead of forming thousands of small ones. */
+    private static final int MAX_SMALL_BATCH_COUNT = 64;
+
+    private final ArrayDeque<PendingBatch> closedBatches = new ArrayDeque<>();
+    private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
+    private final Services services;
+    private final LeaseTable leases;
+    private final Pacer closePacer;
+    private PendingBatch openBatch = new PendingBatch();
+    private long uncommittedBytes;
+    private long confirmedProbeNumber;
+
+    CommitPipeline(Services services, LeaseTable leases) {
+        this.services = services;
+        this.leases = leases;
+        closePacer =
+                new Pacer(services.loop(), Duration.ofMillis(services.settings().batchIntervalMs()), () -> {
+                    if (closedBatches.size() + submittedBatches.size() < MAX_SMALL_BATCH_COUNT) {
+                        closeBatch();
+                    }
+                });
+    }
+
+    boolean isFull() {
+        return uncommittedBytes > MAX_UNCOMMITTED_BYTES;
+    }
+
+    boolean isEmpty() {
+        return uncommittedBytes == 0 && openBatch.edits.isEmpty();
+    }
+
+    /** Returns a number that no other edit in the next edit's batch gets. */
+    int getNextEditNumber() {
+        return openBatch.edits.size() + 1;
+    }
+
+    /**
+     * Adds an edit that has just run. All its resources are guarded, also those that it only read, so even a rejection
+     * is answered only once the state behind it is committed.
+     */
+    void addEdit(PendingEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
+        ResourceSet resources = edit.getResources();
+        long nowNanos = services.loop().getMonotonicNanos();
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = requireNonNull(leases.findLease(resources.getResourceId(index)));
+            openBatch.addGuard(lease);
+            leases.getCache().recordUse(lease, resources.needsBlocks(index), nowNanos);
+        }
+        for (ResourceChange change : changes) {
+            Resource resource = change.resource();
+            Lease lease = requireNonNull(leases.findLease(resource.getId()));
+            resource.advanceVersion(change.mutations());
+            openBatch.addDelta(
+                    lease,
+                    new ResourceDelta(
+                            resource.getId(),
+                            resource.getVersion(),
+                            requireNonNull(lease.token),
+                            cause,
+                            change.mutations()));
+        }
+        openBatch.addEdit(edit);
+        if (openBatch.getSizeBytes() >= TARGET_BATCH_BYTES) {
+            closeBatch();
+        } else {
+            closePacer.requestRun();
+        }
+    }
+
+    void onProbeConfirmed(long probeNumber) {
+        confirmedProbeNumber = Math.max(confirmedProbeNumber, probeNumber);
+        submitBatches();
+    }
+
+    void submitBatches() {
+        while (!closedBatches.isEmpty()
+                && closedBatches.getFirst().probeNumber <= confirmedProbeNumber
+                && services.lockSession().isValid()) {
+            PendingBatch batch = closedBatches.removeFirst();
+            submittedBatches.add(batch);
+            services.metrics().probeLatency.recordNanos(services.loop().getMonotonicNanos() - batch.closeNanos);
+            services.commitStream().submitBatch(batch.toBatch(services.loop().getWallClockMillis()));
+        }
+    }
+
+    void onBatchAccepted(long position) {
+        PendingBatch batch = submittedBatches.removeFirst();
+        uncommittedBytes -= batch.getSizeBytes();
+        services.metrics().commitLatency.recordNanos(services.loop().getMonotonicNanos() - batch.closeNanos);
+        for (Lease lease : batch.leases) {
+            if (lease.hasTerrain()) {
+                // The batch may have set blocks, which a later read of evicted terrain must include.
+                lease.minReadPosition = position;
+            }
+            if (batch.equals(lease.uncommittedBatch)) {
+                lease.uncommittedBatch = null;
+                leases.releaseIfDue(lease);
+            }
+        }
+        for (PendingEdit edit : batch.edits) {
+            edit.onCommitted(position);
+        }
+        if (!openBatch.edits.isEmpty()) {
+            closePacer.requestRun();
+        }
+    }
+
+    /** Aborts every uncommitted edit, and discards each cached copy that may contain one. */
+    void abortBatches() {
+        var batches = new ArrayList<>(submittedBatches);
+        batches.addAll(closedBatches);
+        batches.add(openBatch);
+        submittedBatches.clear();
+        closedBatches.clear();
+        openBatch = new PendingBatch();
+        uncommittedBytes = 0;
+        for (PendingBatch batch : batches) {
+            for (Lease lease : batch.leases) {
+                lease.uncommittedBatch = null;
+                leases.invalidateLease(lease);
+            }
+            batch.edits.forEach(PendingEdit::onAborted);
+        }
+    }
+
+    private void closeBatch() {
+        if (openBatch.edits.isEmpty()) {
+            return;
+        }
+        openBatch.closeNanos = services.loop().getMonotonicNanos();
+        if (services.settings().partitionCheck() == WorkerSettings.PartitionCheck.PROBE) {
+            openBatch.probeNumber = services.lockSession().sendProbe();
+        }
+        uncommittedBytes += openBatch.getSizeBytes();
+        closedBatches.add(openBatch);
+        openBatch = new PendingBatch();
+        submitBatches();
+    }
+}

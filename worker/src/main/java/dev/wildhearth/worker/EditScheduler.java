@@ -1,0 +1,203 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.ResourceSet;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+
+/**
+ * Gathers each edit's resources by pinning their leases in ascending order, then executes it. Waits point only to
+ * higher resources, an unpinned lease is always surrendered on request, and the lock service's queues are FIFO, so
+ * there is no deadlock or starvation. An edit whose resources are all usable runs without pinning.
+ */
+final class EditScheduler implements LeaseTable.Listener {
+    /** An edit that waits this long without progress drops its pins, so that an outage does not spread through them. */
+    private static final long PIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final Set<PendingEdit> waitingEdits = new LinkedHashSet<>();
+    private final Services services;
+    private final LeaseTable leases;
+    private final RunQueue runQueue;
+
+    EditScheduler(Services services, BooleanSupplier isPaused) {
+        this.services = services;
+        leases = new LeaseTable(services, this);
+        runQueue = new RunQueue(services.loop(), isPaused, this::advanceEdit);
+    }
+
+    LeaseTable getLeases() {
+        return leases;
+    }
+
+    void scheduleEdit(PendingEdit edit, PendingEdit.Priority priority) {
+        runQueue.addEdit(edit, priority);
+    }
+
+    void resumeExecution() {
+        runQueue.requestSlice();
+    }
+
+    void checkDeadlines(long nowNanos) {
+        long deadlineNanos = TimeUnit.MILLISECONDS.toNanos(services.settings().editDeadlineMs());
+        for (PendingEdit edit : List.copyOf(waitingEdits)) {
+            if (edit.isQueued) {
+                continue;
+            }
+            if (nowNanos - edit.waitStartNanos > deadlineNanos) {
+                edit.waitStartNanos = nowNanos;
+                expireEdit(edit);
+            } else if (nowNanos - edit.lastProgressNanos > PIN_TIMEOUT_NANOS) {
+                edit.lastProgressNanos = nowNanos;
+                restartEdit(edit);
+            }
+        }
+    }
+
+    /** Aborts every edit that has not run, because the session has ended. */
+    void abortEdits() {
+        leases.abandonLeases();
+        for (PendingEdit edit = runQueue.pollEdit(); edit != null; edit = runQueue.pollEdit()) {
+            waitingEdits.add(edit);
+        }
+        waitingEdits.forEach(PendingEdit::onAborted);
+        waitingEdits.clear();
+    }
+
+    @Override
+    public void onLeaseGranted(Lease lease) {
+        lease.waiters.forEach(edit -> pinLease(edit, lease));
+        onLeaseChanged(lease);
+    }
+
+    @Override
+    public void onLeaseChanged(Lease lease) {
+        for (PendingEdit edit : lease.waiters) {
+            edit.awaitedLease = null;
+            runQueue.addEdit(edit, PendingEdit.Priority.RESUMED);
+        }
+        lease.waiters.clear();
+    }
+
+    @Override
+    public void onLeaseInvalidated(Lease lease) {
+        waitingEdits.stream().filter(edit -> edit.pins.contains(lease)).toList().forEach(this::restartEdit);
+    }
+
+    private void advanceEdit(PendingEdit edit) {
+        while (areResourcesUsable(edit.getResources())) {
+            if (usesBlockedPartition(edit.getResources())) {
+                expireEdit(edit);
+                return;
+            }
+            if (edit.tryExecute()) {
+                unscheduleEdit(edit);
+                return;
+            }
+            unpinFrom(edit, countOrderedPins(edit));
+        }
+        if (waitingEdits.add(edit)) {
+            edit.waitStartNanos = services.loop().getMonotonicNanos();
+            edit.lastProgressNanos = edit.waitStartNanos;
+        }
+        edit.awaitedLease = pinResources(edit);
+        edit.awaitedLease.waiters.add(edit);
+    }
+
+    private boolean areResourcesUsable(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = leases.findLease(resources.getResourceId(index));
+            if (lease == null || !lease.isUsable(resources.needsBlocks(index))) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private boolean usesBlockedPartition(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            if (services.commitStream()
+                    .isPartitionBlocked(services.world().getPartition(resources.getResourceId(index)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Requests all missing leases together, pins as many as the order allows, and returns the lease to wait for. */
+    private Lease pinResources(PendingEdit edit) {
+        ResourceSet resources = edit.getResources();
+        Lease nextPin = null;
+        Lease firstUnusable = null;
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = leases.requestLease(resources.getResourceId(index), resources.needsBlocks(index));
+            if (index == edit.pins.size()) {
+                if (lease.acceptsPins()) {
+                    pinLease(edit, lease);
+                } else {
+                    nextPin = lease;
+                }
+            }
+            if (firstUnusable == null && !lease.isUsable(resources.needsBlocks(index))) {
+                firstUnusable = lease;
+            }
+        }
+        return nextPin != null ? nextPin : requireNonNull(firstUnusable);
+    }
+
+    /** Returns how many pins are still a prefix of a resource set that has changed. */
+    private static int countOrderedPins(PendingEdit edit) {
+        ResourceSet resources = edit.getResources();
+        int count = 0;
+        while (count < Math.min(edit.pins.size(), resources.size())
+                && edit.pins.get(count).resourceId.equals(resources.getResourceId(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    private void pinLease(PendingEdit edit, Lease lease) {
+        lease.pinCount++;
+        edit.pins.add(lease);
+        edit.lastProgressNanos = services.loop().getMonotonicNanos();
+    }
+
+    private void unpinFrom(PendingEdit edit, int firstIndex) {
+        if (edit.awaitedLease != null) {
+            edit.awaitedLease.waiters.remove(edit);
+            edit.awaitedLease = null;
+        }
+        while (edit.pins.size() > firstIndex) {
+            Lease lease = edit.pins.removeLast();
+            lease.pinCount--;
+            leases.releaseIfDue(lease);
+        }
+    }
+
+    private void restartEdit(PendingEdit edit) {
+        unpinFrom(edit, 0);
+        runQueue.addEdit(edit, PendingEdit.Priority.RESUMED);
+    }
+
+    private void expireEdit(PendingEdit edit) {
+        if (edit.tryExpire()) {
+            restartEdit(edit);
+        } else {
+            edit.onAborted();
+            unscheduleEdit(edit);
+        }
+    }
+
+    private void unscheduleEdit(PendingEdit edit) {
+        if (edit.waitStartNanos != 0) {
+            waitingEdits.remove(edit);
+            unpinFrom(edit, 0);
+            services.metrics().lockWait.recordNanos(services.loop().getMonotonicNanos() - edit.waitStartNanos);
+        }
+        edit.onUnscheduled();
+    }
+}

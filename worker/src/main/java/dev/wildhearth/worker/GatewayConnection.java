@@ -1,0 +1,63 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Pacer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** One gateway's requests and the replies to them. */
+final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests> {
+    private final EventLoop loop;
+    private final Connection<EditProtocol.Replies> connection;
+    private final Supplier<Optional<Session>> servingSession;
+    private final Pacer replyPacer;
+    private List<PlayerReply> replies = new ArrayList<>();
+
+    GatewayConnection(
+            EventLoop loop, Connection<EditProtocol.Replies> connection, Supplier<Optional<Session>> servingSession) {
+        this.loop = loop;
+        this.connection = connection;
+        this.servingSession = servingSession;
+        replyPacer = new Pacer(loop, Duration.ZERO, this::flushReplies);
+    }
+
+    @Override
+    public void onMessage(EditProtocol.Requests message) {
+        Session session = servingSession.get().orElse(null);
+        long nowNanos = loop.getMonotonicNanos();
+        for (PlayerRequest request : message.requests()) {
+            if (session == null) {
+                sendReply(new PlayerReply.Retry(request.requestId()));
+            } else if (request instanceof PlayerRequest.Edit edit) {
+                var task = new ActionTask(session, edit, this, nowNanos);
+                if (!task.tryRedirect()) {
+                    session.players.admitRequest(task);
+                }
+            } else {
+                session.players.admitRequest(new ConnectionTask(session, request, this));
+            }
+        }
+    }
+
+    /** Admitted requests still run; the gateway resends them and gets their recorded outcomes. */
+    @Override
+    public void onClose() {}
+
+    void sendReply(PlayerReply reply) {
+        replies.add(reply);
+        replyPacer.requestRun();
+    }
+
+    private void flushReplies() {
+        connection.send(new EditProtocol.Replies(replies));
+        replies = new ArrayList<>();
+    }
+}

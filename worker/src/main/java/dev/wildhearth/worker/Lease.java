@@ -1,0 +1,79 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One request for, and then one grant of, a resource. A later grant of the same resource is another object. */
+final class Lease {
+    final ResourceId resourceId;
+    final int partition;
+    /** Edits to resume when this lease is granted, loaded or released. */
+    final Set<PendingEdit> waiters = new LinkedHashSet<>(0);
+
+    /** Null until granted. */
+    @Nullable
+    FencingToken token;
+
+    /** Null until the fence is committed and a current copy is read. It includes this worker's uncommitted edits. */
+    @Nullable
+    Resource resource;
+
+    /** Edits that stop the lease from being released. A pin excludes no other local edit. */
+    int pinCount;
+    /** The lease takes no new pins, and is released once it has no pins and no uncommitted batch. */
+    boolean isSurrendered;
+    /** The lease is released or its copy is invalid, so late answers for it are ignored. */
+    boolean isAbandoned;
+    /** The newest batch that reads or writes the resource, until that batch is answered. */
+    @Nullable
+    PendingBatch uncommittedBatch;
+
+    /** The index of this lease's guard in {@link #uncommittedBatch}. */
+    int guardIndex;
+
+    /** A stored copy is current if it was read at this position or later; -1 until the fence is committed. */
+    long minReadPosition = -1;
+
+    boolean needsTerrain;
+    boolean isReading;
+    /** A read that finished before the fence did, so that it is not yet known to be current. */
+    @Nullable
+    Runnable deferredRead;
+
+    long lastUseNanos;
+    long lastTerrainUseNanos;
+    /** This lease's share of the cache size. */
+    long heapBytes;
+
+    Lease(ResourceId resourceId, int partition) {
+        this.resourceId = resourceId;
+        this.partition = partition;
+    }
+
+    boolean acceptsPins() {
+        return token != null && !isSurrendered;
+    }
+
+    /** Returns the resource if an edit may run on it now. While a pin delays the release, running costs nobody time. */
+    @Nullable
+    Resource findUsableResource() {
+        return !isSurrendered || pinCount > 0 ? resource : null;
+    }
+
+    boolean isUsable(boolean withTerrain) {
+        return findUsableResource() != null && (!withTerrain || hasTerrain());
+    }
+
+    boolean hasTerrain() {
+        return resource instanceof Chunk chunk && chunk.hasTerrain();
+    }
+
+    boolean isBusy() {
+        return pinCount > 0 || uncommittedBatch != null;
+    }
+}

@@ -1,0 +1,147 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The leases of one session: requests, grants, pins, revocations and releases. */
+final class LeaseTable {
+    /** Receives the events that let waiting edits continue. */
+    interface Listener {
+        /** The lease's waiters may pin it now, even if it is already surrendered. */
+        void onLeaseGranted(Lease lease);
+
+        /** The lease was loaded or released. */
+        void onLeaseChanged(Lease lease);
+
+        /** The lease will never be usable, so all its pins must go. */
+        void onLeaseInvalidated(Lease lease);
+    }
+
+    private final Long2ObjectMap<Lease> leases = new Long2ObjectOpenHashMap<>();
+    private final Services services;
+    private final Listener listener;
+    private final ResourceCache cache;
+    private final ResourceLoader loader;
+
+    LeaseTable(Services services, Listener listener) {
+        this.services = services;
+        this.listener = listener;
+        cache = new ResourceCache(services, this::evictLease);
+        loader = new ResourceLoader(services, this::onLoaded, this::invalidateLease);
+    }
+
+    ResourceCache getCache() {
+        return cache;
+    }
+
+    @Nullable
+    Lease findLease(ResourceId resourceId) {
+        return leases.get(resourceId.value());
+    }
+
+    /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */
+    Lease requestLease(ResourceId resourceId, boolean needsTerrain) {
+        Lease lease = findLease(resourceId);
+        if (lease == null) {
+            lease = new Lease(resourceId, services.world().getPartition(resourceId));
+            leases.put(resourceId.value(), lease);
+            services.lockSession().acquireLease(resourceId);
+        }
+        if (needsTerrain) {
+            loader.requestTerrain(lease);
+        }
+        return lease;
+    }
+
+    void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters) {
+        Lease lease = findLease(resourceId);
+        if (lease == null || lease.token != null) {
+            throw new IllegalStateException(
+                    "grant without a request: resourceId=%s token=%s".formatted(resourceId, token));
+        }
+        services.metrics().leaseGrants.increment();
+        lease.token = token;
+        lease.isSurrendered = hasWaiters;
+        listener.onLeaseGranted(lease);
+        if (!releaseIfDue(lease)) {
+            loader.startLoading(lease, token);
+        }
+    }
+
+    void onRevocationRequested(ResourceId resourceId, FencingToken token) {
+        Lease lease = findGrant(resourceId, token);
+        if (lease != null) {
+            lease.isSurrendered = true;
+            releaseIfDue(lease);
+        }
+    }
+
+    void onFenced(ResourceId resourceId, FencingToken token, long minReadPosition) {
+        Lease lease = findGrant(resourceId, token);
+        if (lease != null) {
+            loader.onFenced(lease, minReadPosition);
+        }
+    }
+
+    void onFenceRefused(ResourceId resourceId, FencingToken token) {
+        Lease lease = findGrant(resourceId, token);
+        if (lease != null) {
+            invalidateLease(lease);
+        }
+    }
+
+    /** Discards the cached copy and gives up the lease. Edits that need the resource then request a new grant. */
+    void invalidateLease(Lease lease) {
+        discardCopy(lease);
+        if (lease.pinCount > 0) {
+            listener.onLeaseInvalidated(lease);
+        }
+        releaseIfDue(lease);
+    }
+
+    /** Releases a surrendered lease that nothing uses any more, and returns whether it did. */
+    boolean releaseIfDue(Lease lease) {
+        if (!lease.isSurrendered || lease.isBusy() || !leases.remove(lease.resourceId.value(), lease)) {
+            return false;
+        }
+        discardCopy(lease);
+        services.lockSession().releaseLease(lease.resourceId, requireNonNull(lease.token));
+        listener.onLeaseChanged(lease);
+        return true;
+    }
+
+    /** Ignores all late answers, because the session has ended. */
+    void abandonLeases() {
+        leases.values().forEach(lease -> lease.isAbandoned = true);
+        leases.clear();
+    }
+
+    private void discardCopy(Lease lease) {
+        lease.isSurrendered = true;
+        lease.isAbandoned = true;
+        lease.resource = null;
+        cache.removeLease(lease);
+    }
+
+    private void evictLease(Lease lease) {
+        lease.isSurrendered = true;
+        if (releaseIfDue(lease)) {
+            services.commitStream().retireFence(lease.resourceId, requireNonNull(lease.token));
+        }
+    }
+
+    private void onLoaded(Lease lease) {
+        cache.recordUse(lease, lease.hasTerrain(), services.loop().getMonotonicNanos());
+        listener.onLeaseChanged(lease);
+    }
+
+    private @Nullable Lease findGrant(ResourceId resourceId, FencingToken token) {
+        Lease lease = findLease(resourceId);
+        return lease != null && token.equals(lease.token) ? lease : null;
+    }
+}

@@ -1,0 +1,60 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Counts edits by area, and by pair of areas, for the placement planner. Player records never link areas. */
+final class LoadTracker {
+    /** Far edits can link a different pair each, and such links are of no use to the planner. */
+    private static final int MAX_LINK_COUNT = 4096;
+
+    private record AreaPair(AreaId anchorArea, AreaId otherArea) {}
+
+    private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
+    private final Map<AreaPair, Integer> editCountsByPair = new LinkedHashMap<>();
+    private int editCount;
+
+    void recordEdit(ResourceId anchorChunk, ResourceSet resources) {
+        AreaId anchorArea = AreaId.ofChunk(anchorChunk);
+        editCount++;
+        editCountsByArea.addTo(anchorArea.mortonCode(), 1);
+        AreaId previousArea = anchorArea;
+        for (int index = 0;
+                index < resources.size() && resources.getResourceId(index).isChunk();
+                index++) {
+            AreaId area = AreaId.ofChunk(resources.getResourceId(index));
+            if (!area.equals(anchorArea) && !area.equals(previousArea)) {
+                recordLink(new AreaPair(anchorArea, area));
+            }
+            previousArea = area;
+        }
+    }
+
+    /** Returns the counts since the previous call. */
+    LoadReport takeReport(Duration period) {
+        var areas = new ArrayList<LoadReport.AreaLoad>();
+        editCountsByArea.forEach(
+                (mortonCode, count) -> areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count)));
+        var links = new ArrayList<LoadReport.AreaLink>();
+        editCountsByPair.forEach(
+                (pair, count) -> links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count)));
+        var report = new LoadReport((int) period.toMillis(), editCount, areas, links);
+        editCountsByArea.clear();
+        editCountsByPair.clear();
+        editCount = 0;
+        return report;
+    }
+
+    private void recordLink(AreaPair pair) {
+        if (editCountsByPair.size() < MAX_LINK_COUNT || editCountsByPair.containsKey(pair)) {
+            editCountsByPair.merge(pair, 1, Integer::sum);
+        }
+    }
+}

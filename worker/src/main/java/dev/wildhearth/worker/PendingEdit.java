@@ -1,0 +1,48 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.engine.ResourceSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A player's request or a machine step, from its arrival until its batch is answered. */
+abstract class PendingEdit {
+    /** Under overload, later classes wait for earlier ones. */
+    enum Priority {
+        /** An edit that has waited and may hold pins. */
+        RESUMED,
+        PLAYER,
+        CROWD,
+        MACHINE
+    }
+
+    /** The leases of a prefix of the resources. An edit waits only for the next one, so waits cannot form a cycle. */
+    final List<Lease> pins = new ArrayList<>();
+
+    /** The lease in whose waiters this edit is. */
+    @Nullable
+    Lease awaitedLease;
+
+    boolean isQueued;
+    /** When the edit began to wait for resources; 0 if it never has. */
+    long waitStartNanos;
+
+    long lastProgressNanos;
+
+    abstract ResourceSet getResources();
+
+    /** Runs with all resources usable. Returns false, with nothing changed, if the resource set has changed. */
+    abstract boolean tryExecute();
+
+    /** Gives up waiting. Returns true if the edit is to run with fewer resources, and false if it is to be aborted. */
+    abstract boolean tryExpire();
+
+    /** The edit has left the scheduler, executed or not. */
+    void onUnscheduled() {}
+
+    /** The edit's batch is durable at or before {@code position}. */
+    abstract void onCommitted(long position);
+
+    /** This worker will not learn of a commit. If the edit was submitted, it may still land. */
+    abstract void onAborted();
+}

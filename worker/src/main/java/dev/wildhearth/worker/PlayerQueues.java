@@ -1,0 +1,71 @@
+package dev.wildhearth.worker;
+
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+
+/**
+ * Admits players' requests, and passes each player's to the scheduler one at a time. The others wait here without
+ * pins, so a later edit never holds what an earlier one needs.
+ */
+final class PlayerQueues {
+    /** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
+    private final Long2ObjectMap<ArrayDeque<PlayerTask>> queuesByPlayer = new Long2ObjectOpenHashMap<>();
+
+    private final ArrayDeque<PlayerTask> deferredRequests = new ArrayDeque<>();
+    private final Services services;
+    private final EditScheduler scheduler;
+    private int queuedCount;
+
+    PlayerQueues(Services services, EditScheduler scheduler) {
+        this.services = services;
+        this.scheduler = scheduler;
+    }
+
+    void admitRequest(PlayerTask task) {
+        int limit = services.settings().maxQueuedRequests();
+        // A crowd can fill only half of the queue, which leaves room for the rest of the world.
+        if (queuedCount >= (task.getPriority() == PendingEdit.Priority.CROWD ? limit / 2 : limit)) {
+            task.onAborted();
+            return;
+        }
+        queuedCount++;
+        ArrayDeque<PlayerTask> queue = queuesByPlayer.computeIfAbsent(task.getPlayerId(), _ -> new ArrayDeque<>(2));
+        queue.add(task);
+        if (queue.size() > 1) {
+            return;
+        }
+        deferredRequests.add(task);
+        if (services.settings().execution() == WorkerSettings.Execution.ON_ARRIVAL) {
+            scheduleDeferredRequests();
+        }
+    }
+
+    void scheduleDeferredRequests() {
+        for (PlayerTask task = deferredRequests.poll(); task != null; task = deferredRequests.poll()) {
+            scheduler.scheduleEdit(task, task.getPriority());
+        }
+    }
+
+    /** Starts the player's next request, now that the first has left the scheduler. */
+    void advanceQueue(long playerId) {
+        ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
+        queue.removeFirst();
+        queuedCount--;
+        if (queue.isEmpty()) {
+            queuesByPlayer.remove(playerId);
+        } else {
+            scheduler.scheduleEdit(queue.getFirst(), queue.getFirst().getPriority());
+        }
+    }
+
+    boolean isEmpty() {
+        return queuedCount == 0;
+    }
+
+    /** Aborts the requests that are not in the scheduler. */
+    void abortRequests() {
+        deferredRequests.forEach(PlayerTask::onAborted);
+        queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted));
+    }
+}

@@ -1,0 +1,79 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import java.util.List;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's request on a player record. Its reply is decided when it runs, and sent when its batch is committed. */
+abstract class PlayerTask extends PendingEdit {
+    final Session session;
+
+    private final PlayerRequest request;
+    private final GatewayConnection gateway;
+    private @Nullable LongFunction<PlayerReply> replyFactory;
+
+    PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
+        this.session = session;
+        this.request = request;
+        this.gateway = gateway;
+    }
+
+    long getPlayerId() {
+        return request.playerId();
+    }
+
+    Priority getPriority() {
+        return Priority.PLAYER;
+    }
+
+    @Override
+    void onUnscheduled() {
+        session.players.advanceQueue(getPlayerId());
+    }
+
+    @Override
+    void onCommitted(long position) {
+        sendReply(requireNonNull(replyFactory).apply(position));
+    }
+
+    @Override
+    void onAborted() {
+        session.services.metrics().retries.increment();
+        sendReply(new PlayerReply.Retry(request.requestId()));
+    }
+
+    PlayerRecord getPlayerRecord() {
+        return (PlayerRecord) requireNonNull(session.findResource(ResourceId.ofPlayer(getPlayerId())));
+    }
+
+    /** Commits {@code changes}, then sends the reply that {@code newReplyFactory} creates for the log position. */
+    void commitChanges(
+            List<ResourceChange> changes, long sequenceNumber, int ruleId, LongFunction<PlayerReply> newReplyFactory) {
+        replyFactory = newReplyFactory;
+        session.pipeline.addEdit(
+                this, changes, new ResourceDelta.Cause(getPlayerId(), sequenceNumber, ruleId, changes.size()));
+    }
+
+    /** Sends a reply that depends on cached state once that state is known to be committed and current. */
+    void commitRead(LongFunction<PlayerReply> newReplyFactory) {
+        commitChanges(List.of(), 0, 0, newReplyFactory);
+    }
+
+    void commitSuperseded() {
+        var reply = new PlayerReply.Superseded(
+                request.requestId(), getPlayerRecord().getClientId());
+        commitRead(_ -> reply);
+    }
+
+    void sendReply(PlayerReply reply) {
+        gateway.sendReply(reply);
+    }
+}

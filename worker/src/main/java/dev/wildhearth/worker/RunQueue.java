@@ -1,0 +1,73 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.runtime.EventLoop;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Runs edits by priority, in slices that leave the event loop time for renewals, replies and new arrivals. */
+final class RunQueue {
+    private static final int EDITS_PER_SLICE = 256;
+
+    private final Map<PendingEdit.Priority, ArrayDeque<PendingEdit>> queuesByPriority =
+            new EnumMap<>(PendingEdit.Priority.class);
+    private final EventLoop loop;
+    private final BooleanSupplier isPaused;
+    private final Consumer<PendingEdit> runner;
+    private boolean isSliceScheduled;
+
+    RunQueue(EventLoop loop, BooleanSupplier isPaused, Consumer<PendingEdit> runner) {
+        this.loop = loop;
+        this.isPaused = isPaused;
+        this.runner = runner;
+        for (PendingEdit.Priority priority : PendingEdit.Priority.values()) {
+            queuesByPriority.put(priority, new ArrayDeque<>());
+        }
+    }
+
+    void addEdit(PendingEdit edit, PendingEdit.Priority priority) {
+        if (!edit.isQueued) {
+            edit.isQueued = true;
+            requireNonNull(queuesByPriority.get(priority)).add(edit);
+            requestSlice();
+        }
+    }
+
+    /** Continues after a pause. */
+    void requestSlice() {
+        if (!isSliceScheduled) {
+            isSliceScheduled = true;
+            loop.execute(this::runSlice);
+        }
+    }
+
+    @Nullable
+    PendingEdit pollEdit() {
+        for (ArrayDeque<PendingEdit> queue : queuesByPriority.values()) {
+            PendingEdit edit = queue.poll();
+            if (edit != null) {
+                edit.isQueued = false;
+                return edit;
+            }
+        }
+        return null;
+    }
+
+    private void runSlice() {
+        for (int count = 0; count < EDITS_PER_SLICE; count++) {
+            PendingEdit edit = isPaused.getAsBoolean() ? null : pollEdit();
+            if (edit == null) {
+                isSliceScheduled = false;
+                return;
+            }
+            runner.accept(edit);
+        }
+        loop.schedule(Duration.ZERO, this::runSlice);
+    }
+}

@@ -1,0 +1,189 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.lock.LockSession;
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.log.CommitStream;
+import dev.wildhearth.engine.Engine;
+import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A stateless worker: it runs edits under leases, and keeps nothing that it could not read again. */
+public final class Worker implements Server {
+    private static final int TICKS_PER_LOAD_REPORT = 10;
+    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+    private final Services services;
+    private final MachineScheduler machines;
+    private @Nullable Session session;
+    private boolean isStopping;
+    private boolean isClosed;
+    private long lastReportTick;
+
+    public Worker(
+            NodeContext context,
+            WorkerSettings settings,
+            WorldSettings world,
+            RuleRegistry rules,
+            WorkerClients clients) {
+        services = new Services(
+                context.nodeId(),
+                context.loop(),
+                settings,
+                world,
+                new Engine(rules, world),
+                clients.lockSessionFactory().apply(new LockEvents()),
+                clients.commitStreamFactory().apply(new CommitEvents()),
+                clients.resourceReader(),
+                clients.placement(),
+                new WorkerMetrics(context.metrics()));
+        var clock = new TickClock(context.loop());
+        machines = new MachineScheduler(services, clock, clients.machineIndex());
+        lastReportTick = clock.getCurrentTick();
+        clock.startTicking(this::runTick);
+        context.network()
+                .listen(
+                        EditProtocol.PROTOCOL,
+                        connection ->
+                                new GatewayConnection(context.loop(), connection, () -> Optional.ofNullable(session)));
+    }
+
+    @Override
+    public State getState() {
+        if (isStopping) {
+            return State.STOPPING;
+        }
+        return services.lockSession().isValid() ? State.SERVING : State.RECOVERING;
+    }
+
+    /** Leaves the placement, finishes the admitted requests, and then ends the session, which frees all leases. */
+    @Override
+    public void stop(Runnable onStopped) {
+        isStopping = true;
+        services.lockSession().startDraining();
+        closeWhenDrained(services.loop().getMonotonicNanos() + DRAIN_TIMEOUT.toNanos(), onStopped);
+    }
+
+    private void closeWhenDrained(long deadlineNanos, Runnable onStopped) {
+        boolean isDrained = session == null
+                || (!services.placement().getLiveWorkers().contains(services.nodeId())
+                        && session.players.isEmpty()
+                        && session.pipeline.isEmpty());
+        if (isDrained || services.loop().getMonotonicNanos() > deadlineNanos) {
+            isClosed = true;
+            dropSession();
+            services.lockSession().close(onStopped);
+        } else {
+            services.loop().schedule(Machine.Schedule.TICK_DURATION, () -> closeWhenDrained(deadlineNanos, onStopped));
+        }
+    }
+
+    private void runTick(long tick) {
+        services.metrics().ticks.increment();
+        services.lockSession().renewIfDue();
+        machines.startDueSteps(tick, services.lockSession().isValid() ? session : null);
+        if (session == null) {
+            return;
+        }
+        long nowNanos = services.loop().getMonotonicNanos();
+        session.players.scheduleDeferredRequests();
+        session.scheduler.checkDeadlines(nowNanos);
+        session.leases.getCache().evictResources(nowNanos);
+        if (tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
+            services.lockSession()
+                    .reportLoad(session.load.takeReport(
+                            Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick)));
+            lastReportTick = tick;
+        }
+    }
+
+    private void dropSession() {
+        withSession(Session::abortEdits);
+        session = null;
+    }
+
+    /** Runs {@code action} unless the event that it handles belongs to a session that has been dropped. */
+    private void withSession(Consumer<Session> action) {
+        if (session != null) {
+            action.accept(session);
+        }
+    }
+
+    private final class LockEvents implements LockSession.Listener {
+        @Override
+        public void onSessionOpened(SessionId sessionId) {
+            if (!isClosed) {
+                services.commitStream().startSession(sessionId);
+                session = new Session(services, sessionId);
+            }
+        }
+
+        @Override
+        public void onSessionExpired() {
+            dropSession();
+        }
+
+        @Override
+        public void onSessionRenewed() {
+            withSession(current -> current.pipeline.submitBatches());
+        }
+
+        @Override
+        public void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters) {
+            withSession(current -> current.leases.onLeaseGranted(resourceId, token, hasWaiters));
+        }
+
+        @Override
+        public void onRevocationRequested(ResourceId resourceId, FencingToken token) {
+            withSession(current -> current.leases.onRevocationRequested(resourceId, token));
+        }
+
+        @Override
+        public void onProbeConfirmed(long probeNumber) {
+            withSession(current -> current.pipeline.onProbeConfirmed(probeNumber));
+        }
+    }
+
+    private final class CommitEvents implements CommitStream.Listener {
+        private static final Logger LOGGER = LoggerFactory.getLogger(Worker.class);
+
+        @Override
+        public void onFenced(ResourceId resourceId, FencingToken token, long minReadPosition) {
+            withSession(current -> current.leases.onFenced(resourceId, token, minReadPosition));
+        }
+
+        @Override
+        public void onFenceRefused(ResourceId resourceId, FencingToken token) {
+            withSession(current -> current.leases.onFenceRefused(resourceId, token));
+        }
+
+        @Override
+        public void onBatchAccepted(long position) {
+            withSession(current -> {
+                current.pipeline.onBatchAccepted(position);
+                current.scheduler.resumeExecution();
+            });
+        }
+
+        @Override
+        public void onBatchRefused(String reason) {
+            LOGGER.warn("commit log refused a batch; discarding uncommitted edits: reason={}", reason);
+            services.metrics().refusedBatches.increment();
+            withSession(current -> {
+                current.pipeline.abortBatches();
+                current.scheduler.resumeExecution();
+            });
+        }
+    }
+}

@@ -1,0 +1,89 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.world.Outcome;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+
+/** The instruments of a worker. */
+final class WorkerMetrics {
+    /** Rules choose labels, so their number must be bounded here. */
+    private static final int MAX_MACHINE_LABEL_COUNT = 64;
+
+    /** The instruments of the machines with one label. */
+    record MachineMetrics(
+            Metrics.Histogram latency,
+            Metrics.Counter saved,
+            Metrics.Counter idle,
+            Metrics.Counter rejected,
+            Metrics.Counter failed,
+            Metrics.Counter skipped) {}
+
+    final Metrics.Counter ticks;
+    final Metrics.Counter retries;
+    final Metrics.Counter redirects;
+    final Metrics.Counter leaseGrants;
+    final Metrics.Counter staleReads;
+    final Metrics.Counter refusedBatches;
+    final Metrics.Gauge cachedResources;
+    final Metrics.Gauge cacheBytes;
+    final Metrics.Histogram lockWait;
+    final Metrics.Histogram probeLatency;
+    final Metrics.Histogram commitLatency;
+
+    private final Metrics metrics;
+    private final Map<Outcome.Status, Metrics.Counter> editsByStatus = new EnumMap<>(Outcome.Status.class);
+    private final Map<String, MachineMetrics> machinesByLabel = new HashMap<>();
+
+    WorkerMetrics(Metrics metrics) {
+        this.metrics = metrics;
+        ticks = metrics.getCounter("worker_ticks_total", "Ticks run");
+        retries = metrics.getCounter("worker_retries_total", "Requests answered with a retry");
+        redirects = metrics.getCounter("worker_redirects_total", "Edits redirected to the owner of a hot area");
+        leaseGrants = metrics.getCounter("worker_lease_grants_total", "Leases received");
+        staleReads =
+                metrics.getCounter("worker_stale_reads_total", "Reads repeated because they preceded the last write");
+        refusedBatches = metrics.getCounter("worker_refused_batches_total", "Batches that the commit log refused");
+        cachedResources = metrics.getGauge("worker_cached_resources", "Chunks and player records in the cache");
+        cacheBytes = metrics.getGauge("worker_cache_bytes", "Estimated size of the cache");
+        lockWait = metrics.getHistogram(
+                "worker_lock_wait_seconds", "Time that edits which could not run at once waited for resources");
+        probeLatency = metrics.getHistogram("worker_probe_seconds", "Time from closing a batch to submitting it");
+        commitLatency = metrics.getHistogram("worker_commit_seconds", "Time from closing a batch to its acceptance");
+        for (Outcome.Status status : Outcome.Status.values()) {
+            editsByStatus.put(
+                    status,
+                    metrics.getCounter(
+                            "worker_edits_total",
+                            "Player edits by final outcome",
+                            "outcome",
+                            status.name().toLowerCase(Locale.ROOT)));
+        }
+    }
+
+    void countEdit(Outcome outcome) {
+        requireNonNull(editsByStatus.get(outcome.status())).increment();
+    }
+
+    MachineMetrics getMachineMetrics(String label) {
+        boolean isTracked = machinesByLabel.size() < MAX_MACHINE_LABEL_COUNT || machinesByLabel.containsKey(label);
+        return machinesByLabel.computeIfAbsent(isTracked ? label : "other", this::createMachineMetrics);
+    }
+
+    private MachineMetrics createMachineMetrics(String label) {
+        Function<String, Metrics.Counter> counters = outcome -> metrics.getCounter(
+                "machine_steps_total", "Machine steps by outcome", "label", label, "outcome", outcome);
+        return new MachineMetrics(
+                metrics.getHistogram("machine_step_seconds", "Time from a step's tick to its commit", "label", label),
+                counters.apply("saved"),
+                counters.apply("idle"),
+                counters.apply("rejected"),
+                counters.apply("failed"),
+                counters.apply("skipped"));
+    }
+}
