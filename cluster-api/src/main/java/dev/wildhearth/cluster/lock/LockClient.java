@@ -1,0 +1,235 @@
+package dev.wildhearth.cluster.lock;
+
+import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link LockSession} of a worker process.
+ *
+ * <p>Clock assumption: every monotonic clock runs within 5% of real time. The client counts 90% of a term from when it
+ * sent a renewal, and the leader counts a whole term from receipt, so the client's deadline passes first.
+ */
+public final class LockClient implements LockSession {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LockClient.class);
+    private static final int VALID_TERM_PERCENT = 90;
+    private static final int RENEWALS_PER_TERM = 8;
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
+    private static final Duration OPEN_RETRY_INTERVAL = Duration.ofSeconds(1);
+
+    /** After this, {@link #close} leaves an unreachable lock service to expire the session. */
+    private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(3);
+
+    private final NodeContext context;
+    private final Listener listener;
+    private final long processId;
+    private final LeaderConnection<SessionProtocol.Request, SessionProtocol.Response> sessionConnection;
+    private final LeaderConnection<LeaseProtocol.Request, LeaseProtocol.Response> leaseConnection;
+    private final MajorityProber prober;
+    private final Pacer requestPacer;
+
+    /** Present while a session is open. */
+    private Optional<LeaseStream> stream = Optional.empty();
+
+    private final List<Runnable> closeCallbacks = new ArrayList<>();
+    private long termNanos;
+    private long validUntilNanos;
+    private long nextRequestNanos;
+    private long lastSessionId;
+    private boolean isSuperseded;
+    private boolean isDraining;
+    private boolean isClosing;
+
+    /** Starts opening a session. */
+    public LockClient(NodeContext context, Listener listener) {
+        this.context = context;
+        this.listener = listener;
+        processId = context.random().nextLong();
+        prober = new MajorityProber(context, listener::onProbeConfirmed);
+        requestPacer =
+                new Pacer(context.loop(), BATCH_INTERVAL, () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
+        leaseConnection = new LeaderConnection<>(
+                context,
+                LeaseProtocol.PROTOCOL,
+                LeaseProtocol.HEARTBEAT_INTERVAL.multipliedBy(2),
+                _ -> stream.ifPresent(LeaseStream::resumeSession),
+                this::handleLeaseResponse);
+        sessionConnection = new LeaderConnection<>(
+                context,
+                SessionProtocol.PROTOCOL,
+                SessionProtocol.HEARTBEAT_INTERVAL.multipliedBy(3),
+                this::handleNewLeader,
+                this::handleSessionResponse);
+    }
+
+    @Override
+    public void acquireLease(ResourceId resourceId) {
+        if (stream.isEmpty() && !isClosing) {
+            throw new IllegalStateException("acquireLease requires an open session: resourceId=" + resourceId);
+        }
+        queueRequest(resourceId, LeaseProtocol.ACQUIRE_TOKEN);
+    }
+
+    @Override
+    public void releaseLease(ResourceId resourceId, FencingToken token) {
+        if (token.value() <= 0) {
+            throw new IllegalArgumentException(
+                    "token must be positive: resourceId=%s token=%d".formatted(resourceId, token.value()));
+        }
+        queueRequest(resourceId, token.value());
+    }
+
+    @Override
+    public void renewIfDue() {
+        if (!isClosing && context.loop().getMonotonicNanos() >= nextRequestNanos) {
+            sendSessionRequest();
+            stream.ifPresent(LeaseStream::acknowledgeEvents);
+        }
+    }
+
+    @Override
+    public boolean isValid() {
+        return context.loop().getMonotonicNanos() < validUntilNanos;
+    }
+
+    @Override
+    public long sendProbe() {
+        return prober.sendProbe();
+    }
+
+    @Override
+    public void reportLoad(LoadReport report) {
+        leaseConnection.send(new LeaseProtocol.ReportLoad(report));
+    }
+
+    @Override
+    public void startDraining() {
+        isDraining = true;
+        sendSessionRequest();
+    }
+
+    @Override
+    public void close(Runnable onClosed) {
+        boolean isClosed = isClosing && closeCallbacks.isEmpty();
+        isClosing = true;
+        closeCallbacks.add(onClosed);
+        discardSession();
+        prober.close();
+        leaseConnection.close();
+        sendSessionRequest();
+        context.loop().schedule(isClosed ? Duration.ZERO : CLOSE_TIMEOUT, this::finishClosing);
+    }
+
+    private void queueRequest(ResourceId resourceId, long token) {
+        if (stream.isPresent()) {
+            stream.get().queueRequest(resourceId, token);
+            requestPacer.requestRun();
+        }
+    }
+
+    private void sendSessionRequest() {
+        long nowNanos = context.loop().getMonotonicNanos();
+        if (isClosing) {
+            sessionConnection.send(new SessionProtocol.Close(processId));
+        } else if (stream.isPresent()) {
+            nextRequestNanos = nowNanos + termNanos / RENEWALS_PER_TERM;
+            sessionConnection.send(
+                    new SessionProtocol.Renew(processId, stream.get().getSessionId(), nowNanos, isDraining));
+        } else {
+            nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
+            sessionConnection.send(new SessionProtocol.Open(processId, lastSessionId == 0, isDraining));
+        }
+    }
+
+    private void handleNewLeader(NodeId leader) {
+        if (!isClosing) {
+            leaseConnection.followLeader(leader);
+        }
+        if (stream.isPresent()) {
+            nextRequestNanos = 0;
+        } else {
+            sendSessionRequest();
+        }
+    }
+
+    private void handleLeaseResponse(LeaseProtocol.Response response) {
+        if (isCurrent(response.sessionId())) {
+            stream.orElseThrow().handleResponse(response);
+        }
+    }
+
+    private void handleSessionResponse(SessionProtocol.Response response) {
+        switch (response) {
+            case SessionProtocol.Opened opened -> startSession(opened);
+            case SessionProtocol.Renewed renewed -> extendSession(renewed);
+            case SessionProtocol.Ended ended -> endSession(ended.sessionId());
+            case SessionProtocol.Superseded superseded -> logSuperseded(superseded.successorId());
+            case SessionProtocol.Closed _ -> finishClosing();
+        }
+    }
+
+    private void startSession(SessionProtocol.Opened opened) {
+        if (isClosing || stream.isPresent() || opened.sessionId().value() <= lastSessionId) {
+            return;
+        }
+        lastSessionId = opened.sessionId().value();
+        isSuperseded = false;
+        termNanos = TimeUnit.MILLISECONDS.toNanos(opened.termMillis());
+        stream = Optional.of(new LeaseStream(processId, opened.sessionId(), leaseConnection::send, listener));
+        stream.get().resumeSession();
+        sendSessionRequest();
+        prober.maintainConnections();
+        listener.onSessionOpened(opened.sessionId());
+    }
+
+    private void extendSession(SessionProtocol.Renewed renewed) {
+        if (isCurrent(renewed.sessionId())) {
+            validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
+            listener.onSessionRenewed();
+        }
+    }
+
+    private void endSession(SessionId sessionId) {
+        if (isCurrent(sessionId)) {
+            discardSession();
+            sendSessionRequest();
+            listener.onSessionExpired();
+        }
+    }
+
+    private void logSuperseded(SessionId successorId) {
+        if (!isSuperseded) {
+            isSuperseded = true;
+            LOGGER.error(
+                    "another process runs with this node id, so this process is fenced and gets no leases; stop one of them: nodeId={} otherSessionId={}",
+                    context.nodeId(),
+                    successorId.value());
+        }
+    }
+
+    private boolean isCurrent(SessionId sessionId) {
+        return stream.isPresent() && stream.get().getSessionId().equals(sessionId);
+    }
+
+    private void discardSession() {
+        stream = Optional.empty();
+        validUntilNanos = 0;
+    }
+
+    private void finishClosing() {
+        sessionConnection.close();
+        List<Runnable> callbacks = List.copyOf(closeCallbacks);
+        closeCallbacks.clear();
+        callbacks.forEach(Runnable::run);
+    }
+}

@@ -1,0 +1,121 @@
+package dev.wildhearth.cluster.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Confirms pipelined probes. A probe goes to the majority that confirmed the previous one, and to the other replicas
+ * only if that majority is late. Answers count together only if they name the same members, so a removed replica
+ * cannot complete a majority with a replica that knows of the removal.
+ */
+final class MajorityProber {
+    private static final Duration HEDGE_DELAY = Duration.ofMillis(5);
+
+    private final NodeContext context;
+    private final LongConsumer onConfirmed;
+    private final Map<NodeId, ProbeChannel> channels = new LinkedHashMap<>();
+    private List<NodeId> replicas = List.of();
+    private List<NodeId> preferredReplicas = List.of();
+    private EventLoop.@Nullable Timer hedgeTimer;
+    private long lastNumber;
+    private long confirmedNumber;
+    private boolean isClosed;
+
+    MajorityProber(NodeContext context, LongConsumer onConfirmed) {
+        this.context = context;
+        this.onConfirmed = onConfirmed;
+    }
+
+    long sendProbe() {
+        lastNumber++;
+        if (!isClosed) {
+            maintainConnections();
+            sendLastProbe(preferredReplicas);
+        }
+        return lastNumber;
+    }
+
+    /** Connects to every replica in the topology, so that a hedged probe needs no handshake. */
+    void maintainConnections() {
+        List<NodeId> listedReplicas = context.topology().getNodes(Role.LOCK);
+        if (!listedReplicas.equals(replicas)) {
+            replicas.stream()
+                    .filter(replica -> !listedReplicas.contains(replica))
+                    .forEach(replica -> requireNonNull(channels.remove(replica)).close());
+            listedReplicas.forEach(
+                    replica -> channels.putIfAbsent(replica, new ProbeChannel(context, replica, this::countAnswers)));
+            replicas = listedReplicas;
+            preferredReplicas = listedReplicas;
+        }
+        long nowNanos = context.loop().getMonotonicNanos();
+        channels.values().forEach(channel -> channel.maintainConnection(nowNanos));
+    }
+
+    void close() {
+        isClosed = true;
+        cancelHedge();
+        channels.values().forEach(ProbeChannel::close);
+    }
+
+    private void sendLastProbe(List<NodeId> recipients) {
+        long nowNanos = context.loop().getMonotonicNanos();
+        recipients.forEach(replica -> requireNonNull(channels.get(replica)).sendProbe(lastNumber, nowNanos));
+        scheduleHedge();
+    }
+
+    private void scheduleHedge() {
+        if (hedgeTimer == null && confirmedNumber < lastNumber) {
+            long awaitedNumber = lastNumber;
+            hedgeTimer = context.loop().schedule(HEDGE_DELAY, () -> hedgeProbe(awaitedNumber));
+        }
+    }
+
+    private void hedgeProbe(long awaitedNumber) {
+        hedgeTimer = null;
+        if (confirmedNumber < awaitedNumber) {
+            maintainConnections();
+            sendLastProbe(replicas);
+        } else {
+            scheduleHedge();
+        }
+    }
+
+    private void cancelHedge() {
+        if (hedgeTimer != null) {
+            hedgeTimer.cancel();
+            hedgeTimer = null;
+        }
+    }
+
+    private void countAnswers(List<NodeId> members) {
+        var respondents = new ArrayList<NodeId>();
+        long lowestNumber = lastNumber;
+        for (NodeId member : members) {
+            ProbeChannel channel = channels.get(member);
+            long answeredNumber = channel == null ? 0 : channel.getAnsweredNumber(members);
+            if (answeredNumber > confirmedNumber) {
+                respondents.add(member);
+                lowestNumber = Math.min(lowestNumber, answeredNumber);
+            }
+        }
+        if (respondents.size() > members.size() / 2) {
+            preferredReplicas = respondents;
+            confirmedNumber = lowestNumber;
+            if (confirmedNumber == lastNumber) {
+                cancelHedge();
+            }
+            onConfirmed.accept(confirmedNumber);
+        }
+    }
+}

@@ -1,0 +1,11 @@
+package dev.wildhearth.cluster.lock;
+
+/** Why a session ended. */
+public enum SessionEndReason {
+    /** Its worker closed it. */
+    CLOSED,
+    /** A new process with the same node id opened a session. */
+    REPLACED,
+    /** The leader accepted no renewal for a whole term. */
+    EXPIRED
+}

@@ -1,0 +1,65 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.cluster.lock.LockAdminProtocol;
+import dev.wildhearth.cluster.lock.LockAdminProtocol.Request;
+import dev.wildhearth.cluster.lock.LockAdminProtocol.Response;
+import dev.wildhearth.cluster.lock.LockAdminProtocol.SessionSummary;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.world.FencingToken;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Serves one connection of the {@link LockAdminProtocol}. Queries of replicated state are linearizable. */
+record AdminHandler(
+        ReplicaContext context, Supplier<Optional<LeadershipTerm>> currentTerm, Connection<Response> connection)
+        implements ConnectionHandler<Request> {
+    @Override
+    public void onMessage(Request request) {
+        switch (request) {
+            case LockAdminProtocol.InspectLease inspect ->
+                respondAsLeader(_ -> inspectLease(inspect.resourceId().value()));
+            case LockAdminProtocol.ListSessions _ ->
+                respondAsLeader(_ -> new LockAdminProtocol.SessionList(
+                        summarizeSessions(context.state().sessions.getSessions())));
+            case LockAdminProtocol.ListBusiestAreas list ->
+                respondAsLeader(term -> term.placement.getBusiestAreas(list.limit()));
+            case LockAdminProtocol.ReadJournal read -> context.journal().readPage(read, connection::send);
+        }
+    }
+
+    @Override
+    public void onClose() {}
+
+    private void respondAsLeader(Function<LeadershipTerm, Response> query) {
+        currentTerm
+                .get()
+                .ifPresentOrElse(
+                        term -> context.replica().confirmLeadership(() -> connection.send(query.apply(term))),
+                        () -> connection.send(new LockAdminProtocol.Refused("not the leader")));
+    }
+
+    private Response inspectLease(long resourceId) {
+        LeaseTable leases = context.state().leases;
+        Optional<LockAdminProtocol.Holder> holder = Optional.ofNullable(leases.findHolder(resourceId))
+                .map(session -> new LockAdminProtocol.Holder(
+                        summarizeSession(session), new FencingToken(leases.getToken(resourceId))));
+        return new LockAdminProtocol.LeaseDetails(holder, summarizeSessions(leases.getWaiters(resourceId)));
+    }
+
+    private static List<SessionSummary> summarizeSessions(Collection<Session> sessions) {
+        return sessions.stream().map(AdminHandler::summarizeSession).toList();
+    }
+
+    private static SessionSummary summarizeSession(Session session) {
+        return new SessionSummary(
+                session.getId(),
+                session.getWorker(),
+                session.placement.isDraining(),
+                session.leaseCount,
+                session.waitCount);
+    }
+}

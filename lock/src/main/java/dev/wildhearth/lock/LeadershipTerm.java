@@ -1,0 +1,45 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.lock.planner.PlacementPlanner;
+import dev.wildhearth.runtime.EventLoop;
+import java.time.Duration;
+import java.util.List;
+
+/** The services and timers that exist while a replica leads. Starting them does no work per lease. */
+final class LeadershipTerm {
+    private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(50);
+
+    final PlacementService placement;
+    final SessionService sessions;
+    final LeaseService leases;
+
+    private final ReplicaContext context;
+    private final List<LockState.Observer> observers;
+    private final List<EventLoop.Timer> timers;
+
+    LeadershipTerm(ReplicaContext context) {
+        this.context = context;
+        placement = new PlacementService(context);
+        sessions = new SessionService(context, placement);
+        leases = new LeaseService(context, placement);
+        observers = List.of(placement, sessions, leases, context.metrics());
+        observers.forEach(context.state()::addObserver);
+        EventLoop loop = context.node().loop();
+        timers = List.of(
+                loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::removeExpiredState),
+                loop.scheduleRepeating(PlacementPlanner.PLAN_INTERVAL, placement::planPlacement));
+    }
+
+    void close() {
+        timers.forEach(EventLoop.Timer::cancel);
+        observers.forEach(context.state()::removeObserver);
+        leases.discardQueuedBatches();
+    }
+
+    private void removeExpiredState() {
+        sessions.expireOverdueSessions();
+        if (context.state().leases.hasEndedRows() && !context.replica().isOverloaded()) {
+            context.proposeCommand(new LockCommand.SweepLeases());
+        }
+    }
+}

@@ -1,0 +1,218 @@
+package dev.wildhearth.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.LeaseProtocol.EventBatch;
+import dev.wildhearth.cluster.lock.LeaseProtocol.RequestBatch;
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Serves the {@link LeaseProtocol} for one leadership term. Sessions take turns to propose, and the requests awaiting
+ * commit are limited, so a bulk acquisition delays neither another worker's request nor the event loop for long.
+ */
+final class LeaseService implements LockState.Observer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(LeaseService.class);
+    private static final int MAX_UNCOMMITTED_REQUESTS = 32_768;
+
+    private final ReplicaContext context;
+    private final PlacementService placement;
+    private final Pacer proposalPacer;
+
+    /** Each session's connections. There are several until the leader learns that an abandoned one has closed. */
+    private final Map<SessionId, List<Client>> clientsBySession = new HashMap<>();
+
+    /** The clients that have queued batches, in the order of their turns. */
+    private final SequencedSet<Client> readyClients = new LinkedHashSet<>();
+
+    private int uncommittedRequestCount;
+
+    LeaseService(ReplicaContext context, PlacementService placement) {
+        this.context = context;
+        this.placement = placement;
+        proposalPacer = new Pacer(context.node().loop(), Duration.ZERO, this::proposeBatches);
+    }
+
+    ConnectionHandler<LeaseProtocol.Request> acceptConnection(Connection<LeaseProtocol.Response> connection) {
+        return new Client(connection);
+    }
+
+    void discardQueuedBatches() {
+        readyClients.clear();
+    }
+
+    @Override
+    public void onOutboxExtended(Session session) {
+        getClients(session.getId()).forEach(Client::sendProgress);
+    }
+
+    @Override
+    public void onCommandApplied(LockCommand command) {
+        if (command instanceof LockCommand.ApplyRequests requests) {
+            uncommittedRequestCount -= requests.batch().tokens().length;
+            getClients(requests.sessionId()).forEach(Client::sendProgress);
+            if (!readyClients.isEmpty()) {
+                proposalPacer.requestRun();
+            }
+        }
+    }
+
+    private List<Client> getClients(SessionId sessionId) {
+        return clientsBySession.getOrDefault(sessionId, List.of());
+    }
+
+    private void proposeBatches() {
+        while (!readyClients.isEmpty() && uncommittedRequestCount < MAX_UNCOMMITTED_REQUESTS) {
+            Client client = readyClients.removeFirst();
+            RequestBatch batch = client.queuedBatches.removeFirst();
+            if (!client.queuedBatches.isEmpty()) {
+                readyClients.add(client);
+            }
+            Session session = requireNonNull(client.session);
+            if (context.state().sessions.findSession(session.getId()).isPresent()) {
+                uncommittedRequestCount += batch.tokens().length;
+                context.proposeCommand(new LockCommand.ApplyRequests(session.getId(), batch));
+                sendEarlyRevocations(session, batch);
+            }
+        }
+    }
+
+    /** Safe before the commit, because a holder may release at any time. The release follows {@code batch} in the log. */
+    private void sendEarlyRevocations(Session requester, RequestBatch batch) {
+        for (int index = 0; index < batch.tokens().length; index++) {
+            long resourceId = batch.resourceIds()[index];
+            Session holder = batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN
+                    ? context.state().leases.findHolder(resourceId)
+                    : null;
+            if (holder != null && !holder.equals(requester) && !holder.contendedResources.contains(resourceId)) {
+                getClients(holder.getId()).forEach(client -> client.sendEarlyRevocation(holder, resourceId));
+            }
+        }
+    }
+
+    private final class Client implements ConnectionHandler<LeaseProtocol.Request> {
+        private final Connection<LeaseProtocol.Response> connection;
+        private final Deque<RequestBatch> queuedBatches = new ArrayDeque<>();
+        private @Nullable Session session;
+        private long sentEventBatch;
+        private long receivedRequestBatch;
+        private long acknowledgedRequestBatch;
+
+        Client(Connection<LeaseProtocol.Response> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(LeaseProtocol.Request request) {
+            switch (request) {
+                case LeaseProtocol.Resume resume -> resumeSession(resume);
+                case RequestBatch batch -> queueBatch(batch);
+                case LeaseProtocol.ReportLoad load -> placement.recordLoad(connection.getPeer(), load.report());
+            }
+        }
+
+        @Override
+        public void onWritable() {
+            sendProgress();
+        }
+
+        @Override
+        public void onClose() {
+            detachSession();
+        }
+
+        private void resumeSession(LeaseProtocol.Resume resume) {
+            detachSession();
+            session = context.state()
+                    .sessions
+                    .findOwnSession(resume.sessionId(), connection.getPeer(), resume.processId())
+                    .orElse(null);
+            if (session != null) {
+                sentEventBatch = resume.receivedEventBatch();
+                receivedRequestBatch = session.appliedRequestBatch;
+                acknowledgedRequestBatch = 0;
+                clientsBySession
+                        .computeIfAbsent(resume.sessionId(), _ -> new ArrayList<>())
+                        .add(this);
+                sendProgress();
+            }
+        }
+
+        private void detachSession() {
+            queuedBatches.clear();
+            readyClients.remove(this);
+            if (session != null) {
+                getClients(session.getId()).remove(this);
+                clientsBySession.remove(session.getId(), List.of());
+                session = null;
+            }
+        }
+
+        private void queueBatch(RequestBatch batch) {
+            if (session == null || batch.number() <= receivedRequestBatch) {
+                return;
+            }
+            if (batch.number() != receivedRequestBatch + 1
+                    || batch.number() > session.appliedRequestBatch + LeaseProtocol.MAX_UNAPPLIED_BATCHES) {
+                LOGGER.warn(
+                        "closing a connection whose request batch is outside the window: worker={} number={} receivedRequestBatch={} appliedRequestBatch={}",
+                        connection.getPeer(),
+                        batch.number(),
+                        receivedRequestBatch,
+                        session.appliedRequestBatch);
+                connection.close();
+                detachSession();
+                return;
+            }
+            receivedRequestBatch++;
+            queuedBatches.add(batch);
+            readyClients.add(this);
+            proposeBatches();
+        }
+
+        /** Sends the unsent events, and after the last of them the number of the last applied request batch. */
+        private void sendProgress() {
+            if (session == null) {
+                return;
+            }
+            for (EventBatch events = session.outbox.findBatchAfter(sentEventBatch);
+                    events != null;
+                    events = session.outbox.findBatchAfter(sentEventBatch)) {
+                if (!connection.isWritable()) {
+                    return;
+                }
+                sentEventBatch = events.number();
+                connection.send(events);
+            }
+            if (acknowledgedRequestBatch < session.appliedRequestBatch) {
+                acknowledgedRequestBatch = session.appliedRequestBatch;
+                connection.send(new LeaseProtocol.BatchApplied(session.getId(), acknowledgedRequestBatch));
+            }
+        }
+
+        /** Sends nothing while events are unsent, because the revocation must not precede its grant. */
+        private void sendEarlyRevocation(Session holder, long resourceId) {
+            if (holder.outbox.findBatchAfter(sentEventBatch) == null) {
+                var token = new FencingToken(context.state().leases.getToken(resourceId));
+                connection.send(new LeaseProtocol.EarlyRevocation(holder.getId(), new ResourceId(resourceId), token));
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.lock.planner.PlacementChange;
+import dev.wildhearth.runtime.NodeId;
+
+/** A change to the replicated state. Tags version the log format: a changed command gets a new tag. */
+sealed interface LockCommand {
+    /** A command in the log. Only the lease journal uses {@code proposedAtMillis}, the leader's Unix time. */
+    record Proposal(long proposedAtMillis, LockCommand command) {
+        static final Codec<Proposal> CODEC = Codecs.derive(Proposal.class);
+    }
+
+    @Tag(1)
+    record OpenSession(
+            NodeId worker, long processId, boolean isFirstSession, boolean isDraining, int termMillis, int share)
+            implements LockCommand {}
+
+    @Tag(2)
+    record CloseSession(NodeId worker, long processId) implements LockCommand {}
+
+    @Tag(3)
+    record ExpireSession(SessionId sessionId) implements LockCommand {}
+
+    @Tag(4)
+    record DrainSession(SessionId sessionId) implements LockCommand {}
+
+    @Tag(5)
+    record ApplyRequests(SessionId sessionId, LeaseProtocol.RequestBatch batch) implements LockCommand {}
+
+    /** Removes the rows of ended sessions from the next part of the lease table. */
+    @Tag(6)
+    record SweepLeases() implements LockCommand {}
+
+    @Tag(7)
+    record ChangePlacement(PlacementChange change) implements LockCommand {}
+}

@@ -1,0 +1,84 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.LockAdminProtocol;
+import dev.wildhearth.cluster.lock.ProbeProtocol;
+import dev.wildhearth.cluster.lock.SessionProtocol;
+import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.consensus.Replica;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** One replica of the lock service, which keeps sessions, leases, fencing tokens and the placement. */
+public final class LockServer implements Server {
+    private static final Duration REDIRECT_INTERVAL = Duration.ofMillis(20);
+    private static final Duration GAUGE_INTERVAL = Duration.ofMillis(100);
+
+    private final ReplicaContext context;
+    private final LeaderEndpoint<SessionProtocol.Request, SessionProtocol.Response> sessionEndpoint;
+    private final LeaderEndpoint<LeaseProtocol.Request, LeaseProtocol.Response> leaseEndpoint;
+    private final LeaderEndpoint<PlacementProtocol.Subscribe, PlacementProtocol.Update> placementEndpoint;
+    private final List<LeaderEndpoint<?, ?>> endpoints;
+    private Optional<LeadershipTerm> term = Optional.empty();
+
+    /** Starts the replica. Call this on the node's event loop. */
+    public LockServer(NodeContext node, WorldSettings world, LockSettings settings, Replica.Factory replicaFactory) {
+        var state = new LockState(world);
+        var journal = new LeaseJournal(node, settings.journalBytes());
+        var metrics = new LockMetrics(node.metrics());
+        state.addObserver(journal);
+        Replica replica = replicaFactory.startReplica(state, new LeadershipListener());
+        context = new ReplicaContext(node, settings, state, replica, journal, metrics);
+
+        sessionEndpoint =
+                new LeaderEndpoint<>(node, replica, SessionProtocol.PROTOCOL, SessionProtocol.HEARTBEAT_INTERVAL);
+        leaseEndpoint = new LeaderEndpoint<>(node, replica, LeaseProtocol.PROTOCOL, LeaseProtocol.HEARTBEAT_INTERVAL);
+        placementEndpoint =
+                new LeaderEndpoint<>(node, replica, PlacementProtocol.PROTOCOL, PlacementProtocol.HEARTBEAT_INTERVAL);
+        endpoints = List.of(sessionEndpoint, leaseEndpoint, placementEndpoint);
+        node.network()
+                .listen(ProbeProtocol.PROTOCOL, connection -> new ProbeHandler(node.nodeId(), replica, connection));
+        node.network()
+                .listen(LockAdminProtocol.PROTOCOL, connection -> new AdminHandler(context, () -> term, connection));
+
+        node.loop().scheduleRepeating(REDIRECT_INTERVAL, () -> endpoints.forEach(LeaderEndpoint::redirectClients));
+        node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state.sessions));
+    }
+
+    @Override
+    public State getState() {
+        return context.replica().getState();
+    }
+
+    @Override
+    public boolean isLeader() {
+        return term.isPresent();
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        context.replica().stop(() -> context.journal().flushEntries(onStopped));
+    }
+
+    private final class LeadershipListener implements Replica.LeadershipListener {
+        @Override
+        public void onLeadershipGained() {
+            var newTerm = new LeadershipTerm(context);
+            term = Optional.of(newTerm);
+            sessionEndpoint.startServing(newTerm.sessions::acceptConnection);
+            leaseEndpoint.startServing(newTerm.leases::acceptConnection);
+            placementEndpoint.startServing(newTerm.placement::acceptConnection);
+        }
+
+        @Override
+        public void onLeadershipLost() {
+            endpoints.forEach(LeaderEndpoint::stopServing);
+            term.orElseThrow().close();
+            term = Optional.empty();
+        }
+    }
+}

@@ -1,0 +1,227 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.cluster.lock.LeaseEvent;
+import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.SessionEndReason;
+import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.consensus.LongTable;
+import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.lock.planner.PlacementChange;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** All replicated state of the lock service. It holds no deadline: only a leader measures time. */
+final class LockState implements StateMachine {
+    /** Observes applied commands, and must not change the state. */
+    interface Observer {
+        default void onEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {}
+
+        default void onRevocationRequested(ResourceId resourceId) {}
+
+        /** The outbox of {@code session} has new batches. */
+        default void onOutboxExtended(Session session) {}
+
+        default void onPlacementChanged(PlacementProtocol.Update update) {}
+
+        /** The last callback for {@code command}, whether or not it had an effect. */
+        default void onCommandApplied(LockCommand command) {}
+    }
+
+    /** The first part of a snapshot. Its tag is the format version. */
+    sealed interface SnapshotHeader {}
+
+    /** {@code partCounts} has the number of following parts that belong to each table. */
+    @Tag(1)
+    record Header(
+            long lastEventNumber,
+            long placementVersion,
+            SessionTable.Image sessions,
+            LeaseTable.Image leases,
+            List<Integer> partCounts)
+            implements SnapshotHeader {}
+
+    private static final Codec<SnapshotHeader> HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
+
+    final SessionTable sessions;
+    final LeaseTable leases;
+    final PlacementTable placement;
+
+    private final List<Observer> observers = new ArrayList<>();
+
+    /** The sessions for which the current command has produced events. */
+    private final List<Session> notifiedSessions = new ArrayList<>();
+
+    private long proposedAtMillis;
+    private long lastEventNumber;
+
+    LockState(WorldSettings world) {
+        sessions = new SessionTable(world.generation());
+        leases = new LeaseTable(sessions, world.getInitialCounter(), new LeaseListener());
+        placement = new PlacementTable(sessions, world.getInitialCounter() + 1);
+        lastEventNumber = world.getInitialCounter();
+    }
+
+    void addObserver(Observer observer) {
+        observers.add(observer);
+    }
+
+    void removeObserver(Observer observer) {
+        observers.remove(observer);
+    }
+
+    @Override
+    public void apply(byte[] encodedProposal) {
+        LockCommand.Proposal proposal = LockCommand.Proposal.CODEC.decode(encodedProposal);
+        proposedAtMillis = proposal.proposedAtMillis();
+        switch (proposal.command()) {
+            case LockCommand.OpenSession open -> openSession(open);
+            case LockCommand.CloseSession close ->
+                sessions.findWorkerSession(close.worker())
+                        .filter(session -> session.processId == close.processId())
+                        .ifPresent(session -> endSession(session, SessionEndReason.CLOSED));
+            case LockCommand.ExpireSession expire ->
+                sessions.findSession(expire.sessionId())
+                        .ifPresent(session -> endSession(session, SessionEndReason.EXPIRED));
+            case LockCommand.DrainSession drain ->
+                sessions.findSession(drain.sessionId()).ifPresent(this::drainSession);
+            case LockCommand.ApplyRequests requests ->
+                sessions.findSession(requests.sessionId())
+                        .ifPresent(session -> applyRequests(session, requests.batch()));
+            case LockCommand.SweepLeases _ -> leases.sweepEndedRows();
+            case LockCommand.ChangePlacement command -> changePlacement(command.change());
+        }
+        for (Session session : notifiedSessions) {
+            session.outbox.closeBatch();
+            observers.forEach(observer -> observer.onOutboxExtended(session));
+        }
+        notifiedSessions.clear();
+        observers.forEach(observer -> observer.onCommandApplied(proposal.command()));
+    }
+
+    @Override
+    public List<Supplier<byte[]>> takeSnapshot() {
+        List<List<Supplier<byte[]>>> tableParts =
+                getTables().stream().map(LongTable::takeSnapshot).toList();
+        var header = new Header(
+                lastEventNumber,
+                placement.getVersion(),
+                sessions.toImage(),
+                leases.toImage(),
+                tableParts.stream().map(List::size).toList());
+        List<Supplier<byte[]>> parts = new ArrayList<>();
+        parts.add(() -> HEADER_CODEC.encode(header));
+        tableParts.forEach(parts::addAll);
+        return parts;
+    }
+
+    @Override
+    public void restoreSnapshot(List<byte[]> parts) {
+        var header = (Header) HEADER_CODEC.decode(parts.getFirst());
+        Iterator<Integer> partCounts = header.partCounts().iterator();
+        int startIndex = 1;
+        for (LongTable table : getTables()) {
+            int endIndex = startIndex + partCounts.next();
+            table.restoreSnapshot(parts.subList(startIndex, endIndex));
+            startIndex = endIndex;
+        }
+        lastEventNumber = header.lastEventNumber();
+        sessions.restoreImage(header.sessions());
+        leases.restoreImage(header.leases());
+        placement.restoreVersion(header.placementVersion());
+    }
+
+    private List<LongTable> getTables() {
+        return Stream.concat(leases.getTables().stream(), Stream.of(placement.getTable()))
+                .toList();
+    }
+
+    private void openSession(LockCommand.OpenSession command) {
+        Optional<Session> predecessor = sessions.findWorkerSession(command.worker());
+        if (predecessor.isPresent()) {
+            if (predecessor.get().processId == command.processId() || !command.isFirstSession()) {
+                return;
+            }
+            endSession(predecessor.get(), SessionEndReason.REPLACED);
+        }
+        Session session = sessions.openSession(command);
+        publishEvent(new LeaseEvent.SessionOpened(session.getId(), command.worker(), command.termMillis()));
+        changePlacement(PlacementChange.EMPTY);
+    }
+
+    private void endSession(Session session, SessionEndReason reason) {
+        sessions.removeSession(session);
+        publishEvent(new LeaseEvent.SessionEnded(session.getId(), reason));
+        leases.transferContendedLeases(session);
+        changePlacement(PlacementChange.EMPTY);
+    }
+
+    private void drainSession(Session session) {
+        session.placement = session.placement.toDraining();
+        changePlacement(PlacementChange.EMPTY);
+    }
+
+    /** Ignores a batch that is not the session's next, which makes a resend harmless. */
+    private void applyRequests(Session session, LeaseProtocol.RequestBatch batch) {
+        if (batch.number() != session.appliedRequestBatch + 1) {
+            return;
+        }
+        session.appliedRequestBatch++;
+        session.outbox.discardThrough(batch.receivedEventBatch());
+        for (int index = 0; index < batch.tokens().length; index++) {
+            if (batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN) {
+                leases.acquireLease(session, batch.resourceIds()[index]);
+            } else {
+                leases.releaseLease(session, batch.resourceIds()[index], batch.tokens()[index]);
+            }
+        }
+    }
+
+    private void changePlacement(PlacementChange change) {
+        PlacementProtocol.Update update = placement.applyChange(change);
+        observers.forEach(observer -> observer.onPlacementChanged(update));
+    }
+
+    private void publishEvent(LeaseEvent event) {
+        lastEventNumber++;
+        for (Observer observer : observers) {
+            observer.onEvent(lastEventNumber, proposedAtMillis, event);
+        }
+    }
+
+    private final class LeaseListener implements LeaseTable.Listener {
+        @Override
+        public void onGranted(Session holder, long resourceId, long token, boolean hasWaiters) {
+            notifyHolder(
+                    holder, hasWaiters ? LeaseProtocol.GRANTED_WITH_WAITERS : LeaseProtocol.GRANTED, resourceId, token);
+            publishEvent(new LeaseEvent.Granted(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
+        }
+
+        @Override
+        public void onRevocationRequested(Session holder, long resourceId, long token) {
+            notifyHolder(holder, LeaseProtocol.REVOCATION_REQUESTED, resourceId, token);
+            observers.forEach(observer -> observer.onRevocationRequested(new ResourceId(resourceId)));
+        }
+
+        @Override
+        public void onReleased(Session holder, long resourceId, long token) {
+            publishEvent(new LeaseEvent.Released(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
+        }
+
+        private void notifyHolder(Session holder, byte kind, long resourceId, long token) {
+            if (!holder.outbox.hasOpenBatch()) {
+                notifiedSessions.add(holder);
+            }
+            holder.outbox.addEvent(kind, resourceId, token);
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package dev.wildhearth.lock;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides, within one leadership term, which sessions are renewed and which expire. Nothing here is replicated.
+ *
+ * <p>A session expires only after a whole term without a renewal on two clocks. The monotonic clock keeps leases
+ * exclusive. The quorum clock advances only while a majority keeps confirming this leader, so time in which the leader
+ * was paused or isolated, and no worker could renew, does not count against the workers.
+ */
+final class SessionDeadlines {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionDeadlines.class);
+
+    /** A longer gap between two confirmations advances the quorum clock by only this much. */
+    private static final long MAX_CONFIRMATION_GAP_NANOS =
+            Duration.ofMillis(150).toNanos();
+
+    /** Time for workers to find a new leader, in addition to a whole term. */
+    private static final long FAILOVER_GRACE_NANOS = Duration.ofMillis(500).toNanos();
+
+    /** Limit on the sum of one session's leases, queued acquisitions and unacknowledged events. */
+    private static final int MAX_SESSION_ENTRIES = 8_000_000;
+
+    private static final class Deadline {
+        long monotonicNanos;
+        long quorumNanos;
+
+        /** The token of the oldest lease with an unanswered revocation, or 0. */
+        long revokedToken;
+
+        /** The quorum time at which {@link #revokedToken} took its value. */
+        long revokedAtQuorumNanos;
+
+        /** Once set, the expiry may commit at any time, so no renewal may be answered. */
+        boolean isExpiryDecided;
+    }
+
+    private final LockState state;
+    private final long revocationTimeoutNanos;
+    private final Map<SessionId, Deadline> deadlines = new HashMap<>();
+    private long quorumNanos;
+    private long lastConfirmationNanos;
+
+    SessionDeadlines(LockState state, int revocationTimeoutMillis, long nowNanos) {
+        this.state = state;
+        revocationTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(revocationTimeoutMillis);
+        lastConfirmationNanos = nowNanos;
+        for (Session session : state.sessions.getSessions()) {
+            startTerm(session, nowNanos);
+            getDeadline(session).quorumNanos += FAILOVER_GRACE_NANOS;
+        }
+    }
+
+    void startTerm(Session session, long nowNanos) {
+        Deadline deadline = deadlines.computeIfAbsent(session.getId(), _ -> new Deadline());
+        long termNanos = TimeUnit.MILLISECONDS.toNanos(session.termMillis);
+        deadline.monotonicNanos = nowNanos + termNanos;
+        deadline.quorumNanos = quorumNanos + termNanos;
+    }
+
+    boolean isRenewable(Session session) {
+        Deadline deadline = getDeadline(session);
+        return !deadline.isExpiryDecided
+                && !isRevocationOverdue(deadline)
+                && countEntries(session) <= MAX_SESSION_ENTRIES;
+    }
+
+    void removeSession(SessionId sessionId) {
+        deadlines.remove(sessionId);
+    }
+
+    /** Advances the quorum clock after a majority has confirmed the leader, and returns the sessions to expire. */
+    List<SessionId> decideExpiries(long nowNanos) {
+        quorumNanos += Math.min(nowNanos - lastConfirmationNanos, MAX_CONFIRMATION_GAP_NANOS);
+        lastConfirmationNanos = nowNanos;
+        var expiredIds = new ArrayList<SessionId>();
+        for (Session session : state.sessions.getSessions()) {
+            Deadline deadline = getDeadline(session);
+            trackOldestRevocation(session, deadline);
+            if (!deadline.isExpiryDecided
+                    && nowNanos >= deadline.monotonicNanos
+                    && quorumNanos >= deadline.quorumNanos) {
+                deadline.isExpiryDecided = true;
+                expiredIds.add(session.getId());
+                LOGGER.warn(
+                        "expiring a session that was not renewed: worker={} sessionId={} termMillis={} isRevocationOverdue={} entryCount={} maxEntryCount={}",
+                        session.getWorker(),
+                        session.getId().value(),
+                        session.termMillis,
+                        isRevocationOverdue(deadline),
+                        countEntries(session),
+                        MAX_SESSION_ENTRIES);
+            }
+        }
+        return expiredIds;
+    }
+
+    private void trackOldestRevocation(Session session, Deadline deadline) {
+        long token = session.contendedResources.isEmpty()
+                ? 0
+                : state.leases.getToken(session.contendedResources.firstLong());
+        if (token != deadline.revokedToken) {
+            deadline.revokedToken = token;
+            deadline.revokedAtQuorumNanos = quorumNanos;
+        }
+    }
+
+    private boolean isRevocationOverdue(Deadline deadline) {
+        return deadline.revokedToken != 0 && quorumNanos - deadline.revokedAtQuorumNanos > revocationTimeoutNanos;
+    }
+
+    private static int countEntries(Session session) {
+        return session.leaseCount + session.waitCount + session.outbox.getEventCount();
+    }
+
+    private Deadline getDeadline(Session session) {
+        return requireNonNull(deadlines.get(session.getId()));
+    }
+}

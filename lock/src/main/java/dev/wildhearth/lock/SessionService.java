@@ -1,0 +1,138 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.cluster.lock.LeaseEvent;
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.lock.SessionProtocol;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeId;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the {@link SessionProtocol} and proposes expiries, for one leadership term. */
+final class SessionService implements LockState.Observer {
+    private final ReplicaContext context;
+    private final SessionTable sessions;
+    private final SessionDeadlines deadlines;
+    private final PlacementService placement;
+    private final Set<Client> clients = new LinkedHashSet<>();
+
+    SessionService(ReplicaContext context, PlacementService placement) {
+        this.context = context;
+        this.placement = placement;
+        sessions = context.state().sessions;
+        deadlines = new SessionDeadlines(
+                context.state(), context.settings().revocationTimeoutMillis(), context.getMonotonicNanos());
+    }
+
+    ConnectionHandler<SessionProtocol.Request> acceptConnection(Connection<SessionProtocol.Response> connection) {
+        var client = new Client(connection);
+        clients.add(client);
+        return client;
+    }
+
+    /** Confirms leadership first: an expiry in an isolated leader's log would commit if it won the next election. */
+    void expireOverdueSessions() {
+        context.replica()
+                .confirmLeadership(() -> deadlines
+                        .decideExpiries(context.getMonotonicNanos())
+                        .forEach(sessionId -> context.proposeCommand(new LockCommand.ExpireSession(sessionId))));
+    }
+
+    @Override
+    public void onEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {
+        if (event instanceof LeaseEvent.SessionOpened) {
+            deadlines.startTerm(sessions.findSession(event.sessionId()).orElseThrow(), context.getMonotonicNanos());
+        } else if (event instanceof LeaseEvent.SessionEnded) {
+            deadlines.removeSession(event.sessionId());
+            clients.stream()
+                    .filter(client -> event.sessionId().equals(client.renewedSessionId))
+                    .forEach(client -> client.connection.send(new SessionProtocol.Ended(event.sessionId())));
+        }
+    }
+
+    @Override
+    public void onCommandApplied(LockCommand command) {
+        if (command instanceof LockCommand.OpenSession open) {
+            Session session = sessions.findWorkerSession(open.worker()).orElseThrow();
+            sendToProcess(
+                    open.worker(),
+                    open.processId(),
+                    session.processId == open.processId()
+                            ? new SessionProtocol.Opened(session.getId(), session.termMillis)
+                            : new SessionProtocol.Superseded(session.getId()));
+        } else if (command instanceof LockCommand.CloseSession close) {
+            sendToProcess(close.worker(), close.processId(), new SessionProtocol.Closed());
+        }
+    }
+
+    private void sendToProcess(NodeId worker, long processId, SessionProtocol.Response response) {
+        clients.stream()
+                .filter(client -> client.processId == processId
+                        && client.connection.getPeer().equals(worker))
+                .forEach(client -> client.connection.send(response));
+    }
+
+    private final class Client implements ConnectionHandler<SessionProtocol.Request> {
+        private final Connection<SessionProtocol.Response> connection;
+        private long processId;
+        private @Nullable SessionId renewedSessionId;
+
+        Client(Connection<SessionProtocol.Response> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(SessionProtocol.Request request) {
+            switch (request) {
+                case SessionProtocol.Open open -> {
+                    processId = open.processId();
+                    context.proposeCommand(new LockCommand.OpenSession(
+                            connection.getPeer(),
+                            processId,
+                            open.isFirstSession(),
+                            open.isDraining(),
+                            context.settings().sessionTermMillis(),
+                            placement.getInitialShare()));
+                }
+                case SessionProtocol.Renew renew -> renewSession(renew);
+                case SessionProtocol.Close close -> {
+                    processId = close.processId();
+                    context.proposeCommand(new LockCommand.CloseSession(connection.getPeer(), processId));
+                }
+            }
+        }
+
+        @Override
+        public void onClose() {
+            clients.remove(this);
+        }
+
+        /** A confirmation after receipt proves that any later leader starts its own full term after that receipt. */
+        private void renewSession(SessionProtocol.Renew renew) {
+            SessionId sessionId = renew.sessionId();
+            renewedSessionId = sessionId;
+            Session session = sessions.findOwnSession(sessionId, connection.getPeer(), renew.processId())
+                    .orElse(null);
+            if (session == null) {
+                // A deposed leader would not know a session that its successor opened.
+                context.replica().confirmLeadership(() -> connection.send(new SessionProtocol.Ended(sessionId)));
+                return;
+            }
+            if (renew.isDraining() && !session.placement.isDraining()) {
+                context.proposeCommand(new LockCommand.DrainSession(sessionId));
+            }
+            if (deadlines.isRenewable(session)) {
+                long receivedAtMillis = context.node().loop().getWallClockMillis();
+                deadlines.startTerm(session, context.getMonotonicNanos());
+                context.replica().confirmLeadership(() -> {
+                    if (sessions.findSession(sessionId).isPresent()) {
+                        context.journal().recordRenewal(sessionId, receivedAtMillis);
+                        connection.send(new SessionProtocol.Renewed(sessionId, renew.sentAtNanos()));
+                    }
+                });
+            }
+        }
+    }
+}

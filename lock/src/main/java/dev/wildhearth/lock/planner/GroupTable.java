@@ -1,0 +1,150 @@
+package dev.wildhearth.lock.planner;
+
+import dev.wildhearth.cluster.placement.AreaOverride;
+import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+
+/**
+ * The planner's copy of the overrides, indexed by group. It runs ahead of the replicated table, which is correct because
+ * the planner is the only writer in its term, and proposals commit in order.
+ */
+final class GroupTable {
+    /** Keeps a complete placement at a few megabytes. */
+    private static final int MAX_OVERRIDE_COUNT = 200_000;
+
+    private final Map<AreaId, AreaGroup> groupsByArea = new HashMap<>();
+
+    /** In the order of their next review. */
+    private final SequencedMap<Long, AreaGroup> groupsById = new LinkedHashMap<>();
+
+    private final Set<AreaGroup> assignedGroups = new LinkedHashSet<>();
+    private final Set<AreaId> hotAreas = new LinkedHashSet<>();
+    private final Set<AreaId> changedAreas = new LinkedHashSet<>();
+    private long lastGroupId;
+
+    GroupTable(List<AreaOverride> overrides, long nowNanos) {
+        for (AreaOverride override : overrides) {
+            AreaGroup group = groupsById.computeIfAbsent(override.groupId(), id -> new AreaGroup(id, override.slot()));
+            group.areas.add(override.areaId());
+            group.lastHotNanos = nowNanos;
+            groupsByArea.put(override.areaId(), group);
+            assignWorker(group, override.assignedWorker());
+            setHot(override.areaId(), override.isHot());
+            lastGroupId = Math.max(lastGroupId, group.id);
+        }
+        changedAreas.clear();
+    }
+
+    Optional<AreaGroup> findGroup(AreaId area) {
+        return Optional.ofNullable(groupsByArea.get(area));
+    }
+
+    /** Returns the areas that share a group with {@code area}, including itself. */
+    List<AreaId> getGroupAreas(AreaId area) {
+        AreaGroup group = groupsByArea.get(area);
+        return group == null ? List.of(area) : group.areas;
+    }
+
+    /** Returns the group of {@code area}. A new group keeps the area's owner. */
+    AreaGroup getOrCreateGroup(AreaId area) {
+        return findGroup(area).orElseGet(() -> createGroup(List.of(area)));
+    }
+
+    /** Moves {@code areas} to a new group in the slot of the first. */
+    AreaGroup createGroup(List<AreaId> areas) {
+        var group = new AreaGroup(++lastGroupId, SlotTable.getSlot(areas.getFirst()));
+        groupsById.put(group.id, group);
+        moveAreas(areas, group);
+        return group;
+    }
+
+    void moveAreas(List<AreaId> areas, AreaGroup target) {
+        for (AreaId area : List.copyOf(areas)) {
+            removeArea(area);
+            target.areas.add(area);
+            groupsByArea.put(area, target);
+        }
+    }
+
+    /** Removes a group that has no effect beyond keeping one cold area in a slot. */
+    void removeIfRedundant(AreaGroup group) {
+        if (group.areas.size() == 1 && group.assignedWorker.isEmpty() && !hotAreas.contains(group.areas.getFirst())) {
+            removeArea(group.areas.getFirst());
+        }
+    }
+
+    void assignWorker(AreaGroup group, Optional<NodeId> worker) {
+        if (!worker.equals(group.assignedWorker)) {
+            group.assignedWorker = worker;
+            changedAreas.addAll(group.areas);
+            if (worker.isPresent()) {
+                assignedGroups.add(group);
+            } else {
+                assignedGroups.remove(group);
+            }
+        }
+    }
+
+    void setHot(AreaId area, boolean isHot) {
+        if (isHot ? hotAreas.add(area) : hotAreas.remove(area)) {
+            getOrCreateGroup(area);
+            changedAreas.add(area);
+        }
+    }
+
+    List<AreaId> getHotAreas() {
+        return List.copyOf(hotAreas);
+    }
+
+    List<AreaGroup> getAssignedGroups() {
+        return List.copyOf(assignedGroups);
+    }
+
+    boolean isFull() {
+        return groupsByArea.size() >= MAX_OVERRIDE_COUNT;
+    }
+
+    /** Returns the next {@code limit} groups in round-robin order. */
+    List<AreaGroup> takeGroupsToReview(int limit) {
+        List<AreaGroup> groups = groupsById.values().stream().limit(limit).toList();
+        groups.forEach(group -> groupsById.putLast(group.id, group));
+        return groups;
+    }
+
+    /** Returns the changes since the previous call, together with {@code shares}. */
+    PlacementChange takeChange(List<PlacementChange.Share> shares) {
+        var overrides = new ArrayList<AreaOverride>();
+        var removedOverrides = new ArrayList<AreaId>();
+        for (AreaId area : changedAreas) {
+            findGroup(area)
+                    .ifPresentOrElse(
+                            group -> overrides.add(new AreaOverride(
+                                    area, group.id, group.slot, group.assignedWorker, hotAreas.contains(area))),
+                            () -> removedOverrides.add(area));
+        }
+        changedAreas.clear();
+        return new PlacementChange(overrides, removedOverrides, shares);
+    }
+
+    private void removeArea(AreaId area) {
+        changedAreas.add(area);
+        AreaGroup group = groupsByArea.remove(area);
+        if (group != null) {
+            group.areas.remove(area);
+            if (group.areas.isEmpty()) {
+                groupsById.remove(group.id);
+                assignedGroups.remove(group);
+            }
+        }
+    }
+}

@@ -1,0 +1,105 @@
+package dev.wildhearth.lock.planner;
+
+import dev.wildhearth.cluster.placement.AreaOverride;
+import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** Turns load reports into placement changes. It runs on the leader, does no I/O, and takes time as a parameter. */
+public final class PlacementPlanner {
+    public static final Duration PLAN_INTERVAL = Duration.ofMillis(250);
+
+    /** After this, a new planner's rates are within 5% of the true ones. */
+    private static final long WARM_UP_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final PlacementSettings settings;
+    private final LoadStatistics statistics;
+    private final GroupTable groups;
+    private final GroupPartitioner partitioner;
+    private final WorkerBalancer balancer;
+    private final Duration splitDelay;
+    private final long startNanos;
+
+    /** Starts from the committed {@code overrides}, and undoes none before it has observed their load. */
+    public PlacementPlanner(PlacementSettings settings, List<AreaOverride> overrides, long nowNanos) {
+        this.settings = settings;
+        startNanos = nowNanos;
+        splitDelay = Duration.ofSeconds(settings.splitDelaySeconds());
+        statistics = new LoadStatistics(splitDelay);
+        groups = new GroupTable(overrides, nowNanos);
+        partitioner = new GroupPartitioner(groups, statistics, settings.maxGroupEditsPerSecond());
+        balancer = new WorkerBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
+    }
+
+    public void recordLoad(NodeId worker, LoadReport report, long nowNanos) {
+        statistics.workerRates().addCount(worker, report.editCount(), report.periodMillis(), nowNanos);
+        for (LoadReport.AreaLoad load : report.areas()) {
+            statistics.areaRates().addCount(load.areaId(), load.editCount(), report.periodMillis(), nowNanos);
+            if (statistics.areaRates().getRate(load.areaId(), nowNanos) >= settings.hotAreaEditsPerSecond()
+                    && !groups.isFull()) {
+                groups.setHot(load.areaId(), true);
+            }
+        }
+        report.links().forEach(link -> partitioner.recordLink(link, report.periodMillis(), nowNanos));
+    }
+
+    /** Returns the next change, which the caller must propose before any later one. */
+    public PlacementChange planChange(SlotTable slots, long nowNanos) {
+        if (slots.getLiveWorkers().isEmpty()) {
+            return PlacementChange.EMPTY;
+        }
+        statistics.workerRates().removeIdleKeys(nowNanos);
+        statistics.areaRates().removeIdleKeys(nowNanos);
+        statistics.linkRates().removeIdleKeys(nowNanos);
+        partitioner.mergeGroups(nowNanos);
+        if (nowNanos - startNanos >= splitDelay.toNanos()) {
+            partitioner.splitGroups(nowNanos);
+        }
+        assignHotGroups(slots, nowNanos);
+        if (nowNanos - startNanos < WARM_UP_NANOS) {
+            return groups.takeChange(List.of());
+        }
+        clearHotFlags(nowNanos);
+        return groups.takeChange(balancer.balanceWorkers(slots, nowNanos));
+    }
+
+    /** Returns the share with which a new session starts. */
+    public int getInitialShare(SlotTable slots, int listedWorkerCount, long nowNanos) {
+        return balancer.getInitialShare(slots, listedWorkerCount, nowNanos);
+    }
+
+    public RateTable<AreaId> getAreaRates() {
+        return statistics.areaRates();
+    }
+
+    public Optional<NodeId> findOwner(AreaId area, SlotTable slots) {
+        return groups.findGroup(area)
+                .flatMap(group -> group.findOwner(slots))
+                .or(() -> slots.findOwner(SlotTable.getSlot(area)));
+    }
+
+    /** Assigns each hot group to its current owner, also after a failover, until it has been cold for the split delay. */
+    private void assignHotGroups(SlotTable slots, long nowNanos) {
+        for (AreaId area : groups.getHotAreas()) {
+            AreaGroup group = groups.getOrCreateGroup(area);
+            group.lastHotNanos = nowNanos;
+            groups.assignWorker(group, group.findOwner(slots));
+        }
+        for (AreaGroup group : groups.getAssignedGroups()) {
+            boolean isCold = nowNanos - group.lastHotNanos > splitDelay.toNanos();
+            groups.assignWorker(group, isCold ? Optional.empty() : group.findOwner(slots));
+        }
+    }
+
+    private void clearHotFlags(long nowNanos) {
+        for (AreaId area : groups.getHotAreas()) {
+            if (statistics.areaRates().getRate(area, nowNanos) * 2 < settings.hotAreaEditsPerSecond()) {
+                groups.setHot(area, false);
+            }
+        }
+    }
+}
