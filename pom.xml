@@ -20,6 +20,7 @@
     <module>game</module>
     <module>client</module>
     <module>checker</module>
+    <module>evidence</module>
     <module>launcher</module>
     <module>lock</module>
     <module>commitlog</module>

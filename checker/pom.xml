@@ -10,6 +10,16 @@
   <description>History checker that shares no logic with the servers</description>
   <dependencies>
     <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-codec</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-protocol</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>it.unimi.dsi</groupId>
       <artifactId>fastutil-core</artifactId>
     </dependency>

@@ -32,6 +32,11 @@ record ListenerList(List<ClientListener> listeners) implements ClientListener {
     }
 
     @Override
+    public void onContainerOpened(Position position) {
+        listeners.forEach(listener -> listener.onContainerOpened(position));
+    }
+
+    @Override
     public void onContainerClosed(Position position) {
         listeners.forEach(listener -> listener.onContainerClosed(position));
     }

@@ -121,6 +121,7 @@ public final class WildhearthClient {
 
     /** Subscribes to a container's contents, across reconnections, until either side closes it. */
     public void openContainer(Position position) {
+        listener.onContainerOpened(position);
         if (resumeState.getOpenContainers().add(position) && isConnected) {
             flushOutput();
             connector.sendFrame(

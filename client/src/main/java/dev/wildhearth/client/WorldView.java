@@ -21,12 +21,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -59,6 +61,9 @@ public final class WorldView implements ClientListener {
 
     private final Long2ObjectMap<ChunkView> chunks = new Long2ObjectOpenHashMap<>();
     private final Map<Position, List<Items>> containers = new LinkedHashMap<>();
+    /** A snapshot of any other container was in flight when the client closed it. */
+    private final Set<Position> openContainers = new HashSet<>();
+
     private final List<Items> inventory = new ArrayList<>();
     private final SortedMap<String, ByteString> playerData = new TreeMap<>();
     private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
@@ -146,7 +151,13 @@ public final class WorldView implements ClientListener {
     }
 
     @Override
+    public void onContainerOpened(Position position) {
+        openContainers.add(position);
+    }
+
+    @Override
     public void onContainerClosed(Position position) {
+        openContainers.remove(position);
         containers.remove(position);
     }
 
@@ -162,8 +173,8 @@ public final class WorldView implements ClientListener {
 
     private void applyContainerUpdate(ContainerUpdate update) {
         if (!update.getCloseReason().isEmpty()) {
-            containers.remove(update.getPosition());
-        } else if (update.getIsSnapshot()) {
+            onContainerClosed(update.getPosition());
+        } else if (update.getIsSnapshot() && openContainers.contains(update.getPosition())) {
             containers.put(update.getPosition(), new ArrayList<>());
         }
         List<Items> slots = containers.get(update.getPosition());

@@ -1,0 +1,27 @@
+package dev.wildhearth.checker.format;
+
+/** Resource ids as evidence stores them: a player id or a chunk's Morton code, above a bit that is set for players. */
+public final class ResourceIds {
+    private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
+    private static final long Z_BITS = X_BITS << 1;
+
+    private ResourceIds() {}
+
+    public static long ofPlayer(long playerId) {
+        return 2 * playerId + 1;
+    }
+
+    public static long ofChunk(int chunkX, int chunkZ) {
+        return Long.expand(chunkX, X_BITS) | Long.expand(chunkZ, Z_BITS);
+    }
+
+    public static boolean isChunk(long resourceId) {
+        return resourceId % 2 == 0;
+    }
+
+    public static String formatId(long resourceId) {
+        return isChunk(resourceId)
+                ? "chunk(%d,%d)".formatted(Long.compress(resourceId, X_BITS), Long.compress(resourceId, Z_BITS))
+                : "player(%d)".formatted(resourceId / 2);
+    }
+}

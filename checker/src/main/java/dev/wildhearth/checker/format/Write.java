@@ -1,0 +1,27 @@
+package dev.wildhearth.checker.format;
+
+import dev.wildhearth.codec.Tag;
+
+/** One stored change to a resource. Each {@code index} is that of a {@link Location}. */
+public sealed interface Write {
+    @Tag(1)
+    record BlockWrite(int index, int blockType) implements Write {}
+
+    /** A {@code count} of 0 empties the slot. */
+    @Tag(2)
+    record SlotWrite(int index, int slotIndex, int itemType, int count, long uniqueId) implements Write {}
+
+    @Tag(3)
+    record ContainerWrite(int index, boolean exists) implements Write {}
+
+    /** A {@code ruleId} of 0 removes the machine. */
+    @Tag(4)
+    record MachineWrite(int index, int ruleId, byte[] configuration) implements Write {}
+
+    /** An empty {@code value} removes the entry. */
+    @Tag(5)
+    record DataWrite(String key, byte[] value) implements Write {}
+
+    @Tag(6)
+    record OutcomeWrite(long sequenceNumber, EditStatus status) implements Write {}
+}

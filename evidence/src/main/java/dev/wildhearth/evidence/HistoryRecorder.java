@@ -1,0 +1,88 @@
+package dev.wildhearth.evidence;
+
+import dev.wildhearth.checker.format.EvidenceFiles;
+import dev.wildhearth.checker.format.EvidenceWriter;
+import dev.wildhearth.checker.format.HistoryRecord;
+import java.nio.file.Path;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongSupplier;
+
+/** Writes the history of all clients of one shard. Thread-safe. */
+public final class HistoryRecorder implements AutoCloseable {
+    private static final int CACHE_ENTRIES_PER_PLAYER = 256;
+    private static final int MAX_CACHE_ENTRIES = 1 << 22;
+
+    private final LongSupplier clockMillis;
+    private final BlockDigester blockDigester;
+    /** A direct-mapped cache of recorded observations. An eviction only causes one to be recorded again. */
+    private final AtomicLongArray fingerprints;
+
+    private final Set<PlayerRecorder> activeRecorders = new LinkedHashSet<>();
+    private final EvidenceWriter<HistoryRecord> writer;
+    private boolean isClosed;
+
+    /**
+     * Creates the shard's file in {@code directory}.
+     *
+     * @param playerCount approximate number of players in this shard, which sizes the caches
+     * @param clockMillis the clock of the fault timeline
+     */
+    public HistoryRecorder(Path directory, int shardIndex, int shardCount, int playerCount, LongSupplier clockMillis) {
+        this.clockMillis = clockMillis;
+        int cacheSize =
+                Math.clamp((long) playerCount * CACHE_ENTRIES_PER_PLAYER, CACHE_ENTRIES_PER_PLAYER, MAX_CACHE_ENTRIES);
+        blockDigester = new BlockDigester(cacheSize);
+        fingerprints = new AtomicLongArray(Integer.highestOneBit(cacheSize));
+        writer = new EvidenceWriter<>(
+                directory.resolve("shard-" + shardIndex + EvidenceFiles.HISTORY_SUFFIX), HistoryRecord.class);
+        writer.appendRecord(new HistoryRecord.Shard(shardIndex, shardCount));
+    }
+
+    /** Returns the listener for one client instance. */
+    public synchronized PlayerRecorder createListener(long playerId) {
+        var recorder = new PlayerRecorder(this, playerId);
+        activeRecorders.add(recorder);
+        return recorder;
+    }
+
+    /** Completes the file. Every client must be closed, or its scheduler must have stopped. */
+    @Override
+    public synchronized void close() {
+        if (!isClosed) {
+            List.copyOf(activeRecorders).forEach(PlayerRecorder::abandonClient);
+            isClosed = true;
+            writer.close();
+        }
+    }
+
+    synchronized void appendRecord(HistoryRecord record) {
+        if (!isClosed) {
+            writer.appendRecord(record);
+        }
+    }
+
+    synchronized void removeListener(PlayerRecorder recorder) {
+        activeRecorders.remove(recorder);
+    }
+
+    /** Returns whether the caller must record the observation with this 64-bit hash. */
+    boolean claimObservation(long fingerprint) {
+        int cacheIndex = (int) fingerprint & (fingerprints.length() - 1);
+        if (fingerprints.getOpaque(cacheIndex) == fingerprint) {
+            return false;
+        }
+        fingerprints.setOpaque(cacheIndex, fingerprint);
+        return true;
+    }
+
+    BlockDigester getBlockDigester() {
+        return blockDigester;
+    }
+
+    long getClockMillis() {
+        return clockMillis.getAsLong();
+    }
+}
