@@ -1,0 +1,44 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.runtime.Role;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The {@code jvm} section of the cluster file.
+ *
+ * @param memoryLimitMib the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
+ * @param cpuList the processors of all nodes, in the format of {@code taskset -c}; empty for all
+ * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.
+ */
+public record JvmSettings(long memoryLimitMib, String cpuList, Collector collector, Map<String, List<String>> options) {
+    /** A garbage collector. */
+    public enum Collector {
+        G1,
+        ZGC,
+        SHENANDOAH,
+        PARALLEL,
+        SERIAL
+    }
+
+    public static final String SECTION = "jvm";
+    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.G1, Map.of());
+    static final String ALL_NODES = "all";
+
+    public JvmSettings {
+        if (memoryLimitMib < 0) {
+            throw new IllegalArgumentException(
+                    "memory_limit_mib must not be negative: memory_limit_mib=" + memoryLimitMib);
+        }
+        if (!cpuList.matches("(\\d+([,-]\\d+)*)?")) {
+            throw new IllegalArgumentException("cpu_list must have the form 0-7,16: cpu_list=" + cpuList);
+        }
+        for (String key : options.keySet()) {
+            if (!key.equals(ALL_NODES)
+                    && Arrays.stream(Role.values()).noneMatch(role -> key.matches(role + "(-\\d+)?"))) {
+                throw new IllegalArgumentException("a key of options must be all, a role or a node id: key=" + key);
+            }
+        }
+    }
+}

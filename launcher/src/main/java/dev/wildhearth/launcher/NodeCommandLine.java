@@ -1,0 +1,108 @@
+package dev.wildhearth.launcher;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import java.io.File;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Builds the command that runs a node from this process's class path, sized for sharing a machine. */
+record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collection<NodeId> machineNodes) {
+    private static final String MAIN_CLASS = "dev.wildhearth.cli.Main";
+    private static final double DEFAULT_MEMORY_FRACTION = 0.75;
+    /** The rest of a node's share is for code, thread stacks, socket buffers and RocksDB. */
+    private static final double HEAP_FRACTION = 0.55;
+
+    private static final long MIN_HEAP_MIB = 128;
+    private static final long MAX_HEAP_MIB_PER_WEIGHT = 1024;
+    private static final long MAX_INITIAL_HEAP_MIB = 512;
+
+    private static final List<String> COMMON_OPTIONS = List.of(
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError",
+            // Writes to the memory-mapped counter file can block a collection behind a busy disk.
+            "-XX:+PerfDisableSharedMem",
+            // The defaults assume that one JVM has the whole machine.
+            "-XX:ParallelGCThreads=2",
+            "-XX:ConcGCThreads=1",
+            "-XX:CICompilerCount=2",
+            "-Dio.netty.leakDetection.level=disabled");
+
+    List<String> createCommand(NodeId nodeId) {
+        var command = new ArrayList<String>();
+        if (!settings.cpuList().isEmpty()) {
+            command.addAll(List.of("taskset", "-c", settings.cpuList()));
+        }
+        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        long heapMib = computeHeapMib(nodeId);
+        command.add("-Xmx" + heapMib + "m");
+        command.addAll(COMMON_OPTIONS);
+        command.addAll(getCollectorOptions());
+        command.add("-XX:ErrorFile=" + directory.getLogFile(nodeId).resolveSibling(nodeId + "-crash.log"));
+        command.add("-Djava.io.tmpdir=" + getTemporaryDirectory(directory, nodeId));
+        List<String> overrides = Stream.of(JvmSettings.ALL_NODES, nodeId.role().toString(), nodeId.toString())
+                .flatMap(key -> settings.options().getOrDefault(key, List.of()).stream())
+                .toList();
+        if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
+            command.add("-Xms" + Math.min(heapMib / 2, MAX_INITIAL_HEAP_MIB) + "m");
+        }
+        command.addAll(overrides);
+        command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+        command.addAll(List.of(MAIN_CLASS, "node", "--dir", directory.root().toString(), "--id", nodeId.toString()));
+        return command;
+    }
+
+    /** Native libraries are unpacked here. A killed process leaves them behind, so each start empties it. */
+    static Path getTemporaryDirectory(ClusterDirectory directory, NodeId nodeId) {
+        return directory.root().resolve("tmp/" + nodeId);
+    }
+
+    static boolean isOnPath(String program) {
+        return Pattern.compile(File.pathSeparator)
+                .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+                .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+    }
+
+    private long computeHeapMib(NodeId nodeId) {
+        double budgetMib = settings.memoryLimitMib() > 0
+                ? (double) settings.memoryLimitMib()
+                : DEFAULT_MEMORY_FRACTION
+                        * (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
+                                        .getTotalMemorySize()
+                                >> 20);
+        int totalWeight =
+                machineNodes.stream().mapToInt(NodeCommandLine::getMemoryWeight).sum();
+        int weight = getMemoryWeight(nodeId);
+        return Math.clamp(
+                (long) (HEAP_FRACTION * budgetMib * weight / totalWeight),
+                MIN_HEAP_MIB,
+                MAX_HEAP_MIB_PER_WEIGHT * weight);
+    }
+
+    private static int getMemoryWeight(NodeId nodeId) {
+        return switch (nodeId.role()) {
+            case LOCK, ADMIN -> 1;
+            case COMMITLOG, WORKER -> 2;
+            case CHUNKSTORE, GATEWAY -> 4;
+        };
+    }
+
+    private List<String> getCollectorOptions() {
+        return switch (settings.collector()) {
+            case G1 -> List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
+            case ZGC -> List.of("-XX:+UseZGC");
+            case SHENANDOAH -> List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational");
+            case PARALLEL -> List.of("-XX:+UseParallelGC");
+            case SERIAL -> List.of("-XX:+UseSerialGC");
+        };
+    }
+}

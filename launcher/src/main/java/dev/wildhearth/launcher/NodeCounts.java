@@ -1,0 +1,37 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import java.util.List;
+
+/** The node counts below which a cluster could not keep its guarantees or serve players. */
+final class NodeCounts {
+    private NodeCounts() {}
+
+    static void requireInitialCounts(Topology topology) {
+        for (Role role : List.of(Role.LOCK, Role.COMMITLOG)) {
+            int count = topology.getNodes(role).size();
+            if (count != 3 && count != 5) {
+                throw new ConfigurationException(
+                        "a new cluster needs 3 or 5 replicas: role=%s count=%d".formatted(role, count));
+            }
+        }
+        requireMinimumCounts(topology);
+    }
+
+    static void requireMinimumCounts(Topology topology) {
+        for (Role role : Role.values()) {
+            int minCount = switch (role) {
+                case LOCK, COMMITLOG, CHUNKSTORE -> 3;
+                case WORKER, GATEWAY -> 1;
+                case ADMIN -> 0;
+            };
+            int count = topology.getNodes(role).size();
+            if (count < minCount) {
+                throw new ConfigurationException(
+                        "too few nodes: role=%s count=%d min_count=%d".formatted(role, count, minCount));
+            }
+        }
+    }
+}

@@ -1,0 +1,42 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.HostConfig;
+import java.nio.file.Files;
+import java.util.ArrayList;
+import java.util.stream.IntStream;
+
+/** Adds nodes to the cluster file and removes them. Running nodes react to the change by themselves. */
+public record NodeListEditor(ClusterDirectory directory) {
+    /** Lists a new node on {@code host}, which may be new too, and issues its keys. */
+    public NodeId addNode(Role role, HostConfig host) {
+        ClusterConfig config = directory.loadConfig();
+        // A removed node's credential file remains, so its id, and with it its old data, is never used again.
+        NodeId nodeId = IntStream.range(0, Integer.MAX_VALUE)
+                .mapToObj(index -> new NodeId(role, index))
+                .filter(candidate ->
+                        config.findNode(candidate).isEmpty() && !Files.exists(directory.getCredentialFile(candidate)))
+                .findFirst()
+                .orElseThrow();
+        var hostNodes = new ArrayList<>(host.getNodeIds());
+        hostNodes.add(nodeId);
+        ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
+        new ClusterKeys(directory).issueCredentials(newConfig.getNode(nodeId));
+        directory.saveConfig(newConfig);
+        return nodeId;
+    }
+
+    /** Removes a node from the list. Its process and data remain. */
+    public void removeNode(NodeId nodeId) {
+        ClusterConfig config = directory.loadConfig();
+        HostConfig host = config.getNode(nodeId).host();
+        var hostNodes = new ArrayList<>(host.getNodeIds());
+        hostNodes.remove(nodeId);
+        ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
+        NodeCounts.requireMinimumCounts(newConfig);
+        directory.saveConfig(newConfig);
+    }
+}

@@ -1,0 +1,134 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.ProcessLock;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Starts and signals this machine's node processes. A process is identified by its lock on a data directory, so a
+ * stale pid is never signalled.
+ */
+final class NodeProcesses {
+    private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
+    private static final int MAX_OUTPUT_LINE_COUNT = 20;
+
+    private final ClusterDirectory directory;
+    /** Covers the time between a start and the node's locking of its data directory. */
+    private final Map<NodeId, Process> children = new ConcurrentHashMap<>();
+
+    NodeProcesses(ClusterDirectory directory) {
+        this.directory = directory;
+    }
+
+    /** An attached node stops when this process exits. Any other outlives this process and its terminal. */
+    void startNode(NodeId nodeId, List<String> nodeCommand, boolean isAttached) {
+        var command = new ArrayList<>(nodeCommand);
+        command.add("--quiet");
+        if (isAttached) {
+            command.add("--stop-on-eof");
+        } else if (NodeCommandLine.isOnPath("setsid")) {
+            command.addFirst("setsid");
+        }
+        Path outputFile = directory.getOutputFile(nodeId);
+        DurableFiles.createDirectories(DurableFiles.getParent(outputFile));
+        try {
+            children.put(
+                    nodeId,
+                    new ProcessBuilder(command)
+                            .redirectErrorStream(true)
+                            .redirectOutput(outputFile.toFile())
+                            .start());
+        } catch (IOException e) {
+            throw new ClusterException("cannot start node: id=%s cause=%s".formatted(nodeId, e.getMessage()), e);
+        }
+    }
+
+    OptionalLong findPid(NodeId nodeId) {
+        Process child = children.get(nodeId);
+        if (child != null && child.isAlive()) {
+            return OptionalLong.of(child.pid());
+        }
+        return ProcessLock.findOwnerPid(directory.getLockFile(nodeId)).stream()
+                .filter(pid -> pid != ProcessHandle.current().pid())
+                .findFirst();
+    }
+
+    /** Returns the nodes that have a process, whether or not the cluster file lists them. */
+    List<NodeId> findRunningNodes() {
+        return Stream.concat(children.keySet().stream(), directory.findStartedNodes().stream())
+                .distinct()
+                .filter(nodeId -> findPid(nodeId).isPresent())
+                .sorted()
+                .toList();
+    }
+
+    void stopNodes(Collection<NodeId> nodeIds) {
+        findProcesses(nodeIds).forEach(ProcessHandle::destroy);
+        sendSignal(nodeIds, "CONT");
+        if (!Polling.pollUntil(() -> findProcesses(nodeIds).isEmpty(), STOP_TIMEOUT)) {
+            killNodes(nodeIds);
+        }
+    }
+
+    void killNodes(Collection<NodeId> nodeIds) {
+        findProcesses(nodeIds).forEach(ProcessHandle::destroyForcibly);
+        Polling.waitUntil(
+                () -> findProcesses(nodeIds).isEmpty(),
+                STOP_TIMEOUT,
+                () -> "processes survived SIGKILL: pids=" + findProcesses(nodeIds));
+    }
+
+    void sendSignal(Collection<NodeId> nodeIds, String signalName) {
+        List<ProcessHandle> processes = findProcesses(nodeIds);
+        if (processes.isEmpty()) {
+            return;
+        }
+        // Java has no API for these signals, and kill is a built-in of every POSIX shell.
+        String pids =
+                processes.stream().map(process -> Long.toString(process.pid())).collect(Collectors.joining(" "));
+        try {
+            Process shell = new ProcessBuilder("sh", "-c", "kill -s " + signalName + " " + pids)
+                    .redirectError(ProcessBuilder.Redirect.DISCARD)
+                    .start();
+            if (shell.onExit().join().exitValue() != 0 && processes.stream().allMatch(ProcessHandle::isAlive)) {
+                throw new ClusterException("signal was refused: signal=%s pids=%s".formatted(signalName, pids));
+            }
+        } catch (IOException e) {
+            throw new ClusterException(
+                    "cannot send signal: signal=%s cause=%s".formatted(signalName, e.getMessage()), e);
+        }
+    }
+
+    /** Returns the start of what a node's latest process printed, which is the reason for a failed start. */
+    String readOutput(NodeId nodeId) {
+        Path file = directory.getOutputFile(nodeId);
+        return Files.exists(file)
+                ? DurableFiles.readText(file)
+                        .lines()
+                        .limit(MAX_OUTPUT_LINE_COUNT)
+                        .collect(Collectors.joining("\n"))
+                : "";
+    }
+
+    private List<ProcessHandle> findProcesses(Collection<NodeId> nodeIds) {
+        return nodeIds.stream()
+                .flatMapToLong(nodeId -> findPid(nodeId).stream())
+                .mapToObj(ProcessHandle::of)
+                .flatMap(Optional::stream)
+                .toList();
+    }
+}

@@ -1,0 +1,24 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.runtime.NodeId;
+import java.util.Locale;
+import java.util.OptionalLong;
+
+/** One observation of a node. The pid of a remote node belongs to its own machine. */
+public record NodeStatus(NodeId id, OptionalLong pid, State state, boolean leader) {
+    /** The states of {@link Server}, and two for a node that does not answer. */
+    public enum State {
+        /** A node of this machine that has no process. */
+        DOWN,
+        /** Starting, paused, or on a host that does not answer. */
+        UNREACHABLE,
+        RECOVERING,
+        SERVING,
+        STOPPING;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
+    }
+}

@@ -1,0 +1,76 @@
+package dev.wildhearth.launcher;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.NodeConfig;
+import dev.wildhearth.runtime.tls.TlsContexts;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Reads nodes' operations ports. A node that does not answer gives an empty result. */
+final class OperationsClient implements Closeable {
+    private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    private final ObjectMapper mapper = new ObjectMapper();
+    private final HttpClient httpClient;
+
+    OperationsClient(TlsContexts tlsContexts) {
+        httpClient = HttpClient.newBuilder()
+                .sslContext(tlsContexts.createJdkContext())
+                .version(HttpClient.Version.HTTP_1_1)
+                .proxy(HttpClient.Builder.NO_PROXY)
+                .connectTimeout(TIMEOUT)
+                .build();
+    }
+
+    CompletableFuture<Optional<NodeStatus>> fetchStatus(NodeConfig node) {
+        return fetchText(node, "/status")
+                .thenApply(body ->
+                        body.map(this::parseStatus).filter(status -> status.id().equals(node.id())));
+    }
+
+    CompletableFuture<Optional<MetricSamples>> scrapeMetrics(NodeConfig node) {
+        return fetchText(node, "/metrics").thenApply(body -> body.map(MetricSamples::parse));
+    }
+
+    @Override
+    public void close() {
+        httpClient.shutdown();
+    }
+
+    private CompletableFuture<Optional<String>> fetchText(NodeConfig node, String path) {
+        var request = HttpRequest.newBuilder(node.getOperationsUri().resolve(path))
+                .timeout(TIMEOUT)
+                .build();
+        return httpClient
+                .sendAsync(request, HttpResponse.BodyHandlers.ofString())
+                // The request's own timeout ends with the response headers.
+                .orTimeout(2 * TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                .handle((response, failure) -> failure == null && response.statusCode() == 200
+                        ? Optional.of(response.body())
+                        : Optional.empty());
+    }
+
+    private NodeStatus parseStatus(String json) {
+        try {
+            JsonNode status = mapper.readTree(json);
+            return new NodeStatus(
+                    NodeId.parse(status.required("id").asText()),
+                    OptionalLong.of(status.required("pid").asLong()),
+                    NodeStatus.State.valueOf(status.required("state").asText().toUpperCase(Locale.ROOT)),
+                    status.required("leader").asBoolean());
+        } catch (IOException e) {
+            throw new ClusterException("malformed status: body=" + json, e);
+        }
+    }
+}

@@ -1,0 +1,189 @@
+package dev.wildhearth.runtime.config;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.yaml.snakeyaml.DumperOptions;
+import org.yaml.snakeyaml.LoaderOptions;
+import org.yaml.snakeyaml.Yaml;
+import org.yaml.snakeyaml.constructor.SafeConstructor;
+import org.yaml.snakeyaml.error.YAMLException;
+
+/** One immutable version of the cluster file. Hosts are validated on parsing, and each section when it is bound. */
+public final class ClusterConfig implements Topology {
+    private static final int FORMAT_VERSION = 1;
+    private static final int MAX_PORT = 65_535;
+    private static final List<String> LAYOUT_FIELDS = List.of("format_version", "base_port", "hosts");
+    private static final List<String> REQUIRED_HOST_FIELDS = List.of("name", "address", "zone");
+    private static final HostConfig HOST_DEFAULTS =
+            new HostConfig("required", "required", "", "", "required", List.of());
+
+    private final Path file;
+    private final SettingsBinder binder;
+    private final int basePort;
+    private final Map<String, HostConfig> hostsByName = new LinkedHashMap<>();
+    private final SortedMap<NodeId, NodeConfig> nodes = new TreeMap<>();
+    private final Map<Role, List<NodeId>> nodesByRole;
+    private final Map<String, Object> sections = new LinkedHashMap<>();
+
+    private ClusterConfig(Path file, @Nullable Object document) {
+        this.file = file;
+        binder = new SettingsBinder(file);
+        Map<?, ?> fields = binder.requireType("(top level)", document, Map.class, "a mapping");
+        if (!Objects.equals(fields.get("format_version"), FORMAT_VERSION)) {
+            throw binder.createError(
+                    "format_version", "expected %d: value=%s".formatted(FORMAT_VERSION, fields.get("format_version")));
+        }
+        basePort = binder.requireType("base_port", fields.get("base_port"), Integer.class, "a port number");
+        for (Object host : binder.requireType("hosts", fields.get("hosts"), List.class, "a list")) {
+            addHost("hosts[" + hostsByName.size() + "]", host);
+        }
+        nodesByRole =
+                nodes.keySet().stream().collect(Collectors.groupingBy(NodeId::role, Collectors.toUnmodifiableList()));
+        fields.forEach((name, value) -> {
+            if (value != null && !LAYOUT_FIELDS.contains(String.valueOf(name))) {
+                sections.put(String.valueOf(name), value);
+            }
+        });
+    }
+
+    /** Creates a configuration without sections. {@code file} is used in error messages. */
+    public static ClusterConfig create(Path file, int basePort, List<HostConfig> hosts) {
+        return new ClusterConfig(file, createDocument(basePort, hosts, Map.of()));
+    }
+
+    public static ClusterConfig load(Path file) {
+        var options = new LoaderOptions();
+        options.setAllowDuplicateKeys(false);
+        try (InputStream input = Files.newInputStream(file)) {
+            return new ClusterConfig(file, new Yaml(new SafeConstructor(options)).load(input));
+        } catch (NoSuchFileException e) {
+            throw new ConfigurationException(file + ": no such file; `wildhearth cluster init` creates one", e);
+        } catch (IOException | YAMLException e) {
+            throw new ConfigurationException("%s: cannot be read as YAML: %s".formatted(file, e.getMessage()), e);
+        }
+    }
+
+    @Override
+    public List<NodeId> getNodes(Role role) {
+        return nodesByRole.getOrDefault(role, List.of());
+    }
+
+    @Override
+    public String getZone(NodeId nodeId) {
+        return findNode(nodeId).map(node -> node.host().zone()).orElse("");
+    }
+
+    /** Returns the nodes of all roles in ascending order. */
+    public List<NodeId> getAllNodes() {
+        return List.copyOf(nodes.keySet());
+    }
+
+    public Optional<NodeConfig> findNode(NodeId nodeId) {
+        return Optional.ofNullable(nodes.get(nodeId));
+    }
+
+    public NodeConfig getNode(NodeId nodeId) {
+        return findNode(nodeId).orElseThrow(() -> binder.createError("hosts", "no host lists the node: id=" + nodeId));
+    }
+
+    public List<HostConfig> getHosts() {
+        return List.copyOf(hostsByName.values());
+    }
+
+    public HostConfig getHost(String name) {
+        HostConfig host = hostsByName.get(name);
+        if (host == null) {
+            throw binder.createError("hosts", "no such host: name=%s hosts=%s".formatted(name, hostsByName.keySet()));
+        }
+        return host;
+    }
+
+    /** Returns {@code defaults} with the fields of {@code section} replaced. */
+    public <T extends Record> T getSettings(String section, T defaults) {
+        return binder.bindSettings(section, sections.get(section), defaults);
+    }
+
+    public void requireKnownSections(Collection<String> knownSections) {
+        sections.forEach((name, value) -> {
+            if (!knownSections.contains(name)) {
+                throw binder.createError(
+                        name, "unknown section: value=%s known_sections=%s".formatted(value, knownSections));
+            }
+        });
+    }
+
+    /** Returns a copy that has {@code host}, in place of any host with the same name. */
+    public ClusterConfig withHost(HostConfig host) {
+        var hosts = new LinkedHashMap<>(hostsByName);
+        hosts.put(host.name(), host);
+        return new ClusterConfig(file, createDocument(basePort, hosts.values(), sections));
+    }
+
+    /** Returns a copy in which {@code section} holds {@code settings}, a record or a map. */
+    public ClusterConfig withSection(String section, Object settings) {
+        var newSections = new LinkedHashMap<>(sections);
+        newSections.put(section, SettingsBinder.toYamlValue(settings));
+        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), newSections));
+    }
+
+    public String toYaml() {
+        var options = new DumperOptions();
+        options.setSplitLines(false);
+        return new Yaml(options).dump(createDocument(basePort, hostsByName.values(), sections));
+    }
+
+    private void addHost(String field, Object value) {
+        Map<?, ?> fields = binder.requireType(field, value, Map.class, "a mapping");
+        if (!REQUIRED_HOST_FIELDS.stream().allMatch(fields::containsKey)) {
+            throw binder.createError(field, "expected the fields %s: value=%s".formatted(REQUIRED_HOST_FIELDS, value));
+        }
+        HostConfig host = binder.bindSettings(field, value, HOST_DEFAULTS);
+        if (hostsByName.putIfAbsent(host.name(), host) != null) {
+            throw binder.createError(field + ".name", "duplicate host: value=" + host.name());
+        }
+        for (NodeId nodeId : host.getNodeIds()) {
+            var node = new NodeConfig(nodeId, host, basePort);
+            if (nodes.putIfAbsent(nodeId, node) != null) {
+                throw binder.createError(field + ".nodes", "duplicate node: value=" + nodeId);
+            }
+            if (basePort < 1 || basePort > MAX_PORT || node.getPlayerPort() > MAX_PORT) {
+                throw binder.createError(
+                        "base_port",
+                        "ports of %s must be from 1 to %d: value=%d".formatted(nodeId, MAX_PORT, basePort));
+            }
+        }
+    }
+
+    private static Map<String, Object> createDocument(
+            int basePort, Collection<HostConfig> hosts, Map<String, Object> sections) {
+        var hostMappings = new ArrayList<Map<?, ?>>();
+        for (HostConfig host : hosts) {
+            var fields = (Map<?, ?>) SettingsBinder.toYamlValue(host);
+            fields.values().removeIf(""::equals);
+            hostMappings.add(fields);
+        }
+        var document = new LinkedHashMap<String, Object>();
+        document.put("format_version", FORMAT_VERSION);
+        document.put("base_port", basePort);
+        document.put("hosts", hostMappings);
+        document.putAll(sections);
+        return document;
+    }
+}

@@ -1,0 +1,119 @@
+package dev.wildhearth.runtime.config;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.ProcessLock;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+
+/** The layout of a cluster directory: the cluster file, keys, data and logs. */
+public record ClusterDirectory(Path root) {
+    public ClusterDirectory {
+        root = root.toAbsolutePath().normalize();
+    }
+
+    public Path getConfigFile() {
+        return root.resolve("cluster.yaml");
+    }
+
+    public ClusterConfig loadConfig() {
+        return ClusterConfig.load(getConfigFile());
+    }
+
+    public void saveConfig(ClusterConfig config) {
+        DurableFiles.replaceFile(getConfigFile(), config.toYaml());
+    }
+
+    /** Returns the certificates of the trusted authorities, which players need too. */
+    public Path getTrustedCertificatesFile() {
+        return root.resolve("keys/ca.crt");
+    }
+
+    /** Returns the key and certificate of the issuing authority, which no node needs. */
+    public Path getAuthorityFile() {
+        return root.resolve("keys/authority.pem");
+    }
+
+    /** Returns the key and certificate of a node or of the administrator. */
+    public Path getCredentialFile(NodeId nodeId) {
+        return root.resolve("keys/" + nodeId + ".pem");
+    }
+
+    /** Returns the key and certificate that a gateway presents to players. */
+    public Path getPlayerCredentialFile(NodeId gatewayId) {
+        return root.resolve("keys/" + gatewayId + "-players.pem");
+    }
+
+    /** Returns a key and certificate that can only read metrics and status. */
+    public Path getMonitorCredentialFile() {
+        return root.resolve("keys/monitor.pem");
+    }
+
+    public Path getTokenSigningKeysFile() {
+        return root.resolve("keys/token-signing-keys.json");
+    }
+
+    public Path getTokenPublicKeysFile() {
+        return root.resolve("keys/token-public-keys.json");
+    }
+
+    public Path getDataDirectory(NodeId nodeId) {
+        return root.resolve("data/" + nodeId);
+    }
+
+    /** Returns the initial state of a founding replica. It exists only until the node's first start. */
+    public Path getBootstrapDirectory(NodeId nodeId) {
+        return root.resolve("bootstrap/" + nodeId);
+    }
+
+    public Path getLockFile(NodeId nodeId) {
+        return root.resolve("data/" + nodeId + ".lock");
+    }
+
+    /** Returns the nodes whose data directories have ever been locked. */
+    public List<NodeId> findStartedNodes() {
+        Path dataRoot = root.resolve("data");
+        List<Path> entries = Files.exists(dataRoot) ? DurableFiles.listDirectory(dataRoot) : List.of();
+        return entries.stream()
+                .map(entry -> entry.getFileName().toString())
+                .filter(name -> name.matches("[a-z]+-\\d+\\.lock"))
+                .map(name -> NodeId.parse(name.replace(".lock", "")))
+                .toList();
+    }
+
+    public Path getLogFile(NodeId nodeId) {
+        return root.resolve("logs/" + nodeId + ".log");
+    }
+
+    /** Returns the standard output and error of a node's latest background process. */
+    public Path getOutputFile(NodeId nodeId) {
+        return root.resolve("logs/" + nodeId + ".out");
+    }
+
+    /**
+     * Takes exclusive ownership of a data directory and creates it. The first call moves the bootstrap directory
+     * into place, so a replica that later loses its data cannot bootstrap a second time.
+     */
+    public ProcessLock lockDataDirectory(NodeId nodeId) {
+        Path dataDirectory = getDataDirectory(nodeId);
+        ProcessLock lock = ProcessLock.tryAcquire(getLockFile(nodeId))
+                .orElseThrow(() -> new ConfigurationException("node is already running: id=%s pid=%d data_directory=%s"
+                        .formatted(
+                                nodeId,
+                                ProcessLock.findOwnerPid(getLockFile(nodeId)).orElse(0),
+                                dataDirectory)));
+        try {
+            Path bootstrapDirectory = getBootstrapDirectory(nodeId);
+            if (Files.exists(bootstrapDirectory) && DurableFiles.isAbsentOrEmpty(dataDirectory)) {
+                DurableFiles.moveDirectory(bootstrapDirectory, dataDirectory);
+            }
+            DurableFiles.deleteRecursively(bootstrapDirectory);
+            DurableFiles.createDirectories(dataDirectory);
+            return lock;
+        } catch (RuntimeException e) {
+            lock.close();
+            throw e;
+        }
+    }
+}

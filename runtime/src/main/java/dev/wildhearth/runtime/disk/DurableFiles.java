@@ -1,0 +1,125 @@
+package dev.wildhearth.runtime.disk;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** File operations whose results survive a power loss. Failures throw {@link UncheckedIOException}. */
+public final class DurableFiles {
+    private DurableFiles() {}
+
+    public static String readText(Path file) {
+        try {
+            return Files.readString(file);
+        } catch (IOException e) {
+            throw createFailure("read", file, e);
+        }
+    }
+
+    /** Atomically creates or replaces {@code file}, which only its owner may read. */
+    public static void replaceFile(Path file, String contents) {
+        replaceFile(file, contents.getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static void replaceFile(Path file, byte[] contents) {
+        Path directory = getParent(file);
+        createDirectories(directory);
+        try {
+            Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
+            Files.write(temporaryFile, contents, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            syncDirectory(directory);
+        } catch (IOException e) {
+            throw createFailure("write", file, e);
+        }
+    }
+
+    /** Atomically copies a small file. */
+    public static void copyFile(Path source, Path target) {
+        try {
+            replaceFile(target, Files.readAllBytes(source));
+        } catch (IOException e) {
+            throw createFailure("read", source, e);
+        }
+    }
+
+    /** Moves a flat directory of small files: atomically where a rename is possible, and otherwise by copying. */
+    public static void moveDirectory(Path source, Path target) {
+        createDirectories(getParent(target));
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+        } catch (IOException _) {
+            listDirectory(source).forEach(file -> copyFile(file, target.resolve(file.getFileName())));
+            deleteRecursively(source);
+        }
+        try {
+            syncDirectory(getParent(target));
+            syncDirectory(getParent(source));
+        } catch (IOException e) {
+            throw createFailure("move", source, e);
+        }
+    }
+
+    public static void createDirectories(Path directory) {
+        if (!Files.isDirectory(directory)) {
+            createDirectories(getParent(directory));
+            try {
+                Files.createDirectories(directory);
+                syncDirectory(getParent(directory));
+            } catch (IOException e) {
+                throw createFailure("create", directory, e);
+            }
+        }
+    }
+
+    /** Deletes {@code path} if it exists, without following symbolic links. */
+    public static void deleteRecursively(Path path) {
+        if (Files.exists(path)) {
+            try (Stream<Path> descendants = Files.walk(path)) {
+                for (Path descendant : descendants.toList().reversed()) {
+                    Files.delete(descendant);
+                }
+                syncDirectory(getParent(path));
+            } catch (IOException e) {
+                throw createFailure("delete", path, e);
+            }
+        }
+    }
+
+    public static boolean isAbsentOrEmpty(Path directory) {
+        return !Files.exists(directory)
+                || listDirectory(directory).stream().allMatch(entry -> entry.endsWith("lost+found"));
+    }
+
+    /** Returns the entries of {@code directory} in ascending order. */
+    public static List<Path> listDirectory(Path directory) {
+        try (Stream<Path> entries = Files.list(directory)) {
+            return entries.sorted().toList();
+        } catch (IOException e) {
+            throw createFailure("list", directory, e);
+        }
+    }
+
+    public static Path getParent(Path path) {
+        return requireNonNull(path.toAbsolutePath().getParent());
+    }
+
+    static void syncDirectory(Path directory) throws IOException {
+        try (var channel = FileChannel.open(directory)) {
+            channel.force(true);
+        }
+    }
+
+    private static UncheckedIOException createFailure(String operation, Path path, IOException cause) {
+        return new UncheckedIOException("cannot %s %s: %s".formatted(operation, path, cause), cause);
+    }
+}

@@ -1,0 +1,81 @@
+package dev.wildhearth.runtime.disk;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+
+/** An exclusive lock on a file that holds its owner's pid. The kernel releases it when the owner exits. */
+public final class ProcessLock implements Closeable {
+    private static final long OWNERSHIP_OFFSET = 0;
+    /** Locked once the pid is written. Observers probe only this byte, so they never make an acquisition fail. */
+    private static final long PID_VALID_OFFSET = 1;
+
+    /** Closing any descriptor of a file releases this process's POSIX locks on it, so these are never reopened. */
+    private static final Set<Path> OWNED_FILES = new HashSet<>();
+
+    private final Path file;
+    private final FileChannel channel;
+
+    private ProcessLock(Path file, FileChannel channel) {
+        this.file = file;
+        this.channel = channel;
+    }
+
+    public static synchronized Optional<ProcessLock> tryAcquire(Path file) {
+        if (OWNED_FILES.contains(file)) {
+            return Optional.empty();
+        }
+        DurableFiles.createDirectories(DurableFiles.getParent(file));
+        try {
+            var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (channel.tryLock(OWNERSHIP_OFFSET, 1, false) == null) {
+                channel.close();
+                return Optional.empty();
+            }
+            channel.truncate(channel.write(
+                    StandardCharsets.UTF_8.encode(ProcessHandle.current().pid() + "\n")));
+            channel.lock(PID_VALID_OFFSET, 1, false);
+            OWNED_FILES.add(file);
+            return Optional.of(new ProcessLock(file, channel));
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot lock %s: %s".formatted(file, e), e);
+        }
+    }
+
+    public static synchronized OptionalLong findOwnerPid(Path file) {
+        if (OWNED_FILES.contains(file)) {
+            return OptionalLong.of(ProcessHandle.current().pid());
+        }
+        try (var channel = FileChannel.open(file)) {
+            return channel.tryLock(PID_VALID_OFFSET, 1, true) == null
+                    ? OptionalLong.of(Long.parseLong(Files.readString(file).strip()))
+                    : OptionalLong.empty();
+        } catch (NoSuchFileException _) {
+            return OptionalLong.empty();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot read %s: %s".formatted(file, e), e);
+        }
+    }
+
+    @Override
+    public void close() {
+        synchronized (ProcessLock.class) {
+            OWNED_FILES.remove(file);
+            try {
+                channel.close();
+            } catch (IOException e) {
+                throw new UncheckedIOException("cannot unlock %s: %s".formatted(file, e), e);
+            }
+        }
+    }
+}

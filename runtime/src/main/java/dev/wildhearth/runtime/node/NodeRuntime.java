@@ -1,0 +1,99 @@
+package dev.wildhearth.runtime.node;
+
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.NodeConfig;
+import dev.wildhearth.runtime.disk.FileDisk;
+import dev.wildhearth.runtime.fault.FaultInjector;
+import dev.wildhearth.runtime.fault.NetworkPartition;
+import dev.wildhearth.runtime.fault.TestingSettings;
+import dev.wildhearth.runtime.operations.OperationsServer;
+import dev.wildhearth.runtime.operations.PrometheusMetrics;
+import dev.wildhearth.runtime.tls.TlsContexts;
+import dev.wildhearth.runtime.transport.NettyEventLoop;
+import dev.wildhearth.runtime.transport.NettyNetwork;
+import java.io.Closeable;
+import java.security.SecureRandom;
+import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Assembles the real clock, network, disk and metrics of a node or of an administration tool. */
+public final class NodeRuntime implements Closeable {
+    public static final NodeId ADMIN_ID = new NodeId(Role.ADMIN, 0);
+
+    private final FileTopology topology;
+    private final TlsContexts tlsContexts;
+    private final PrometheusMetrics metrics = new PrometheusMetrics();
+    private final Consumer<Throwable> failureHandler;
+    private final NettyEventLoop loop;
+    private final NettyNetwork network;
+    private final NodeContext context;
+    private @Nullable NettyEventLoop operationsLoop;
+
+    /**
+     * Creates a context that can connect but does not listen yet. A server's caller must hold its data directory.
+     *
+     * @param failureHandler receives an exception that escapes a callback; no callback runs afterwards
+     */
+    public NodeRuntime(ClusterDirectory directory, NodeId nodeId, Consumer<Throwable> failureHandler) {
+        this.failureHandler = failureHandler;
+        topology = new FileTopology(directory);
+        tlsContexts = new TlsContexts(directory.getCredentialFile(nodeId), directory.getTrustedCertificatesFile());
+        boolean injectsFaults = nodeId.role() != Role.ADMIN
+                && topology.getConfig()
+                        .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
+                        .faultInjection();
+        NetworkPartition partition = injectsFaults ? new NetworkPartition() : null;
+        loop = new NettyEventLoop(nodeId.toString(), failureHandler);
+        network = new NettyNetwork(
+                loop, tlsContexts, topology::findNode, metrics, partition == null ? (_, _) -> {} : partition);
+        var disk = new FileDisk(directory.getDataDirectory(nodeId));
+        var random = new SplittableRandom(new SecureRandom().nextLong());
+        var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);
+        context = partition == null ? realContext : FaultInjector.decorateContext(realContext, partition);
+        loop.execute(() -> topology.startPolling(loop));
+    }
+
+    public NodeContext getContext() {
+        return context;
+    }
+
+    /** Runs {@code task} on the event loop. Its exception fails the result instead of the node. */
+    public <T> CompletableFuture<T> submitTask(Callable<T> task) {
+        var result = new CompletableFuture<T>();
+        loop.execute(() -> {
+            try {
+                result.complete(task.call());
+            } catch (Exception e) {
+                result.completeExceptionally(e);
+            }
+        });
+        return result;
+    }
+
+    /** Opens the node's port and its operations port, which reports the state of {@code server}. */
+    public void bindPorts(Server server) {
+        NodeConfig node = topology.getConfig().getNode(context.nodeId());
+        network.bindPort(node.resolveBindAddress(node.getPort()));
+        operationsLoop = new NettyEventLoop("operations", failureHandler);
+        new OperationsServer(
+                        metrics,
+                        () -> submitTask(
+                                () -> new OperationsServer.Status(node.id(), server.getState(), server.isLeader())))
+                .bindPort(operationsLoop, node.resolveBindAddress(node.getOperationsPort()), tlsContexts);
+    }
+
+    @Override
+    public void close() {
+        if (operationsLoop != null) {
+            operationsLoop.close();
+        }
+        loop.close();
+    }
+}

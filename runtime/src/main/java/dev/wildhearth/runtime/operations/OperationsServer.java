@@ -1,0 +1,176 @@
+package dev.wildhearth.runtime.operations;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.tls.TlsContexts;
+import dev.wildhearth.runtime.transport.NativeTransport;
+import dev.wildhearth.runtime.transport.NettyEventLoop;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.FullHttpRequest;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.HttpServerKeepAliveHandler;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.ReadTimeoutHandler;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLSession;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A node's HTTPS port for monitoring, on its own thread. {@code /health} and {@code /ready} are public;
+ * {@code /status} and {@code /metrics} need a client certificate from the cluster's authority.
+ */
+public final class OperationsServer {
+    /** What the node's event loop reports. */
+    public record Status(NodeId id, Server.State state, boolean leader) {
+        String toJson() {
+            return "{\"id\": \"%s\", \"role\": \"%s\", \"pid\": %s, \"state\": \"%s\", \"leader\": %s}"
+                    .formatted(id, id.role(), ProcessHandle.current().pid(), getStateName(), leader);
+        }
+
+        String getStateName() {
+            return state.name().toLowerCase(Locale.ROOT);
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(OperationsServer.class);
+    private static final String TEXT_TYPE = "text/plain; charset=utf-8";
+    private static final int MAX_BODY_BYTES = 1024;
+    private static final int MAX_CONNECTION_COUNT = 256;
+    private static final int IDLE_TIMEOUT_SECONDS = 120;
+    private static final int STATUS_TIMEOUT_SECONDS = 2;
+
+    private final PrometheusMetrics metrics;
+    private final Supplier<CompletableFuture<Status>> statusSource;
+    private int connectionCount;
+
+    public OperationsServer(PrometheusMetrics metrics, Supplier<CompletableFuture<Status>> statusSource) {
+        this.metrics = metrics;
+        this.statusSource = statusSource;
+    }
+
+    /** Serves on {@code loop} until that closes. */
+    public void bindPort(NettyEventLoop loop, InetSocketAddress address, TlsContexts tlsContexts) {
+        Supplier<SslContext> contexts = tlsContexts.createServerContexts(ClientAuth.OPTIONAL);
+        NativeTransport.bindPort(loop, address, channel -> {
+            if (connectionCount == MAX_CONNECTION_COUNT) {
+                var _ = channel.close();
+                return;
+            }
+            connectionCount++;
+            var _ = channel.closeFuture().addListener(_ -> connectionCount--);
+            channel.pipeline()
+                    .addLast(
+                            contexts.get().newHandler(channel.alloc()),
+                            new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
+                            new HttpServerCodec(),
+                            new HttpServerKeepAliveHandler(),
+                            new HttpObjectAggregator(MAX_BODY_BYTES),
+                            new RequestHandler());
+        });
+    }
+
+    private CompletableFuture<FullHttpResponse> routeRequest(String path, boolean isAuthenticated) {
+        if (!isAuthenticated && !path.equals("/health") && !path.equals("/ready")) {
+            return createError(
+                    HttpResponseStatus.FORBIDDEN, "this path needs a client certificate, such as keys/monitor.pem");
+        }
+        return switch (path) {
+            case "/health" -> mapStatus(_ -> createResponse(HttpResponseStatus.OK, TEXT_TYPE, "healthy"));
+            case "/ready" ->
+                mapStatus(status -> createResponse(
+                        status.state() == Server.State.SERVING
+                                ? HttpResponseStatus.OK
+                                : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        TEXT_TYPE,
+                        status.getStateName()));
+            case "/status" ->
+                mapStatus(status -> createResponse(HttpResponseStatus.OK, "application/json", status.toJson()));
+            case "/metrics" ->
+                CompletableFuture.completedFuture(
+                        createResponse(HttpResponseStatus.OK, PrometheusMetrics.CONTENT_TYPE, metrics.formatSamples()));
+            default -> createError(HttpResponseStatus.NOT_FOUND, "paths: /health /ready /status /metrics");
+        };
+    }
+
+    private CompletableFuture<FullHttpResponse> mapStatus(Function<Status, FullHttpResponse> formatter) {
+        return statusSource
+                .get()
+                .thenApply(formatter)
+                .completeOnTimeout(
+                        createResponse(HttpResponseStatus.SERVICE_UNAVAILABLE, TEXT_TYPE, "event loop is unresponsive"),
+                        STATUS_TIMEOUT_SECONDS,
+                        TimeUnit.SECONDS);
+    }
+
+    private static CompletableFuture<FullHttpResponse> createError(HttpResponseStatus status, String message) {
+        return CompletableFuture.completedFuture(createResponse(status, TEXT_TYPE, message));
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, String line) {
+        return createResponse(status, contentType, (line + "\n").getBytes(StandardCharsets.UTF_8));
+    }
+
+    private static FullHttpResponse createResponse(HttpResponseStatus status, String contentType, byte[] body) {
+        var response = new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.wrappedBuffer(body));
+        response.headers().set(HttpHeaderNames.CONTENT_TYPE, contentType);
+        HttpUtil.setContentLength(response, body.length);
+        return response;
+    }
+
+    private final class RequestHandler extends SimpleChannelInboundHandler<FullHttpRequest> {
+        /** Pipelining is refused, which keeps responses in order and bounds their memory. */
+        private boolean isResponding;
+
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, FullHttpRequest request) {
+            if (isResponding || request.decoderResult().isFailure()) {
+                var _ = context.close();
+                return;
+            }
+            isResponding = true;
+            SSLSession session =
+                    context.pipeline().get(SslHandler.class).engine().getSession();
+            CompletableFuture<FullHttpResponse> pendingResponse =
+                    request.method().equals(HttpMethod.GET)
+                            ? routeRequest(
+                                    new QueryStringDecoder(request.uri()).rawPath(),
+                                    TlsContexts.findPeerName(session).isPresent())
+                            : createError(HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET");
+            var _ = pendingResponse.thenAccept(response -> {
+                var _ = context.writeAndFlush(response).addListener(_ -> isResponding = false);
+            });
+        }
+
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            if (!(cause instanceof IOException || cause.getCause() instanceof IOException)) {
+                LOGGER.warn(
+                        "operations request failed: address={}",
+                        context.channel().remoteAddress(),
+                        cause);
+            }
+            var _ = context.close();
+        }
+    }
+}

@@ -1,0 +1,121 @@
+package dev.wildhearth.runtime.operations;
+
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import io.prometheus.metrics.core.metrics.CounterWithCallback;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+
+/** A node's metrics in a Prometheus registry, with those of its process and JVM. */
+public final class PrometheusMetrics implements Metrics {
+    static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
+    private static final String PREFIX = "wildhearth_";
+    private static final Path IO_COUNTERS_FILE = Path.of("/proc/self/io");
+    /** Bounds from 0.1 ms to 10 s that are at most 25% apart, so a bucket's midpoint is within 13% of its samples. */
+    private static final double[] BUCKET_BOUNDS_SECONDS = IntStream.of(10, 100, 1000, 10_000, 100_000, 1_000_000)
+            .flatMap(scale -> IntStream.of(10, 12, 14, 17, 20, 25, 30, 35, 42, 50, 60, 70, 85)
+                    .map(step -> step * scale))
+            .mapToDouble(micros -> micros / 1e6)
+            .filter(seconds -> seconds <= 10)
+            .toArray();
+
+    private final PrometheusRegistry registry = new PrometheusRegistry();
+    private final Map<String, io.prometheus.metrics.core.metrics.Counter> counters = new ConcurrentHashMap<>();
+    private final Map<String, io.prometheus.metrics.core.metrics.Gauge> gauges = new ConcurrentHashMap<>();
+    private final Map<String, io.prometheus.metrics.core.metrics.Histogram> histograms = new ConcurrentHashMap<>();
+    private boolean hasJvmMetrics;
+
+    @Override
+    public Counter getCounter(String name, String help, String... labels) {
+        var family = counters.computeIfAbsent(
+                name,
+                _ -> io.prometheus.metrics.core.metrics.Counter.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .labelNames(selectAlternate(labels, 0))
+                        .withoutExemplars()
+                        .register(registry));
+        return family.labelValues(selectAlternate(labels, 1))::inc;
+    }
+
+    @Override
+    public Gauge getGauge(String name, String help, String... labels) {
+        var family = gauges.computeIfAbsent(
+                name,
+                _ -> io.prometheus.metrics.core.metrics.Gauge.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .labelNames(selectAlternate(labels, 0))
+                        .withoutExemplars()
+                        .register(registry));
+        return family.labelValues(selectAlternate(labels, 1))::set;
+    }
+
+    @Override
+    public Histogram getHistogram(String name, String help, String... labels) {
+        var family = histograms.computeIfAbsent(
+                name,
+                _ -> io.prometheus.metrics.core.metrics.Histogram.builder()
+                        .name(PREFIX + name)
+                        .help(help)
+                        .labelNames(selectAlternate(labels, 0))
+                        .classicOnly()
+                        .classicUpperBounds(BUCKET_BOUNDS_SECONDS)
+                        .withoutExemplars()
+                        .register(registry));
+        var series = family.labelValues(selectAlternate(labels, 1));
+        return durationNanos -> series.observe(durationNanos / 1e9);
+    }
+
+    /** Returns all series in the text exposition format. */
+    public synchronized byte[] formatSamples() {
+        if (!hasJvmMetrics) {
+            // Deferred, because loading the management classes would delay every start.
+            hasJvmMetrics = true;
+            ProcessMetrics.builder().register(registry);
+            JvmGarbageCollectorMetrics.builder().register(registry);
+            JvmMemoryMetrics.builder().register(registry);
+            if (Files.isReadable(IO_COUNTERS_FILE)) {
+                CounterWithCallback.builder()
+                        .name("process_disk_written_bytes_total")
+                        .help("Bytes that the process sent to block devices")
+                        .callback(callback -> callback.call(readWrittenBytes()))
+                        .register(registry);
+            }
+        }
+        var output = new ByteArrayOutputStream();
+        try {
+            PrometheusTextFormatWriter.create().write(output, registry.scrape());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return output.toByteArray();
+    }
+
+    private static double readWrittenBytes() {
+        return DurableFiles.readText(IO_COUNTERS_FILE)
+                .lines()
+                .filter(line -> line.startsWith("write_bytes:"))
+                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(':') + 1)))
+                .sum();
+    }
+
+    /** Returns the label names for {@code firstIndex == 0}, and the values for {@code firstIndex == 1}. */
+    private static String[] selectAlternate(String[] labels, int firstIndex) {
+        var selected = new String[labels.length / 2];
+        Arrays.setAll(selected, index -> labels[2 * index + firstIndex]);
+        return selected;
+    }
+}

@@ -1,0 +1,105 @@
+package dev.wildhearth.runtime.tls;
+
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.ReloadingValue;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.X509Certificate;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLPeerUnverifiedException;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManagerFactory;
+
+/**
+ * Builds TLS contexts from one credential file and the trusted certificates. Each supplier checks the files when it is
+ * called, so a rotated certificate applies to the next connection. Netty uses BoringSSL where it is available.
+ */
+public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
+    private static final String TLS_VERSION = "TLSv1.3";
+
+    /** Returns contexts for a node's outgoing connections. The transport verifies the node id, not the host name. */
+    public Supplier<SslContext> createClientContexts() {
+        return createContexts(credential -> SslContextBuilder.forClient()
+                .keyManager(credential.privateKey(), credential.chain())
+                .protocols(TLS_VERSION)
+                .endpointIdentificationAlgorithm(null));
+    }
+
+    public Supplier<SslContext> createServerContexts(ClientAuth clientAuth) {
+        return createContexts(credential -> SslContextBuilder.forServer(credential.privateKey(), credential.chain())
+                .protocols(TLS_VERSION)
+                .clientAuth(clientAuth));
+    }
+
+    /** Returns a context for the JDK's HTTP client and server. */
+    public SSLContext createJdkContext() {
+        Credential credential = Credential.load(credentialFile);
+        char[] password = new char[0];
+        try {
+            KeyStore keyStore = createKeyStore();
+            keyStore.setKeyEntry(
+                    "credential",
+                    credential.privateKey(),
+                    password,
+                    credential.chain().toArray(X509Certificate[]::new));
+            var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
+            keyManagers.init(keyStore, password);
+            KeyStore trustStore = createKeyStore();
+            for (X509Certificate certificate : Credential.loadCertificates(trustedCertificatesFile)) {
+                trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
+            }
+            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+            trustManagers.init(trustStore);
+            var context = SSLContext.getInstance(TLS_VERSION);
+            context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+            return context;
+        } catch (GeneralSecurityException | IOException e) {
+            throw createFailure(e);
+        }
+    }
+
+    /** Returns the common name in the peer's verified certificate, if it presented one. */
+    public static Optional<String> findPeerName(SSLSession session) {
+        try {
+            var certificate = (X509Certificate) session.getPeerCertificates()[0];
+            return Optional.of(certificate.getSubjectX500Principal().getName().replaceFirst("^CN=", ""));
+        } catch (SSLPeerUnverifiedException _) {
+            return Optional.empty();
+        }
+    }
+
+    private Supplier<SslContext> createContexts(Function<Credential, SslContextBuilder> builderFactory) {
+        return new ReloadingValue<>(List.of(credentialFile, trustedCertificatesFile), () -> {
+            try {
+                return builderFactory
+                        .apply(Credential.load(credentialFile))
+                        .trustManager(Credential.loadCertificates(trustedCertificatesFile))
+                        .build();
+            } catch (SSLException e) {
+                throw createFailure(e);
+            }
+        });
+    }
+
+    private ConfigurationException createFailure(Exception cause) {
+        return new ConfigurationException(credentialFile + ": unusable for TLS: " + cause.getMessage(), cause);
+    }
+
+    /** The store stays in memory, so it uses the format that has no slow key derivation. */
+    private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
+        var keyStore = KeyStore.getInstance("JKS");
+        keyStore.load(null, null);
+        return keyStore;
+    }
+}

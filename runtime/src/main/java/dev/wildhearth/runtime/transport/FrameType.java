@@ -1,0 +1,39 @@
+package dev.wildhearth.runtime.transport;
+
+import dev.wildhearth.codec.DecodingException;
+import io.netty.buffer.ByteBuf;
+
+/** A frame on the wire is a 4-byte big-endian payload length, a 1-byte type code, and the payload. */
+enum FrameType {
+    /** A {@link Handshake}: the first frame of the connecting side. */
+    HANDSHAKE(0),
+    MESSAGE(1),
+    PING(2),
+    /** The reason for which the listening side closes the connection. */
+    REFUSAL(3);
+
+    static final int HEADER_BYTES = Integer.BYTES + 1;
+    private static final FrameType[] TYPES = values();
+
+    private final int code;
+
+    FrameType(int code) {
+        this.code = code;
+    }
+
+    static FrameType fromCode(int code) {
+        for (FrameType type : TYPES) {
+            if (type.code == code) {
+                return type;
+            }
+        }
+        throw new DecodingException("unknown frame type: code=" + code);
+    }
+
+    void writeFrame(ByteBuf output, byte[] payload, int length) {
+        output.ensureWritable(HEADER_BYTES + length)
+                .writeInt(length)
+                .writeByte(code)
+                .writeBytes(payload, 0, length);
+    }
+}

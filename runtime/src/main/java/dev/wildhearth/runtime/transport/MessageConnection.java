@@ -1,0 +1,145 @@
+package dev.wildhearth.runtime.transport;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import java.nio.charset.StandardCharsets;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes, decodes and counts one protocol's messages on a socket.
+ *
+ * @param <S> messages that this side sends
+ * @param <M> messages that this side receives
+ */
+final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listener {
+    private record TrafficCounters(Metrics.Counter messages, Metrics.Counter bytes) {
+        static TrafficCounters of(Metrics metrics, String protocolName, String direction) {
+            String[] labels = {"protocol", protocolName, "direction", direction};
+            return new TrafficCounters(
+                    metrics.getCounter("transport_messages_total", "Messages between nodes", labels),
+                    metrics.getCounter("transport_bytes_total", "Encoded bytes of messages between nodes", labels));
+        }
+
+        void recordMessage(int byteCount) {
+            messages.increment();
+            bytes.add(byteCount);
+        }
+    }
+
+    private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
+    private static final ThreadLocal<ByteWriter> ENCODING_BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+
+    private final FrameSocket socket;
+    private final NodeId peer;
+    private final String protocolName;
+    private final Codec<S> sendCodec;
+    private final Codec<M> receiveCodec;
+    private final TrafficCounters sentTraffic;
+    private final TrafficCounters receivedTraffic;
+    /** Null once this side has closed the connection. */
+    private @Nullable ConnectionHandler<M> handler;
+
+    private boolean isClosedLocally;
+
+    MessageConnection(
+            FrameSocket socket,
+            NodeId peer,
+            String protocolName,
+            Codec<S> sendCodec,
+            Codec<M> receiveCodec,
+            Metrics metrics) {
+        this.socket = socket;
+        this.peer = peer;
+        this.protocolName = protocolName;
+        this.sendCodec = sendCodec;
+        this.receiveCodec = receiveCodec;
+        sentTraffic = TrafficCounters.of(metrics, protocolName, "sent");
+        receivedTraffic = TrafficCounters.of(metrics, protocolName, "received");
+    }
+
+    void startReceiving(ConnectionHandler<M> newHandler) {
+        if (!isClosedLocally) {
+            handler = newHandler;
+            socket.setListener(this);
+        }
+    }
+
+    @Override
+    public NodeId getPeer() {
+        return peer;
+    }
+
+    @Override
+    public void send(S message) {
+        if (socket.isClosed()) {
+            return;
+        }
+        ByteWriter writer = ENCODING_BUFFER.get();
+        writer.clear();
+        sendCodec.write(writer, message);
+        if (writer.size() > MAX_RETAINED_BUFFER_BYTES) {
+            ENCODING_BUFFER.remove();
+        }
+        if (writer.size() > Protocol.MAX_MESSAGE_BYTES) {
+            throw new IllegalArgumentException(
+                    "message is too large: protocol=%s sizeBytes=%d".formatted(protocolName, writer.size()));
+        }
+        sentTraffic.recordMessage(writer.size());
+        socket.sendFrame(FrameType.MESSAGE, writer.getBuffer(), writer.size());
+    }
+
+    @Override
+    public boolean isWritable() {
+        return socket.isWritable();
+    }
+
+    @Override
+    public void close() {
+        if (!isClosedLocally) {
+            isClosedLocally = true;
+            handler = null;
+            socket.close();
+        }
+    }
+
+    @Override
+    public void onFrame(FrameDecoder.Frame frame) {
+        switch (frame.type()) {
+            case MESSAGE -> receiveMessage(frame.payload());
+            case REFUSAL -> socket.fail("refused by peer: " + new String(frame.payload(), StandardCharsets.UTF_8));
+            case HANDSHAKE, PING -> socket.fail("unexpected frame: type=" + frame.type());
+        }
+    }
+
+    @Override
+    public void onWritable() {
+        requireNonNull(handler).onWritable();
+    }
+
+    @Override
+    public void onClose() {
+        if (handler != null) {
+            handler.onClose();
+        }
+    }
+
+    private void receiveMessage(byte[] payload) {
+        receivedTraffic.recordMessage(payload.length);
+        M message;
+        try {
+            message = receiveCodec.decode(payload);
+        } catch (DecodingException e) {
+            socket.fail("malformed message: protocol=%s cause=%s".formatted(protocolName, e.getMessage()));
+            return;
+        }
+        requireNonNull(handler).onMessage(message);
+    }
+}

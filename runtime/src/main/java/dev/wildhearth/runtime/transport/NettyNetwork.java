@@ -1,0 +1,167 @@
+package dev.wildhearth.runtime.transport;
+
+import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.Network;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.config.NodeConfig;
+import dev.wildhearth.runtime.tls.TlsContexts;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.Channel;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.NetUtil;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.charset.StandardCharsets;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Connections over mutual TLS. All protocols share one listening port, and a {@link Handshake} selects one. */
+public final class NettyNetwork implements Network {
+    /** Observes each channel after the TLS handshake, before any frame. */
+    public interface Interceptor {
+        void onAuthenticated(NodeId peer, Channel channel);
+    }
+
+    private record Listener<Q, R>(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {}
+
+    private static final int RESOLVER_THREAD_COUNT = 4;
+
+    private final NettyEventLoop loop;
+    private final TlsContexts tlsContexts;
+    private final Supplier<SslContext> clientContexts;
+    private final Function<NodeId, Optional<NodeConfig>> nodeLookup;
+    private final Metrics metrics;
+    private final Interceptor interceptor;
+    private final SocketGroup sockets;
+    private final BlockingExecutor resolver;
+    private final Map<String, Listener<?, ?>> listenersByProtocol = new HashMap<>();
+
+    public NettyNetwork(
+            NettyEventLoop loop,
+            TlsContexts tlsContexts,
+            Function<NodeId, Optional<NodeConfig>> nodeLookup,
+            Metrics metrics,
+            Interceptor interceptor) {
+        this.loop = loop;
+        this.tlsContexts = tlsContexts;
+        this.nodeLookup = nodeLookup;
+        this.metrics = metrics;
+        this.interceptor = interceptor;
+        clientContexts = tlsContexts.createClientContexts();
+        sockets = new SocketGroup(loop);
+        resolver = loop.createBlockingExecutor("dns", RESOLVER_THREAD_COUNT);
+    }
+
+    /** Starts accepting connections. Must not be called on the event loop. */
+    public void bindPort(InetSocketAddress address) {
+        Supplier<SslContext> serverContexts = tlsContexts.createServerContexts(ClientAuth.REQUIRE);
+        NativeTransport.bindPort(loop, address, channel -> {
+            var socket = new FrameSocket(sockets, _ -> true);
+            socket.setListener(frame -> receiveHandshake(socket, frame));
+            socket.attachChannel(channel, serverContexts.get(), interceptor);
+        });
+    }
+
+    @Override
+    public <Q, R> void listen(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {
+        if (listenersByProtocol.putIfAbsent(protocol.name(), new Listener<>(protocol, acceptor)) != null) {
+            throw new IllegalStateException("protocol already has a listener: protocol=" + protocol.name());
+        }
+    }
+
+    @Override
+    public <Q, R> Connection<Q> connect(NodeId peer, Protocol<Q, R> protocol, ConnectionHandler<R> handler) {
+        if (!loop.getNettyLoop().inEventLoop()) {
+            throw new IllegalStateException("connect must be called on the event loop: protocol=" + protocol.name());
+        }
+        var socket = new FrameSocket(sockets, peer::equals);
+        var connection = new MessageConnection<>(
+                socket, peer, protocol.name(), protocol.requestCodec(), protocol.responseCodec(), metrics);
+        connection.startReceiving(handler);
+        byte[] handshake = Handshake.CODEC.encode(Handshake.of(protocol));
+        socket.sendFrame(FrameType.HANDSHAKE, handshake, handshake.length);
+        nodeLookup.apply(peer).ifPresentOrElse(node -> resolveAddress(socket, node), socket::abort);
+        return connection;
+    }
+
+    private void resolveAddress(FrameSocket socket, NodeConfig node) {
+        String host = node.host().address();
+        InetAddress literalAddress = NetUtil.createInetAddressFromIpAddressString(host);
+        if (literalAddress != null) {
+            openChannel(socket, literalAddress, node.getPort());
+        } else {
+            resolver.submit(
+                    () -> InetAddress.getAllByName(host)[0],
+                    address -> openChannel(socket, address, node.getPort()),
+                    failure -> socket.fail(failure.toString()));
+        }
+    }
+
+    private void openChannel(FrameSocket socket, InetAddress address, int port) {
+        var _ = new Bootstrap()
+                .group(loop.getNettyLoop())
+                .channel(NativeTransport.getChannelClass())
+                .disableResolver()
+                .handler(NativeTransport.createInitializer(
+                        channel -> socket.attachChannel(channel, clientContexts.get(), interceptor)))
+                .connect(address, port)
+                .addListener(attempt -> {
+                    if (!attempt.isSuccess()) {
+                        socket.abort();
+                    }
+                });
+    }
+
+    private void receiveHandshake(FrameSocket socket, FrameDecoder.Frame frame) {
+        if (frame.type() != FrameType.HANDSHAKE) {
+            refuseConnection(socket, "expected a handshake: type=" + frame.type());
+            return;
+        }
+        Handshake handshake;
+        try {
+            handshake = Handshake.CODEC.decode(frame.payload());
+        } catch (DecodingException e) {
+            refuseConnection(socket, "malformed handshake: " + e.getMessage());
+            return;
+        }
+        Listener<?, ?> listener = listenersByProtocol.get(handshake.protocolName());
+        if (listener == null) {
+            refuseConnection(socket, "unknown protocol: protocol=" + handshake.protocolName());
+        } else if (!handshake.equals(Handshake.of(listener.protocol()))) {
+            refuseConnection(
+                    socket,
+                    "version mismatch: offered=%s supported=%s"
+                            .formatted(handshake, Handshake.of(listener.protocol())));
+        } else if (!listener.protocol().clientRoles().contains(socket.getPeer().role())) {
+            refuseConnection(
+                    socket,
+                    "role may not use the protocol: role=%s protocol=%s"
+                            .formatted(socket.getPeer().role(), handshake.protocolName()));
+        } else {
+            acceptConnection(socket, listener);
+        }
+    }
+
+    private <Q, R> void acceptConnection(FrameSocket socket, Listener<Q, R> listener) {
+        Protocol<Q, R> protocol = listener.protocol();
+        var connection = new MessageConnection<>(
+                socket, socket.getPeer(), protocol.name(), protocol.responseCodec(), protocol.requestCodec(), metrics);
+        connection.startReceiving(listener.acceptor().apply(connection));
+    }
+
+    private void refuseConnection(FrameSocket socket, String reason) {
+        sockets.logFailure("peer=" + socket.getPeer(), reason);
+        byte[] payload = reason.getBytes(StandardCharsets.UTF_8);
+        socket.sendFrame(FrameType.REFUSAL, payload, payload.length);
+        socket.close();
+    }
+}
