@@ -43,6 +43,6 @@ public interface Replica extends Server {
     /** Returns the replica that this one believes to lead. */
     Optional<NodeId> getLeaderHint();
 
-    /** Returns the voting members of the latest committed configuration. */
+    /** Returns the voting members of the latest committed configuration, or none before one is known. */
     List<NodeId> getMembers();
 }

@@ -5,13 +5,16 @@ import dev.wildhearth.consensus.storage.ReplicaStore;
 import dev.wildhearth.consensus.storage.Snapshot;
 import io.microraft.RaftEndpoint;
 import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.log.RaftLog;
 import io.microraft.impl.statemachine.InternalCommitAware;
+import io.microraft.impl.util.ArrayRingbuffer;
 import io.microraft.model.log.LogEntry;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.NopRaftStore;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
+import java.lang.invoke.MethodHandles;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +28,7 @@ final class MicroRaftHost extends NopRaftStore
     private final ReplicaStore store;
     private final LongConsumer onCommit;
     private final Consumer<Snapshot> onSnapshot;
+    private @Nullable ArrayRingbuffer<?> ringBuffer;
     private @Nullable RaftMessage sentMessage;
     /** The library logs an exception of the state machine and continues, so it is kept here and thrown later. */
     private @Nullable Throwable applyFailure;
@@ -33,6 +37,17 @@ final class MicroRaftHost extends NopRaftStore
         this.store = store;
         this.onCommit = onCommit;
         this.onSnapshot = onSnapshot;
+    }
+
+    /** Gives {@link #truncateLogEntriesUntil} the private ring buffer of {@code log}. */
+    void attachLog(RaftLog log) {
+        try {
+            ringBuffer = (ArrayRingbuffer<?>) MethodHandles.privateLookupIn(RaftLog.class, MethodHandles.lookup())
+                    .findVarHandle(RaftLog.class, "log", ArrayRingbuffer.class)
+                    .get(log);
+        } catch (ReflectiveOperationException exception) {
+            throw new LinkageError("the MicroRaft version is not 0.9", exception);
+        }
     }
 
     /** Runs a {@code libraryCall} that sends at most one message, and returns that message. */
@@ -79,6 +94,19 @@ final class MicroRaftHost extends NopRaftStore
     @Override
     public void persistLogEntries(List<LogEntry> entries) {
         store.appendEntries(entries.stream().map(MicroRaftModel::toEntry).toList());
+    }
+
+    /**
+     * Is called just before the library clears its ring buffer one index at a time. For an empty follower of a log
+     * with billions of entries that would take minutes, so the ring buffer is moved past them in one step.
+     */
+    @Override
+    public void truncateLogEntriesUntil(long logIndexInclusive) {
+        if (ringBuffer != null && logIndexInclusive > ringBuffer.tailSequence() + ringBuffer.getCapacity()) {
+            ringBuffer.clear();
+            ringBuffer.setHeadSequence(logIndexInclusive);
+            ringBuffer.setTailSequence(logIndexInclusive - 1);
+        }
     }
 
     @Override

@@ -116,6 +116,7 @@ final class RaftCore {
                 .build();
         state = node.state();
         log = state.log();
+        host.attachLog(log);
     }
 
     /** Passes the stored snapshot, and the entries known to be committed, to the listener. */

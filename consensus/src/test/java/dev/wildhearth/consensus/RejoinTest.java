@@ -1,0 +1,147 @@
+package dev.wildhearth.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.simulation.SimulatedDisk;
+import dev.wildhearth.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class RejoinTest {
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(10);
+
+    @ParameterizedTest
+    @ValueSource(strings = {"rollback", "empty", "corrupt"})
+    void refillsFollowerUnderTheSameIdleLeader(String damage) {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode follower = group.getFollowers().getFirst();
+        SimulatedDisk disk = follower.getDisk();
+        var oldImage = disk.copyImage();
+        group.commitCommands(300);
+        group.waitUntilConverged();
+
+        follower.crash();
+        switch (damage) {
+            case "rollback" -> disk.restoreImage(oldImage);
+            case "empty" -> disk.wipe();
+            default -> disk.listFiles().forEach(name -> disk.corruptByte(name, 0));
+        }
+        group.startNode(follower);
+        assertThat(group.getService(follower).isServing()).isFalse();
+        group.waitUntilConverged();
+
+        assertThat(group.getService(follower).getRestoreCount()).isEqualTo(1);
+        assertThat(disk.listFiles().stream().anyMatch(name -> name.startsWith("raft-corrupt-")))
+                .isEqualTo(damage.equals("corrupt"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void waitsForCrashedLeaderInsteadOfTrustingRolledBackVoter(int replicaCount) {
+        var group = SimulatedGroup.startServing(replicaCount);
+        group.startNode(rollBackLastCopyOfCommand(group));
+
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
+                .isFalse();
+
+        group.getNodes().stream().filter(node -> !node.isRunning()).forEach(group::startNode);
+        group.commitCommands(1);
+        group.waitUntilConverged();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 5})
+    void losesCommandWithoutTheRejoinRule(int replicaCount) {
+        var group = SimulatedGroup.startServing(replicaCount);
+        group.startNodeWithOverride(rollBackLastCopyOfCommand(group));
+
+        assertThatThrownBy(() -> group.commitCommands(1)).hasStackTraceContaining("committed command was lost");
+    }
+
+    /** The rolled-back replica may have voted for a candidate that the two unreachable replicas can still elect. */
+    @Test
+    void neitherCommitsNorRejoinsOnMajorityThatIncludesRolledBackReplica() {
+        var group = SimulatedGroup.startServing(5);
+        CheckedService leader = group.getService(group.waitForLeader());
+        List<SimulatedNode> followers = group.getFollowers();
+        SimulatedNode rolledBackNode = followers.get(0);
+        var oldImage = rolledBackNode.getDisk().copyImage();
+        group.commitCommands(1);
+
+        followers.subList(2, 4).forEach(node -> group.simulation.getNetwork().isolateNode(node.getId()));
+        rolledBackNode.crash();
+        rolledBackNode.getDisk().restoreImage(oldImage);
+        group.startNode(rolledBackNode);
+        leader.proposeCommand(0);
+        leader.confirmLeadership();
+        group.simulation.runFor(OBSERVATION_PERIOD);
+
+        assertThat(group.getService(rolledBackNode).getAppliedCount()).isEqualTo(6);
+        assertThat(group.getService(rolledBackNode).isServing()).isFalse();
+        assertThat(group.history.getSize()).isEqualTo(6);
+        assertThat(leader.getConfirmationCount()).isZero();
+    }
+
+    @Test
+    void resumesWithFourOfFiveAfterPowerLoss() {
+        var group = SimulatedGroup.startServing(5);
+        group.getNodes().forEach(SimulatedNode::losePower);
+
+        group.getNodes().subList(0, 3).forEach(group::startNode);
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
+                .isFalse();
+
+        group.startNode(group.getNodes().get(3));
+        group.commitCommands(1);
+    }
+
+    @Test
+    void overrideResumesBareMajorityForOneStartOnly() {
+        var group = SimulatedGroup.startServing(3);
+        List<SimulatedNode> survivors = group.getNodes().subList(0, 2);
+        group.getNodes().forEach(SimulatedNode::losePower);
+
+        survivors.forEach(group::startNodeWithOverride);
+        group.commitCommands(1);
+        survivors.forEach(SimulatedNode::losePower);
+        survivors.forEach(group::startNode);
+
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
+                .isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void electsNoLeaderWithSeveralEmptyDisks(int emptyDiskCount) {
+        var group = SimulatedGroup.startServing(3);
+        group.getNodes().forEach(SimulatedNode::crash);
+
+        group.getNodes()
+                .subList(0, emptyDiskCount)
+                .forEach(node -> node.getDisk().wipe());
+        group.getNodes().forEach(group::startNode);
+
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
+                .isFalse();
+    }
+
+    /** Commits a command on a bare majority, crashes that majority, and returns one of it with an older disk. */
+    private static SimulatedNode rollBackLastCopyOfCommand(SimulatedGroup group) {
+        List<SimulatedNode> followers = group.getFollowers();
+        List<SimulatedNode> minority = followers.subList(0, followers.size() / 2);
+        SimulatedNode rolledBackNode = followers.getLast();
+        var oldImage = rolledBackNode.getDisk().copyImage();
+        minority.forEach(node -> group.simulation.getNetwork().isolateNode(node.getId()));
+        group.commitCommands(1);
+        group.getNodes().stream().filter(node -> !minority.contains(node)).forEach(SimulatedNode::losePower);
+        // The connections must time out, or healing would deliver the command to the minority.
+        group.simulation.runFor(SimulatedGroup.TIMEOUT);
+        group.simulation.getNetwork().heal();
+        rolledBackNode.getDisk().restoreImage(oldImage);
+        return rolledBackNode;
+    }
+}
