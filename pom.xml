@@ -30,6 +30,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>compare</module>
+    <module>examples/player-shop</module>
     <module>cli</module>
   </modules>
 

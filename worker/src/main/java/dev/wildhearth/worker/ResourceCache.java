@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.world.Chunk;
 import java.time.Duration;
 import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -20,8 +21,8 @@ final class ResourceCache {
     private static final int MAX_EVICTIONS_PER_TICK = 4096;
     private static final int LEASE_HEAP_BYTES = 256;
 
-    private final LinkedHashSet<Lease> leasesByUse = new LinkedHashSet<>();
-    private final LinkedHashSet<Lease> leasesByTerrainUse = new LinkedHashSet<>();
+    private final SequencedSet<Lease> leasesByUse = new LinkedHashSet<>();
+    private final SequencedSet<Lease> leasesByTerrainUse = new LinkedHashSet<>();
     private final Services services;
     private final Consumer<Lease> leaseEvictor;
     private long totalBytes;
@@ -61,7 +62,7 @@ final class ResourceCache {
         services.metrics().cacheBytes.set(totalBytes);
     }
 
-    private void evictOldest(LinkedHashSet<Lease> leases, Predicate<Lease> isIdle, Consumer<Lease> evictor) {
+    private void evictOldest(SequencedSet<Lease> leases, Predicate<Lease> isIdle, Consumer<Lease> evictor) {
         for (int count = Math.min(leases.size(), MAX_EVICTIONS_PER_TICK); count > 0; count--) {
             Lease oldest = leases.getFirst();
             if (totalBytes <= services.settings().cacheBytes() && !isIdle.test(oldest)) {
