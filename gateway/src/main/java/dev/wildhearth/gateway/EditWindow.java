@@ -1,0 +1,178 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.protocol.Outcome.EXPIRED;
+import static dev.wildhearth.protocol.Outcome.REJECTED;
+import static dev.wildhearth.protocol.Outcome.RETRY;
+import static dev.wildhearth.protocol.Outcome.SAVED;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.gateway.limit.TokenBucket;
+import dev.wildhearth.gateway.routing.PendingRequest;
+import dev.wildhearth.gateway.routing.RequestQueue;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceId;
+import java.util.function.Consumer;
+
+/**
+ * Admits one connection's edits in sequence order, and answers them. Only this connection's epoch can add outcomes to
+ * the player record, so a copy of the record's outcome window answers duplicates without a worker.
+ */
+final class EditWindow {
+    static final int SIZE = PlayerRecord.OUTCOME_WINDOW;
+    static final int MAX_PAYLOAD_BYTES = 8 << 10;
+
+    private final GatewayServices services;
+    private final RequestQueue requests;
+    private final FrameSender sender;
+    private final Consumer<RefusalException> onSuperseded;
+    private final long epoch;
+    private final long clientId;
+    private final TokenBucket rateLimit;
+
+    /** The last {@code SIZE} outcomes up to {@code lastCompleted}, by sequence number modulo {@code SIZE}. */
+    private final Outcome[] outcomes = new Outcome[SIZE];
+
+    private long lastCompleted;
+
+    /** The edits after {@code lastCompleted}, up to this sequence number, are in {@code requests}. */
+    private long lastAdmitted;
+
+    EditWindow(
+            GatewayServices services,
+            PlayerRecord player,
+            RequestQueue requests,
+            FrameSender sender,
+            Consumer<RefusalException> onSuperseded) {
+        this.services = services;
+        this.requests = requests;
+        this.sender = sender;
+        this.onSuperseded = onSuperseded;
+        epoch = player.getEpoch();
+        clientId = player.getClientId();
+        int editsPerSecond = services.settings().maxEditsPerSecond();
+        rateLimit = new TokenBucket(editsPerSecond, Math.max(2 * SIZE, editsPerSecond));
+        lastCompleted = player.getLastSequenceNumber();
+        lastAdmitted = lastCompleted;
+        for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
+            outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();
+        }
+    }
+
+    void handleEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
+        validateEdit(edit);
+        long sequenceNumber = edit.getSequenceNumber();
+        if (sequenceNumber <= lastCompleted) {
+            sender.startReply().addEditReplies(createReply(sequenceNumber, outcomes[(int) (sequenceNumber % SIZE)]));
+        } else if (sequenceNumber > lastAdmitted + 1) {
+            requestResend(sequenceNumber, "an earlier edit is missing: expected_sequence_number=" + (lastAdmitted + 1));
+        } else if (sequenceNumber == lastAdmitted + 1) {
+            admitEdit(edit, actor, nowNanos);
+        }
+    }
+
+    private void validateEdit(Edit edit) throws RefusalException {
+        long sequenceNumber = edit.getSequenceNumber();
+        if (sequenceNumber <= 0) {
+            throw RefusalException.createMalformed("sequence_number must be from 1 to 2^63-1: sequence_number="
+                    + Long.toUnsignedString(sequenceNumber));
+        }
+        if (sequenceNumber <= lastCompleted - SIZE || sequenceNumber > lastCompleted + SIZE) {
+            throw RefusalException.createLimitExceeded(
+                    "edit is outside the window: sequence_number=%d last_sequence_number=%d max_outstanding_edits=%d"
+                            .formatted(sequenceNumber, lastCompleted, SIZE));
+        }
+        if (edit.getPayload().size() > MAX_PAYLOAD_BYTES) {
+            throw RefusalException.createLimitExceeded("payload is too large: size_bytes=%d limit=%d"
+                    .formatted(edit.getPayload().size(), MAX_PAYLOAD_BYTES));
+        }
+    }
+
+    private void admitEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
+        BlockPosition anchor = edit.hasAnchor() ? services.parsePosition(edit.getAnchor()) : actor.position();
+        if (rateLimit.tryConsume(1, nowNanos) || actor.hasPermission(Actor.ADMIN_PERMISSION)) {
+            lastAdmitted++;
+            requests.addRequest(new EditRequest(edit, actor, anchor.getChunkId(), nowNanos));
+        } else {
+            requestResend(
+                    edit.getSequenceNumber(),
+                    "too many edits: max_edits_per_second="
+                            + services.settings().maxEditsPerSecond());
+        }
+    }
+
+    private void requestResend(long sequenceNumber, String reason) {
+        services.metrics().countEdit(RETRY);
+        sender.startReply()
+                .addEditReplies(EditReply.newBuilder()
+                        .setSequenceNumber(sequenceNumber)
+                        .setOutcome(RETRY)
+                        .setReason(reason));
+    }
+
+    private static EditReply.Builder createReply(long sequenceNumber, Outcome outcome) {
+        return EditReply.newBuilder()
+                .setSequenceNumber(sequenceNumber)
+                .setReason(outcome.reason())
+                .setOutcome(
+                        switch (outcome.status()) {
+                            case SAVED -> SAVED;
+                            case REJECTED -> REJECTED;
+                            case EXPIRED -> EXPIRED;
+                        });
+    }
+
+    private final class EditRequest extends PendingRequest {
+        private final long sequenceNumber;
+        private final int actionId;
+        private final byte[] payload;
+        private final Actor actor;
+        private final long arrivalNanos;
+
+        EditRequest(Edit edit, Actor actor, ResourceId anchorChunk, long arrivalNanos) {
+            super(anchorChunk);
+            this.sequenceNumber = edit.getSequenceNumber();
+            this.actionId = edit.getActionId();
+            this.payload = edit.getPayload().toByteArray();
+            this.actor = actor;
+            this.arrivalNanos = arrivalNanos;
+        }
+
+        @Override
+        protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
+            return new PlayerRequest.Edit(
+                    requestId, actor, epoch, sequenceNumber, actionId, payload, routingChunk, wasRedirected);
+        }
+
+        @Override
+        protected void onFinalReply(PlayerReply reply) {
+            switch (reply) {
+                case PlayerReply.Completed completed -> acknowledge(completed);
+                case PlayerReply.Superseded superseded ->
+                    onSuperseded.accept(RefusalException.createSuperseded(clientId, superseded.currentClientId()));
+                // The window admits no edit that old, so a later connection has run the edits since.
+                case PlayerReply.OutcomeUnknown _ ->
+                    onSuperseded.accept(RefusalException.createSuperseded(clientId, clientId));
+                default -> throw new IllegalStateException("unexpected reply to an edit: reply=" + reply);
+            }
+        }
+
+        private void acknowledge(PlayerReply.Completed completed) {
+            lastCompleted = sequenceNumber;
+            outcomes[(int) (sequenceNumber % SIZE)] =
+                    completed.outcome().equals(Outcome.SAVED) ? Outcome.SAVED : completed.outcome();
+            EditReply.Builder reply =
+                    createReply(sequenceNumber, completed.outcome()).setLockWaitMicros(completed.lockWaitMicros());
+            sender.startReply(completed.position()).addEditReplies(reply);
+            services.metrics().countEdit(reply.getOutcome());
+            services.metrics()
+                    .acknowledgementLatency
+                    .recordNanos(services.loop().getMonotonicNanos() - arrivalNanos);
+        }
+    }
+}

@@ -1,0 +1,123 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.gateway.presence.PlayerPresence;
+import dev.wildhearth.gateway.view.FrameBuilder;
+import dev.wildhearth.gateway.view.Viewer;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.NearbyPlayers;
+import dev.wildhearth.protocol.ServerFrame;
+import org.jspecify.annotations.Nullable;
+
+/** Builds and sends one connection's frames, and keeps its cursor. */
+final class FrameSender {
+    /** Nearby players are omitted while more than this is queued. */
+    private static final int MAX_QUEUED_BYTES_FOR_PRESENCE = 16 << 10;
+
+    /** When the delayed flush is due, or 0. Owned by {@link FlushScheduler}, like the next field. */
+    long flushDueNanos;
+
+    boolean isImmediateFlushRequested;
+
+    private final GatewayServices services;
+    private final PlayerConnection connection;
+    private ServerFrame.@Nullable Builder replies;
+    private long replyPosition;
+    private @Nullable Viewer viewer;
+    private @Nullable PlayerPresence presence;
+
+    /** The position in the last cursor sent. It covers everything that the client has been told. */
+    private long cursorPosition;
+
+    private boolean isClosed;
+
+    FrameSender(GatewayServices services, PlayerConnection connection) {
+        this.services = services;
+        this.connection = connection;
+    }
+
+    void attachViews(@Nullable Viewer newViewer, PlayerPresence newPresence) {
+        viewer = newViewer;
+        presence = newPresence;
+    }
+
+    /** Returns the fields of the next frame, which is sent at once and reveals state from {@code logPosition}. */
+    ServerFrame.Builder startReply(long logPosition) {
+        replyPosition = Math.max(replyPosition, logPosition);
+        return startReply();
+    }
+
+    /** Returns the fields of the next frame, which is sent at once. */
+    ServerFrame.Builder startReply() {
+        if (replies == null) {
+            replies = ServerFrame.newBuilder();
+            requestImmediateFlush();
+        }
+        return replies;
+    }
+
+    void requestImmediateFlush() {
+        services.flushScheduler().requestImmediateFlush(this);
+    }
+
+    void requestDelayedFlush() {
+        services.flushScheduler().requestDelayedFlush(this);
+    }
+
+    void flush() {
+        if (isClosed) {
+            return;
+        }
+        FrameBuilder frame = services.frameBuilder();
+        long queuedBytes = connection.getQueuedBytes();
+        writeReplies(frame);
+        if (viewer == null) {
+            sendFrame(frame);
+            return;
+        }
+        viewer.writeChanges(frame, queuedBytes);
+        NearbyPlayers nearbyPlayers =
+                presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE ? presence.pollUpdate() : null;
+        if (nearbyPlayers != null) {
+            frame.append(
+                    ServerFrame.newBuilder().setNearbyPlayers(nearbyPlayers).build());
+        }
+        sendFrame(frame);
+        viewer.writeSnapshots(frame, queuedBytes, services.loop().getMonotonicNanos());
+        sendFrame(frame);
+    }
+
+    /** Sends the waiting replies and {@code disconnect} as the last frame. */
+    void sendDisconnect(Disconnect disconnect) {
+        startReply().setDisconnect(disconnect);
+        writeReplies(services.frameBuilder());
+        sendFrame(services.frameBuilder());
+        services.metrics().countDisconnect(disconnect.getCode());
+    }
+
+    /** Discards everything that is unsent or added later. */
+    void close() {
+        isClosed = true;
+    }
+
+    private void writeReplies(FrameBuilder frame) {
+        if (replies != null) {
+            frame.append(replies.build());
+            frame.includePosition(replyPosition);
+            replies = null;
+        }
+    }
+
+    private void sendFrame(FrameBuilder frame) {
+        if (frame.getPosition() > cursorPosition) {
+            cursorPosition = frame.getPosition();
+            frame.append(ServerFrame.newBuilder()
+                    .setCursor(ViewCursor.encodePosition(cursorPosition, services.world()))
+                    .build());
+        }
+        if (frame.getSizeBytes() > 0) {
+            services.metrics().egressBytes.add(frame.getSizeBytes());
+            services.metrics().egressFrames.increment();
+            connection.send(frame.takeParts());
+        }
+    }
+}

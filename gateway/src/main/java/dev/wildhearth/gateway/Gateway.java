@@ -1,0 +1,105 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.gateway.presence.PresenceService;
+import dev.wildhearth.gateway.routing.RequestRouter;
+import dev.wildhearth.gateway.view.FrameBuilder;
+import dev.wildhearth.gateway.view.ViewService;
+import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+
+/**
+ * Connects players to the cluster: it authenticates them, routes their edits to workers, and shows them committed state
+ * and each other. It has no durable state. All methods run on the node's event loop.
+ */
+public final class Gateway implements Server {
+    private final GatewayServices services;
+    private final PlacementView placement;
+    private final Set<PlayerSession> sessions = new LinkedHashSet<>();
+    private final List<Runnable> stopCallbacks = new ArrayList<>();
+    private boolean isStopping;
+
+    public Gateway(
+            NodeContext context,
+            GatewaySettings settings,
+            WorldSettings world,
+            PlacementView placement,
+            Function<ViewSource.Listener, ViewSource> viewSourceFactory,
+            TokenVerifier tokenVerifier) {
+        this.placement = placement;
+        EventLoop loop = context.loop();
+        services = new GatewayServices(
+                loop,
+                settings,
+                world,
+                new Authenticator(loop, tokenVerifier),
+                new RequestRouter(
+                        context, placement, settings.routing(), Duration.ofMillis(settings.batchIntervalMillis())),
+                new ViewService(context, settings.views(), world, viewSourceFactory),
+                new PresenceService(context, settings.presence()),
+                new FlushScheduler(loop, Duration.ofMillis(settings.views().flushDelayMillis())),
+                new FrameBuilder(),
+                new GatewayMetrics(context.metrics()));
+        loop.scheduleRepeating(
+                PlayerSession.CHECK_PERIOD, () -> List.copyOf(sessions).forEach(PlayerSession::checkTimeouts));
+    }
+
+    /** Starts serving {@code connection}, and returns the handler of its frames. A refusal is sent during the call. */
+    public ConnectionHandler<byte[]> acceptPlayer(PlayerConnection connection) {
+        var session = new PlayerSession(services, connection, this::removeSession);
+        sessions.add(session);
+        services.metrics().connections.set(sessions.size());
+        if (isStopping) {
+            disconnectForStop(session);
+        } else if (sessions.size() > services.settings().maxConnections()) {
+            session.disconnect(RefusalException.createUnavailable("the gateway is full: max_connections="
+                    + services.settings().maxConnections()));
+        }
+        return session;
+    }
+
+    @Override
+    public State getState() {
+        if (isStopping) {
+            return State.STOPPING;
+        }
+        return placement.getLiveWorkers().isEmpty() ? State.RECOVERING : State.SERVING;
+    }
+
+    /** Tells every client to reconnect elsewhere, and waits a few seconds at most for their positions to be saved. */
+    @Override
+    public void stop(Runnable onStopped) {
+        isStopping = true;
+        stopCallbacks.add(onStopped);
+        List.copyOf(sessions).forEach(Gateway::disconnectForStop);
+        completeStopIfIdle();
+    }
+
+    private void removeSession(PlayerSession session) {
+        sessions.remove(session);
+        services.metrics().connections.set(sessions.size());
+        completeStopIfIdle();
+    }
+
+    private void completeStopIfIdle() {
+        if (sessions.isEmpty()) {
+            stopCallbacks.forEach(services.loop()::execute);
+            stopCallbacks.clear();
+        }
+    }
+
+    private static void disconnectForStop(PlayerSession session) {
+        session.disconnect(RefusalException.createUnavailable("the gateway is stopping"));
+    }
+}

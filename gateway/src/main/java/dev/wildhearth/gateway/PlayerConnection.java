@@ -1,0 +1,18 @@
+package dev.wildhearth.gateway;
+
+import java.util.List;
+
+/** The sending side of a player's connection. Its methods are called on the gateway's event loop, and never call back. */
+public interface PlayerConnection {
+    /** Limit on one frame from a client. */
+    int MAX_CLIENT_FRAME_BYTES = 128 << 10;
+
+    /** Queues one frame, which is the concatenation of {@code parts}. The arrays are shared and must not be modified. */
+    void send(List<byte[]> parts);
+
+    /** Returns how many bytes of the sent frames the network has not accepted yet. */
+    long getQueuedBytes();
+
+    /** Closes the connection after attempting to send what is queued. */
+    void close();
+}

@@ -1,0 +1,38 @@
+package dev.wildhearth.gateway;
+
+import com.google.protobuf.ByteString;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.world.WorldSettings;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+
+/** Encodes the highest log position that a client has seen: a format version, the world instance and the position. */
+final class ViewCursor {
+    private static final byte FORMAT_VERSION = 1;
+    private static final int SIZE_BYTES = 1 + 2 * Long.BYTES;
+
+    private ViewCursor() {}
+
+    static ByteString encodePosition(long position, WorldSettings world) {
+        return ByteString.copyFrom(ByteBuffer.allocate(SIZE_BYTES)
+                .put(FORMAT_VERSION)
+                .putLong(world.instanceId())
+                .putLong(position)
+                .array());
+    }
+
+    /** Returns the position of {@code cursor}, unless it is empty. */
+    static OptionalLong decodePosition(ByteString cursor, WorldSettings world) throws RefusalException {
+        if (cursor.isEmpty()) {
+            return OptionalLong.empty();
+        }
+        ByteBuffer buffer = cursor.asReadOnlyByteBuffer();
+        if (cursor.size() != SIZE_BYTES || buffer.get() != FORMAT_VERSION) {
+            throw RefusalException.createMalformed("cursor has an unknown format: size_bytes=" + cursor.size());
+        }
+        if (buffer.getLong() != world.instanceId()) {
+            throw new RefusalException(Disconnect.Code.WORLD_RESTORED, "cursor is from another instance of the world");
+        }
+        return OptionalLong.of(buffer.getLong());
+    }
+}

@@ -1,0 +1,122 @@
+package dev.wildhearth.gateway.presence;
+
+import dev.wildhearth.cluster.presence.PlayerListProtocol;
+import dev.wildhearth.gateway.presence.LocationIndex.IndexedPlayer;
+import dev.wildhearth.gateway.presence.PresenceProtocol.InterestChange;
+import dev.wildhearth.gateway.presence.PresenceProtocol.LocationChanges;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the locations of this gateway's own players to other gateways and to administrators. */
+final class LocationPublisher {
+    private final NodeId nodeId;
+    private final LocationIndex localPlayers = new LocationIndex();
+    private final List<Subscriber> subscribers = new ArrayList<>();
+
+    LocationPublisher(NodeContext context) {
+        nodeId = context.nodeId();
+        context.network().listen(PresenceProtocol.PROTOCOL, connection -> {
+            var subscriber = new Subscriber(connection);
+            subscribers.add(subscriber);
+            return subscriber;
+        });
+        context.network().listen(PlayerListProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
+            @Override
+            public void onMessage(PlayerListProtocol.Query query) {
+                connection.send(listPlayers(query));
+            }
+
+            @Override
+            public void onClose() {}
+        });
+    }
+
+    /** Adds a move or, with {@code null}, a logout to the next batches. Each batch may name a player only once. */
+    void publishLocation(long playerId, @Nullable PlayerLocation location) {
+        IndexedPlayer previous = localPlayers.findPlayer(playerId);
+        long previousArea = previous == null ? -1 : previous.location.computeAreaCode();
+        long area = location == null ? -1 : location.computeAreaCode();
+        for (Subscriber subscriber : subscribers) {
+            if (location != null && subscriber.areas.contains(area)) {
+                subscriber.locations.add(location);
+            } else if (previousArea != area && subscriber.areas.contains(previousArea)) {
+                subscriber.removedPlayerIds.add(playerId);
+            }
+        }
+        if (location == null) {
+            localPlayers.removePlayer(playerId, nodeId);
+        } else {
+            localPlayers.putLocation(location, nodeId);
+        }
+    }
+
+    /** Sends the batches. A subscriber that does not read is disconnected, and starts again when it can. */
+    void flushBatches() {
+        for (Subscriber subscriber : List.copyOf(subscribers)) {
+            if (subscriber.connection.isWritable()) {
+                subscriber.flushBatch();
+            } else {
+                subscriber.connection.close();
+                subscribers.remove(subscriber);
+            }
+        }
+    }
+
+    private PlayerListProtocol.Result listPlayers(PlayerListProtocol.Query query) {
+        List<PlayerListProtocol.OnlinePlayer> players = localPlayers.getPlayers().stream()
+                .map(player -> player.location)
+                .filter(location -> query.contains(location.position()))
+                .limit(Math.max(0, query.maxCount()))
+                .map(location -> new PlayerListProtocol.OnlinePlayer(location.playerId(), location.position()))
+                .toList();
+        return new PlayerListProtocol.Result(
+                query.requestId(), localPlayers.getPlayers().size(), players);
+    }
+
+    private final class Subscriber implements ConnectionHandler<InterestChange> {
+        final Connection<LocationChanges> connection;
+        final LongSet areas = new LongOpenHashSet();
+        final List<PlayerLocation> locations = new ArrayList<>();
+        final LongArrayList removedPlayerIds = new LongArrayList();
+
+        Subscriber(Connection<LocationChanges> connection) {
+            this.connection = connection;
+        }
+
+        @Override
+        public void onMessage(InterestChange change) {
+            for (long areaCode : change.removedAreas()) {
+                areas.remove(areaCode);
+                localPlayers
+                        .getPlayersInArea(areaCode)
+                        .forEach(player -> removedPlayerIds.add(player.location.playerId()));
+            }
+            for (long areaCode : change.addedAreas()) {
+                areas.add(areaCode);
+                localPlayers.getPlayersInArea(areaCode).forEach(player -> locations.add(player.location));
+            }
+            flushBatch();
+        }
+
+        @Override
+        public void onClose() {
+            subscribers.remove(this);
+        }
+
+        void flushBatch() {
+            if (!locations.isEmpty() || !removedPlayerIds.isEmpty()) {
+                connection.send(new LocationChanges(List.copyOf(locations), removedPlayerIds.toLongArray()));
+                locations.clear();
+                removedPlayerIds.clear();
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.wildhearth.gateway.presence;
+
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.Actor;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.time.Duration;
+import java.util.OptionalInt;
+
+/** Lets players see each other, also across gateways. It works in rounds, two per update interval. */
+public final class PresenceService {
+    private final NodeId nodeId;
+    private final PresenceSettings settings;
+
+    /** This gateway's players, and other gateways' players in subscribed areas. */
+    private final LocationIndex visiblePlayers = new LocationIndex();
+
+    private final LocationPublisher publisher;
+    private final LocationSubscriber subscriber;
+    private final Long2ObjectMap<PlayerPresence> playersById = new Long2ObjectOpenHashMap<>();
+
+    /** Players who left in this round. None is in {@code playersById}. */
+    private final LongSet departedPlayerIds = new LongOpenHashSet();
+
+    private long roundNumber;
+
+    public PresenceService(NodeContext context, PresenceSettings settings) {
+        this.nodeId = context.nodeId();
+        this.settings = settings;
+        publisher = new LocationPublisher(context);
+        subscriber = new LocationSubscriber(context, visiblePlayers);
+        context.loop().scheduleRepeating(Duration.ofMillis(settings.updateIntervalMillis() / 2), this::runRound);
+    }
+
+    /**
+     * Adds a player, replacing any earlier connection of that player.
+     *
+     * @param viewRadiusChunks empty if the client is shown nobody
+     */
+    public PlayerPresence addPlayer(Actor actor, long epoch, OptionalInt viewRadiusChunks, Runnable flushRequester) {
+        NearbyPlayerView view = viewRadiusChunks.isPresent() && settings.maxNearbyPlayers() > 0
+                ? new NearbyPlayerView(
+                        visiblePlayers, subscriber, viewRadiusChunks.getAsInt(), settings.maxNearbyPlayers())
+                : null;
+        var player =
+                new PlayerPresence(new PlayerLocation(actor.playerId(), epoch, actor.position()), view, flushRequester);
+        playersById.put(actor.playerId(), player);
+        departedPlayerIds.remove(actor.playerId());
+        return player;
+    }
+
+    public void removePlayer(PlayerPresence player) {
+        player.close();
+        if (playersById.remove(player.getPlayerId(), player)) {
+            departedPlayerIds.add(player.getPlayerId());
+        }
+    }
+
+    private void runRound() {
+        roundNumber++;
+        for (long playerId : departedPlayerIds.toLongArray()) {
+            visiblePlayers.removePlayer(playerId, nodeId);
+            publisher.publishLocation(playerId, null);
+        }
+        departedPlayerIds.clear();
+        for (PlayerPresence player : playersById.values()) {
+            PlayerLocation location = player.pollMove();
+            if (location != null) {
+                visiblePlayers.putLocation(location, nodeId);
+                publisher.publishLocation(location.playerId(), location);
+            }
+            player.startRound(roundNumber);
+        }
+        publisher.flushBatches();
+        subscriber.flushInterest();
+    }
+}

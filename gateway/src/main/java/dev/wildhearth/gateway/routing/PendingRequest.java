@@ -1,0 +1,40 @@
+package dev.wildhearth.gateway.routing;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/** A request in a {@link RequestQueue}, which may be transmitted many times. */
+public abstract class PendingRequest {
+    /** The low bits of a request id count transmissions, and the others identify the request. */
+    static final int TRANSMISSION_BITS = 8;
+
+    ResourceId anchorChunk;
+    boolean isRedirected;
+
+    /** Identifies the request in its {@link RequestRouter}. */
+    long key;
+
+    /** The id of the transmission that awaits a reply, or 0. */
+    long currentRequestId;
+
+    int transmissionCount;
+
+    @Nullable
+    RequestQueue queue;
+
+    /** The final reply, held until all earlier requests have theirs. */
+    @Nullable
+    PlayerReply finalReply;
+
+    protected PendingRequest(ResourceId anchorChunk) {
+        this.anchorChunk = anchorChunk;
+    }
+
+    /** Creates one transmission, which is routed by {@code routingChunk}. */
+    protected abstract PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected);
+
+    /** Receives the first reply that is neither a retry nor a redirect. */
+    protected abstract void onFinalReply(PlayerReply reply);
+}

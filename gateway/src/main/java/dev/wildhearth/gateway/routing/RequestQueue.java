@@ -1,0 +1,160 @@
+package dev.wildhearth.gateway.routing;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One connection's requests. They are sent in order and to one worker at a time, are resent until they have a final
+ * reply, and complete in order. A final reply to any transmission counts, because each states a committed fact.
+ */
+public final class RequestQueue {
+    private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
+    private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
+
+    /** Number of the router's checks after which unanswered requests are sent again. */
+    private static final int RESEND_TIMEOUT_CHECKS = 16;
+
+    private final RequestRouter router;
+
+    /** The requests at {@code worker}. All of them precede those in {@code unsent}. */
+    private final ArrayDeque<PendingRequest> sent = new ArrayDeque<>(4);
+
+    private final ArrayDeque<PendingRequest> unsent = new ArrayDeque<>(4);
+    private @Nullable WorkerLink worker;
+    private EventLoop.@Nullable Timer backoffTimer;
+    private long backoffNanos = MIN_BACKOFF_NANOS;
+    private int stalledCheckCount;
+
+    RequestQueue(RequestRouter router) {
+        this.router = router;
+    }
+
+    public void addRequest(PendingRequest request) {
+        request.queue = this;
+        router.registerRequest(request);
+        unsent.addLast(request);
+        sendRequests();
+    }
+
+    /** Abandons all requests. Those that were sent may still run. */
+    public void close() {
+        cancelBackoff();
+        sent.forEach(router::unregisterRequest);
+        unsent.forEach(router::unregisterRequest);
+        sent.clear();
+        unsent.clear();
+        router.removeQueue(this);
+    }
+
+    void handleReply(PendingRequest request, PlayerReply reply) {
+        boolean isCurrent = reply.requestId() == request.currentRequestId;
+        if (reply instanceof PlayerReply.Retry) {
+            if (isCurrent) {
+                resendAfterBackoff();
+            }
+        } else if (reply instanceof PlayerReply.Redirect redirect) {
+            if (isCurrent) {
+                request.anchorChunk = redirect.anchorChunk();
+                request.isRedirected = true;
+                while (request.currentRequestId != 0) {
+                    requeueLastRequest();
+                }
+                sendRequests();
+            }
+        } else if (request.finalReply == null) {
+            request.finalReply = reply;
+            completeRequests();
+            sendRequests();
+        }
+    }
+
+    void onLinkFailed(WorkerLink link) {
+        if (link.equals(worker) && !sent.isEmpty()) {
+            resendAfterBackoff();
+        }
+    }
+
+    /** Resends at once if the worker has left. One that merely lost an area still answers, which is faster. */
+    void onPlacementChanged() {
+        if (worker != null && !worker.isLive()) {
+            worker = null;
+            cancelBackoff();
+            requeueSentRequests();
+        }
+        sendRequests();
+    }
+
+    void checkProgress() {
+        if (!sent.isEmpty() && ++stalledCheckCount >= RESEND_TIMEOUT_CHECKS) {
+            resendAfterBackoff();
+        }
+    }
+
+    private void sendRequests() {
+        while (backoffTimer == null && !unsent.isEmpty()) {
+            WorkerLink target = router.selectWorker(unsent.getFirst().anchorChunk);
+            if (target == null || (!sent.isEmpty() && !target.equals(worker))) {
+                return;
+            }
+            worker = target;
+            PendingRequest request = unsent.removeFirst();
+            sent.addLast(request);
+            int transmission = request.transmissionCount++ & ((1 << PendingRequest.TRANSMISSION_BITS) - 1);
+            request.currentRequestId = (request.key << PendingRequest.TRANSMISSION_BITS) | transmission;
+            target.send(request.createRequest(
+                    request.currentRequestId, request.anchorChunk, request.isRedirected || !router.allowsRedirects()));
+        }
+    }
+
+    /** Completes the answered prefix. A callback may add requests or close the queue. */
+    private void completeRequests() {
+        while (true) {
+            ArrayDeque<PendingRequest> requests = sent.isEmpty() ? unsent : sent;
+            PendingRequest first = requests.peekFirst();
+            if (first == null || first.finalReply == null) {
+                return;
+            }
+            requests.removeFirst();
+            router.unregisterRequest(first);
+            backoffNanos = MIN_BACKOFF_NANOS;
+            stalledCheckCount = 0;
+            first.onFinalReply(first.finalReply);
+        }
+    }
+
+    private void resendAfterBackoff() {
+        requeueSentRequests();
+        NodeContext context = router.getContext();
+        long delayNanos = context.random().nextLong(backoffNanos / 2, backoffNanos);
+        backoffNanos = Math.min(MAX_BACKOFF_NANOS, 2 * backoffNanos);
+        backoffTimer = context.loop().schedule(Duration.ofNanos(delayNanos), () -> {
+            backoffTimer = null;
+            sendRequests();
+        });
+    }
+
+    private void requeueSentRequests() {
+        stalledCheckCount = 0;
+        while (!sent.isEmpty()) {
+            requeueLastRequest();
+        }
+    }
+
+    private void requeueLastRequest() {
+        PendingRequest request = sent.removeLast();
+        request.currentRequestId = 0;
+        unsent.addFirst(request);
+        router.countResend();
+    }
+
+    private void cancelBackoff() {
+        if (backoffTimer != null) {
+            backoffTimer.cancel();
+            backoffTimer = null;
+        }
+    }
+}

@@ -1,0 +1,182 @@
+package dev.wildhearth.gateway.routing;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends players' requests to the workers that own their areas, in batches.
+ *
+ * <p>A worker can keep its session and yet complete nothing for this gateway, when a partition separates it from the
+ * gateway or from the commit log. Such a worker is suspended for a while, and the next live one substitutes for it.
+ * Timeouts are counted in checks, so that a pause of this process does not count against workers.
+ */
+public final class RequestRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(RequestRouter.class);
+    private static final Duration CHECK_PERIOD = Duration.ofMillis(250);
+
+    /** Longer than a session term, because an expiry moves a worker's areas more cheaply than substitution does. */
+    private static final int STALL_TIMEOUT_CHECKS = 10;
+
+    private static final int SUSPENSION_CHECKS = 20;
+
+    private final NodeContext context;
+    private final PlacementView placement;
+    private final RoutingMode mode;
+    private final Pacer flushPacer;
+    private final Map<NodeId, WorkerLink> links = new LinkedHashMap<>();
+    private final List<WorkerLink> unflushedLinks = new ArrayList<>();
+    private final Set<RequestQueue> queues = new LinkedHashSet<>();
+    private final Long2ObjectMap<PendingRequest> requestsByKey = new Long2ObjectOpenHashMap<>(4096);
+    private final Metrics.Counter resendCounter;
+    private long lastRequestKey;
+
+    public RequestRouter(NodeContext context, PlacementView placement, RoutingMode mode, Duration batchInterval) {
+        this.mode = mode;
+        this.context = context;
+        this.placement = placement;
+        flushPacer = new Pacer(context.loop(), batchInterval, this::flushLinks);
+        resendCounter =
+                context.metrics().getCounter("gateway_resends_total", "Requests that were sent to a worker again");
+        placement.addListener(this::handlePlacementChange);
+        context.loop().scheduleRepeating(CHECK_PERIOD, this::checkProgress);
+    }
+
+    public RequestQueue createQueue() {
+        var queue = new RequestQueue(this);
+        queues.add(queue);
+        return queue;
+    }
+
+    NodeContext getContext() {
+        return context;
+    }
+
+    boolean allowsRedirects() {
+        return mode == RoutingMode.PLACEMENT;
+    }
+
+    void removeQueue(RequestQueue queue) {
+        queues.remove(queue);
+    }
+
+    void registerRequest(PendingRequest request) {
+        request.key = ++lastRequestKey;
+        requestsByKey.put(request.key, request);
+    }
+
+    void unregisterRequest(PendingRequest request) {
+        requestsByKey.remove(request.key);
+    }
+
+    void countResend() {
+        resendCounter.increment();
+    }
+
+    /** Returns the owner of {@code chunkId} or its substitute, unless no worker is live. */
+    @Nullable
+    WorkerLink selectWorker(ResourceId chunkId) {
+        NodeId ownerId = findOwner(chunkId).orElse(null);
+        if (ownerId == null) {
+            return null;
+        }
+        WorkerLink owner = getLink(ownerId);
+        if (owner.suspendedCheckCount > 0) {
+            List<NodeId> workers = placement.getLiveWorkers();
+            int ownerIndex = workers.indexOf(ownerId);
+            for (int distance = 1; distance < workers.size(); distance++) {
+                WorkerLink substitute = getLink(workers.get((ownerIndex + distance) % workers.size()));
+                if (substitute.suspendedCheckCount == 0) {
+                    return substitute;
+                }
+            }
+        }
+        return owner;
+    }
+
+    void requestFlush(WorkerLink link) {
+        unflushedLinks.add(link);
+        flushPacer.requestRun();
+    }
+
+    void handleReply(PlayerReply reply) {
+        PendingRequest request = requestsByKey.get(reply.requestId() >>> PendingRequest.TRANSMISSION_BITS);
+        if (request != null) {
+            requireNonNull(request.queue).handleReply(request, reply);
+        }
+    }
+
+    /** Disconnects {@code link}, and resends the requests that it has not answered. */
+    void resetLink(WorkerLink link) {
+        link.disconnect();
+        queues.forEach(queue -> queue.onLinkFailed(link));
+    }
+
+    private Optional<NodeId> findOwner(ResourceId chunkId) {
+        if (mode == RoutingMode.PLACEMENT) {
+            return placement.findOwner(AreaId.ofChunk(chunkId));
+        }
+        List<NodeId> workers = placement.getLiveWorkers();
+        return workers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(workers.get(context.random().nextInt(workers.size())));
+    }
+
+    private WorkerLink getLink(NodeId workerId) {
+        return links.computeIfAbsent(workerId, _ -> new WorkerLink(this, workerId));
+    }
+
+    private void flushLinks() {
+        unflushedLinks.forEach(WorkerLink::flushBatch);
+        unflushedLinks.clear();
+    }
+
+    private void handlePlacementChange() {
+        var departedWorkers = new LinkedHashSet<>(links.keySet());
+        placement.getLiveWorkers().forEach(departedWorkers::remove);
+        departedWorkers.forEach(
+                workerId -> requireNonNull(links.remove(workerId)).close());
+        queues.forEach(RequestQueue::onPlacementChanged);
+    }
+
+    private void checkProgress() {
+        queues.forEach(RequestQueue::checkProgress);
+        links.values().forEach(WorkerLink::checkProgress);
+        long failingCount = links.values().stream()
+                .filter(link -> link.stalledCheckCount >= STALL_TIMEOUT_CHECKS / 2 || link.suspendedCheckCount > 0)
+                .count();
+        // When most workers stall, the cause is elsewhere, and substitutes would only compete for leases afterwards.
+        boolean isCommonFailure = 2 * failingCount > placement.getLiveWorkers().size();
+        links.forEach((workerId, link) -> {
+            if (isCommonFailure) {
+                link.stalledCheckCount = 0;
+                link.suspendedCheckCount = 0;
+            } else if (link.stalledCheckCount >= STALL_TIMEOUT_CHECKS) {
+                LOG.warn("suspending a worker that completes no requests: worker={}", workerId);
+                link.stalledCheckCount = 0;
+                link.suspendedCheckCount = SUSPENSION_CHECKS;
+                resetLink(link);
+            }
+        });
+    }
+}

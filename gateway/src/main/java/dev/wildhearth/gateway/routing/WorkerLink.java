@@ -1,0 +1,110 @@
+package dev.wildhearth.gateway.routing;
+
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The connection to one live worker, the next batch for it, and the evidence on whether it completes requests. */
+final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
+    private static final int MAX_BATCH_REQUESTS = 1024;
+    private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+
+    /** Consecutive checks in which requests were waiting and none completed. */
+    int stalledCheckCount;
+
+    /** Remaining checks for which the worker's requests go to a substitute. */
+    int suspendedCheckCount;
+
+    private final RequestRouter router;
+    private final NodeId workerId;
+    private List<PlayerRequest> batch = new ArrayList<>();
+    private @Nullable Connection<EditProtocol.Requests> connection;
+    private boolean isLive = true;
+    private boolean isReconnectDelayed;
+    private int unansweredCount;
+    private boolean hasSentSinceCheck;
+    private boolean hasCompletedSinceCheck;
+
+    WorkerLink(RequestRouter router, NodeId workerId) {
+        this.router = router;
+        this.workerId = workerId;
+    }
+
+    boolean isLive() {
+        return isLive;
+    }
+
+    void send(PlayerRequest request) {
+        if (batch.isEmpty()) {
+            router.requestFlush(this);
+        }
+        batch.add(request);
+        unansweredCount++;
+        hasSentSinceCheck = true;
+    }
+
+    void flushBatch() {
+        if (batch.isEmpty() || isReconnectDelayed) {
+            return;
+        }
+        if (connection == null) {
+            connection = router.getContext().network().connect(workerId, EditProtocol.PROTOCOL, this);
+        }
+        for (int start = 0; start < batch.size(); start += MAX_BATCH_REQUESTS) {
+            connection.send(new EditProtocol.Requests(
+                    batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_REQUESTS))));
+        }
+        batch = new ArrayList<>();
+    }
+
+    void checkProgress() {
+        boolean isStalled = (unansweredCount > 0 || hasSentSinceCheck) && !hasCompletedSinceCheck;
+        stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
+        suspendedCheckCount = Math.max(0, suspendedCheckCount - 1);
+        hasSentSinceCheck = false;
+        hasCompletedSinceCheck = false;
+    }
+
+    /** Drops the connection and the unsent batch. */
+    void disconnect() {
+        if (connection != null) {
+            connection.close();
+            connection = null;
+        }
+        batch.clear();
+        unansweredCount = 0;
+    }
+
+    /** Ends this link, because the worker is no longer live. If it returns, it gets a new link. */
+    void close() {
+        isLive = false;
+        disconnect();
+    }
+
+    @Override
+    public void onMessage(EditProtocol.Replies message) {
+        unansweredCount -= message.replies().size();
+        for (PlayerReply reply : message.replies()) {
+            hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);
+            router.handleReply(reply);
+        }
+    }
+
+    @Override
+    public void onClose() {
+        connection = null;
+        isReconnectDelayed = true;
+        router.getContext().loop().schedule(RECONNECT_DELAY, () -> {
+            isReconnectDelayed = false;
+            flushBatch();
+        });
+        router.resetLink(this);
+    }
+}

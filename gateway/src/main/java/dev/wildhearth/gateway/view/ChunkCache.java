@@ -1,0 +1,171 @@
+package dev.wildhearth.gateway.view;
+
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks that this gateway's players hold. An entry stays subscribed while it is referenced. Its contents are
+ * needed only for snapshots, so they are evicted in least-recently-used order and fetched again on demand.
+ */
+final class ChunkCache {
+    /** Keeps the queues of stores short, so that logins and deltas do not wait behind bulk loads. */
+    private static final int MAX_OUTSTANDING_FETCHES = 512;
+
+    /** A fetch counts as outstanding only in its own period, so that an unavailable partition blocks no other. */
+    private static final long FETCH_PERIOD_NANOS = Duration.ofSeconds(1).toNanos();
+
+    private final EventLoop loop;
+    private final ViewSource source;
+    private final WorldSettings world;
+    private final long maxContentBytes;
+    private final Long2ObjectMap<ChunkEntry> entries = new Long2ObjectOpenHashMap<>();
+
+    /** Least recently used first. Every key is also in {@code entries}. */
+    private final Long2ObjectLinkedOpenHashMap<ChunkContents> contentsById = new Long2ObjectLinkedOpenHashMap<>();
+
+    /**
+     * By partition, the highest position of a removed entry. New subscriptions start there, so a chunk never returns to
+     * an older version. No client's cursor affects a subscription.
+     */
+    private final long[] positionFloors;
+
+    private final Metrics.Gauge entryGauge;
+    private final Metrics.Gauge contentGauge;
+    private final Metrics.Counter fetchCounter;
+    private long contentBytes;
+    private long fetchPeriod;
+    private int outstandingFetchCount;
+
+    ChunkCache(NodeContext context, ViewSettings settings, WorldSettings world, ViewSource source) {
+        this.loop = context.loop();
+        this.source = source;
+        this.world = world;
+        maxContentBytes = (long) settings.cacheMib() << 20;
+        positionFloors = new long[world.partitionCount()];
+        entryGauge = context.metrics().getGauge("gateway_subscribed_chunks", "Chunks that players hold");
+        contentGauge = context.metrics().getGauge("gateway_cache_bytes", "Size of cached chunk contents");
+        fetchCounter = context.metrics().getCounter("gateway_chunk_fetches_total", "Snapshots requested from stores");
+    }
+
+    ChunkEntry retainEntry(ResourceId chunkId) {
+        ChunkEntry entry = entries.get(chunkId.value());
+        if (entry == null) {
+            entry = new ChunkEntry(chunkId);
+            entries.put(chunkId.value(), entry);
+            entryGauge.set(entries.size());
+        }
+        entry.referenceCount++;
+        return entry;
+    }
+
+    void releaseEntry(ChunkEntry entry) {
+        if (--entry.referenceCount > 0) {
+            return;
+        }
+        entries.remove(entry.chunkId.value());
+        entryGauge.set(entries.size());
+        if (entry.isSubscribed) {
+            source.unsubscribe(entry.chunkId);
+            finishFetch(entry);
+            evictContents(entry.chunkId.value());
+            int partition = world.getPartition(entry.chunkId);
+            positionFloors[partition] = Math.max(positionFloors[partition], entry.getPosition());
+        }
+    }
+
+    /** The cursor rule: returns whether {@code entry} has every change up to {@code minPosition}, and so may be shown. */
+    boolean hasReached(ChunkEntry entry, long minPosition) {
+        return entry.getBlockVersion() != ChunkEntry.UNKNOWN_VERSION
+                && source.getWatermark(entry.chunkId) >= minPosition;
+    }
+
+    @Nullable
+    ChunkContents findContents(ChunkEntry entry) {
+        return contentsById.getAndMoveToLast(entry.chunkId.value());
+    }
+
+    boolean hasFetchCapacity() {
+        advanceFetchPeriod();
+        return outstandingFetchCount < MAX_OUTSTANDING_FETCHES;
+    }
+
+    /** Requests the contents of {@code entry}, unless they are cached or already requested. */
+    void fetchContents(ChunkEntry entry) {
+        if (entry.fetchPeriod != ChunkEntry.NOT_FETCHING || findContents(entry) != null) {
+            return;
+        }
+        advanceFetchPeriod();
+        outstandingFetchCount++;
+        fetchCounter.increment();
+        entry.fetchPeriod = fetchPeriod;
+        entry.isSubscribed = true;
+        source.subscribe(
+                entry.chunkId, Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]));
+    }
+
+    void applySnapshot(Chunk chunk, long position) {
+        long key = chunk.getId().value();
+        ChunkEntry entry = entries.get(key);
+        finishFetch(entry);
+        entry.applySnapshot(chunk, position);
+        evictContents(key);
+        var contents = new ChunkContents(chunk);
+        contentsById.put(key, contents);
+        addContentBytes(contents.estimateHeapBytes());
+    }
+
+    void applyDelta(ResourceDelta delta, long position) {
+        long key = delta.resourceId().value();
+        entries.get(key).applyDelta(delta, position);
+        ChunkContents contents = contentsById.get(key);
+        if (contents != null) {
+            long previousBytes = contents.estimateHeapBytes();
+            contents.getChunk().apply(delta);
+            addContentBytes(contents.estimateHeapBytes() - previousBytes);
+            if (contents.needsCompaction()) {
+                evictContents(key);
+            }
+        }
+    }
+
+    private void addContentBytes(long addedBytes) {
+        contentBytes += addedBytes;
+        while (contentBytes > maxContentBytes) {
+            contentBytes -= contentsById.removeFirst().estimateHeapBytes();
+        }
+        contentGauge.set(contentBytes);
+    }
+
+    private void evictContents(long key) {
+        ChunkContents contents = contentsById.remove(key);
+        if (contents != null) {
+            addContentBytes(-contents.estimateHeapBytes());
+        }
+    }
+
+    private void finishFetch(ChunkEntry entry) {
+        if (entry.fetchPeriod == fetchPeriod) {
+            outstandingFetchCount--;
+        }
+        entry.fetchPeriod = ChunkEntry.NOT_FETCHING;
+    }
+
+    private void advanceFetchPeriod() {
+        long currentPeriod = loop.getMonotonicNanos() / FETCH_PERIOD_NANOS;
+        if (currentPeriod != fetchPeriod) {
+            fetchPeriod = currentPeriod;
+            outstandingFetchCount = 0;
+        }
+    }
+}

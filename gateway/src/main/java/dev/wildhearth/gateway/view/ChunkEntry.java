@@ -1,0 +1,118 @@
+package dev.wildhearth.gateway.view;
+
+import dev.wildhearth.protocol.ChunkDelta;
+import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A subscribed chunk. It forwards changes without the chunk's contents, which {@link ChunkCache} may have evicted. */
+final class ChunkEntry {
+    static final long UNKNOWN_VERSION = -1;
+    static final long NOT_FETCHING = -1;
+
+    final ResourceId chunkId;
+    final ChangeLog<ChunkEntry> blockLog = new ChangeLog<>(this);
+
+    int referenceCount;
+    boolean isSubscribed;
+
+    /** The fetch period in which the outstanding snapshot was requested. */
+    long fetchPeriod = NOT_FETCHING;
+
+    /** By block index. Allocated when the first container is opened. */
+    private @Nullable Int2ObjectMap<ChangeLog<BlockPosition>> containerLogs;
+
+    private long version = UNKNOWN_VERSION;
+    private long blockVersion = UNKNOWN_VERSION;
+    private long position;
+
+    ChunkEntry(ResourceId chunkId) {
+        this.chunkId = chunkId;
+    }
+
+    long getBlockVersion() {
+        return blockVersion;
+    }
+
+    /** Returns a log position that includes the latest event. */
+    long getPosition() {
+        return position;
+    }
+
+    ChangeLog<BlockPosition> getContainerLog(BlockPosition container) {
+        if (containerLogs == null) {
+            containerLogs = new Int2ObjectOpenHashMap<>(2);
+        }
+        return containerLogs.computeIfAbsent(container.getBlockIndex(), (int _) -> new ChangeLog<>(container));
+    }
+
+    /** Adopts the versions of {@code chunk}. Readers need a snapshot if that skips a change. */
+    void applySnapshot(Chunk chunk, long logPosition) {
+        if (chunk.getBlockVersion() != blockVersion) {
+            blockLog.invalidate();
+        }
+        if (chunk.getVersion() != version && containerLogs != null) {
+            containerLogs.values().forEach(ChangeLog::invalidate);
+        }
+        version = chunk.getVersion();
+        blockVersion = chunk.getBlockVersion();
+        position = Math.max(position, logPosition);
+    }
+
+    void applyDelta(ResourceDelta delta, long logPosition) {
+        version = delta.version();
+        position = Math.max(position, logPosition);
+        for (Mutation mutation : delta.mutations()) {
+            if (mutation instanceof Mutation.SetBlock) {
+                blockVersion = version;
+            } else if (containerLogs != null) {
+                publishContainerChange(containerLogs, mutation);
+            }
+        }
+        if (blockVersion == version && blockLog.hasReaders()) {
+            publishBlockChanges(delta.mutations());
+        }
+    }
+
+    private void publishBlockChanges(List<Mutation> mutations) {
+        ChunkDelta.Builder changes = ChunkDelta.newBuilder();
+        for (Mutation mutation : mutations) {
+            if (mutation instanceof Mutation.SetBlock setBlock) {
+                changes.addBlockChanges(setBlock.pack());
+            }
+        }
+        ChunkDelta header = ChunkDelta.newBuilder()
+                .setChunkX(chunkId.getChunkX())
+                .setChunkZ(chunkId.getChunkZ())
+                .setVersion(version)
+                .build();
+        blockLog.append(header.toByteArray(), changes.build().toByteArray(), position);
+    }
+
+    private void publishContainerChange(Int2ObjectMap<ChangeLog<BlockPosition>> logs, Mutation mutation) {
+        if (mutation instanceof Mutation.SetSlot(int containerKey, int slotIndex, ItemStack stack)) {
+            ChangeLog<BlockPosition> log = logs.get(containerKey);
+            if (log != null && log.hasReaders()) {
+                ContainerUpdate header = ContainerUpdate.newBuilder()
+                        .setPosition(WireValues.toPosition(log.getSubject()))
+                        .setVersion(version)
+                        .build();
+                ContainerUpdate change = ContainerUpdate.newBuilder()
+                        .addSlots(WireValues.toSlot(slotIndex, stack))
+                        .build();
+                log.append(header.toByteArray(), change.toByteArray(), position);
+            }
+        } else if (mutation instanceof Mutation.SetContainer change && logs.containsKey(change.containerKey())) {
+            // Readers open the container again, which checks its existence and owner.
+            logs.remove(change.containerKey()).invalidate();
+        }
+    }
+}

@@ -1,0 +1,64 @@
+package dev.wildhearth.gateway.view;
+
+import dev.wildhearth.world.ResourceId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+
+/** The chunks of the world that are at most {@code radius} from a center along each axis. */
+record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
+    /** Receives chunk coordinates. */
+    interface Visitor {
+        void visitChunk(int chunkX, int chunkZ);
+    }
+
+    /** A chunk's coordinates relative to the center. */
+    record Offset(int x, int z) {}
+
+    /** Returns the offsets of a square with {@code radius}, nearest first. */
+    static List<Offset> computeLoadOrder(int radius) {
+        var offsets = new ArrayList<Offset>();
+        for (int z = -radius; z <= radius; z++) {
+            for (int x = -radius; x <= radius; x++) {
+                offsets.add(new Offset(x, z));
+            }
+        }
+        offsets.sort(Comparator.comparingInt(offset -> offset.x() * offset.x() + offset.z() * offset.z()));
+        return offsets;
+    }
+
+    ChunkSquare withCenter(ResourceId chunkId) {
+        return new ChunkSquare(chunkId.getChunkX(), chunkId.getChunkZ(), radius, worldSideChunks);
+    }
+
+    ChunkSquare withMargin(int marginChunks) {
+        return new ChunkSquare(centerX, centerZ, radius + marginChunks, worldSideChunks);
+    }
+
+    boolean contains(int chunkX, int chunkZ) {
+        return chunkX >= getMin(centerX)
+                && chunkX <= getMax(centerX)
+                && chunkZ >= getMin(centerZ)
+                && chunkZ <= getMax(centerZ);
+    }
+
+    int getChunkCount() {
+        return (getMax(centerX) - getMin(centerX) + 1) * (getMax(centerZ) - getMin(centerZ) + 1);
+    }
+
+    void forEachChunk(Visitor visitor) {
+        for (int chunkZ = getMin(centerZ); chunkZ <= getMax(centerZ); chunkZ++) {
+            for (int chunkX = getMin(centerX); chunkX <= getMax(centerX); chunkX++) {
+                visitor.visitChunk(chunkX, chunkZ);
+            }
+        }
+    }
+
+    private int getMin(int center) {
+        return Math.max(0, center - radius);
+    }
+
+    private int getMax(int center) {
+        return Math.min(worldSideChunks - 1, center + radius);
+    }
+}

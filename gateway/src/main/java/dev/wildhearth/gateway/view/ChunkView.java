@@ -1,0 +1,207 @@
+package dev.wildhearth.gateway.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.protocol.ChunkVersion;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.ResourceId;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks of one connection. A chunk in the view is <em>synchronized</em> once its snapshot or confirmation is
+ * written, and only then receives deltas. In a margin around the view the client keeps its copies without updates.
+ *
+ * <p>State is held in arrays that cover the view and its margin, indexed by chunk coordinates modulo their side.
+ */
+final class ChunkView {
+    private static final int MARGIN_CHUNKS = 3;
+
+    /** How many unsent chunks are fetched ahead of the connection. */
+    private static final int PREFETCH_CHUNKS = 40;
+
+    /** A view that lacks more rows than this is a bulk load, which yields to players who only walk. */
+    private static final int BULK_LOAD_ROWS = 3;
+
+    private static final long NO_COPY = -2;
+    private static final long OUTDATED_COPY = -3;
+
+    private final ViewService service;
+    private final ChunkCache cache;
+    private final long minPosition;
+    private final List<ChunkSquare.Offset> loadOrder;
+    private final ChangeReader<ChunkEntry> reader;
+    private final int side;
+    private final @Nullable ChunkEntry[] entries;
+
+    /** The version of the client's copy of each chunk that is not synchronized. */
+    private final long[] clientVersions;
+
+    private final BitSet synchronizedCells = new BitSet();
+    private ChunkSquare view;
+
+    ChunkView(ViewService service, ChunkSquare view, long minPosition, Runnable flushRequester) {
+        this.service = service;
+        this.cache = service.getChunkCache();
+        this.view = view;
+        this.minPosition = minPosition;
+        loadOrder = service.getLoadOrder(view.radius());
+        side = 2 * (view.radius() + MARGIN_CHUNKS) + 1;
+        entries = new ChunkEntry[side * side];
+        clientVersions = new long[side * side];
+        Arrays.fill(clientVersions, NO_COPY);
+        reader = new ChangeReader<>(ServerFrame.CHUNK_DELTAS_FIELD_NUMBER, flushRequester, this::markOutdated);
+    }
+
+    /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
+    void addKnownChunks(List<ChunkVersion> knownChunks, ServerFrame.Builder welcome) {
+        ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
+        for (ChunkVersion known : knownChunks) {
+            if (retained.contains(known.getChunkX(), known.getChunkZ()) && known.getVersion() >= 0) {
+                clientVersions[getCell(known.getChunkX(), known.getChunkZ())] = known.getVersion();
+            } else {
+                welcome.addUnloadedChunks(createChunkVersion(known.getChunkX(), known.getChunkZ(), 0));
+            }
+        }
+    }
+
+    boolean isCenteredOn(ResourceId chunkId) {
+        return view.centerX() == chunkId.getChunkX() && view.centerZ() == chunkId.getChunkZ();
+    }
+
+    int getMissingCount() {
+        return view.getChunkCount() - synchronizedCells.cardinality();
+    }
+
+    void drainChanges(FrameBuilder frame, boolean isCongested) {
+        reader.drainChanges(frame, isCongested);
+    }
+
+    /** Moves the view. All changes must have been drained, so that synchronized copies are at their latest versions. */
+    void moveCenter(ResourceId center, FrameBuilder frame) {
+        ChunkSquare previouslyRetained = view.withMargin(MARGIN_CHUNKS);
+        view = view.withCenter(center);
+        ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
+        ServerFrame.Builder unloads = ServerFrame.newBuilder();
+        previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
+            if (view.contains(chunkX, chunkZ)) {
+                return;
+            }
+            int cell = getCell(chunkX, chunkZ);
+            stopDeltas(cell);
+            if (!retained.contains(chunkX, chunkZ)) {
+                if (clientVersions[cell] != NO_COPY) {
+                    unloads.addUnloadedChunks(createChunkVersion(chunkX, chunkZ, 0));
+                }
+                clearCell(cell);
+            }
+        });
+        frame.append(unloads.build());
+    }
+
+    /** Synchronizes the nearest missing chunks that are available and fit {@code budget}, and fetches the next ones. */
+    void loadChunks(FrameBuilder frame, SnapshotBudget budget, long nowNanos) {
+        boolean isBulkLoad = getMissingCount() > BULK_LOAD_ROWS * (2 * view.radius() + 1);
+        if (!budget.hasRemaining() || (!budget.allowsBulkLoad(nowNanos) && isBulkLoad)) {
+            return;
+        }
+        int waitingCount = 0;
+        for (int index = 0; index < loadOrder.size() && waitingCount < PREFETCH_CHUNKS; index++) {
+            int chunkX = view.centerX() + loadOrder.get(index).x();
+            int chunkZ = view.centerZ() + loadOrder.get(index).z();
+            if (!view.contains(chunkX, chunkZ) || synchronizedCells.get(getCell(chunkX, chunkZ))) {
+                continue;
+            }
+            ChunkEntry entry = retainEntry(chunkX, chunkZ);
+            if (!trySynchronize(entry, frame, budget)) {
+                waitingCount++;
+                if (isBulkLoad && !cache.hasFetchCapacity() && entry.fetchPeriod == ChunkEntry.NOT_FETCHING) {
+                    return;
+                }
+                cache.fetchContents(entry);
+            }
+        }
+    }
+
+    void close() {
+        for (int cell = 0; cell < entries.length; cell++) {
+            stopDeltas(cell);
+            clearCell(cell);
+        }
+    }
+
+    private boolean trySynchronize(ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
+        if (!cache.hasReached(entry, minPosition)) {
+            return false;
+        }
+        int chunkX = entry.chunkId.getChunkX();
+        int chunkZ = entry.chunkId.getChunkZ();
+        int cell = getCell(chunkX, chunkZ);
+        if (clientVersions[cell] == entry.getBlockVersion()) {
+            frame.append(ServerFrame.newBuilder()
+                    .addConfirmedChunks(createChunkVersion(chunkX, chunkZ, entry.getBlockVersion()))
+                    .build());
+            service.getMetrics().confirmations().increment();
+        } else {
+            ChunkContents contents = cache.findContents(entry);
+            if (contents == null || !budget.hasRemaining()) {
+                return false;
+            }
+            budget.consume(contents.writeSnapshot(frame));
+            service.getMetrics().snapshots().increment();
+        }
+        frame.includePosition(entry.getPosition());
+        synchronizedCells.set(cell);
+        reader.subscribe(entry.blockLog);
+        return true;
+    }
+
+    private ChunkEntry retainEntry(int chunkX, int chunkZ) {
+        int cell = getCell(chunkX, chunkZ);
+        ChunkEntry entry = entries[cell];
+        if (entry == null) {
+            entry = cache.retainEntry(ResourceId.ofChunk(chunkX, chunkZ));
+            entries[cell] = entry;
+        }
+        return entry;
+    }
+
+    private void markOutdated(ChunkEntry entry) {
+        int cell = getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ());
+        synchronizedCells.clear(cell);
+        clientVersions[cell] = OUTDATED_COPY;
+        service.getMetrics().resynchronizations().increment();
+    }
+
+    private void stopDeltas(int cell) {
+        if (synchronizedCells.get(cell)) {
+            ChunkEntry entry = requireNonNull(entries[cell]);
+            synchronizedCells.clear(cell);
+            clientVersions[cell] = entry.getBlockVersion();
+            reader.unsubscribe(entry.blockLog);
+        }
+    }
+
+    private void clearCell(int cell) {
+        ChunkEntry entry = entries[cell];
+        if (entry != null) {
+            cache.releaseEntry(entry);
+            entries[cell] = null;
+        }
+        clientVersions[cell] = NO_COPY;
+    }
+
+    private int getCell(int chunkX, int chunkZ) {
+        return (chunkZ % side) * side + chunkX % side;
+    }
+
+    private static ChunkVersion createChunkVersion(int chunkX, int chunkZ, long version) {
+        return ChunkVersion.newBuilder()
+                .setChunkX(chunkX)
+                .setChunkZ(chunkZ)
+                .setVersion(version)
+                .build();
+    }
+}

@@ -1,0 +1,147 @@
+package dev.wildhearth.gateway.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Container;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** The containers that one connection has opened. Reach and ownership are checked before any contents are sent. */
+final class ContainerView {
+    /** The bytes of container snapshots after which a flush adds no more. */
+    private static final int SNAPSHOT_BYTES_PER_FLUSH = 32 << 10;
+
+    private final ChunkCache cache;
+    private final long minPosition;
+    private final ChangeReader<BlockPosition> reader;
+
+    /** The chunk of every open container. Each key is either in {@code pendingPositions} or in {@code logs}. */
+    private final Map<BlockPosition, ChunkEntry> entries = new LinkedHashMap<>();
+
+    /** The containers that need a snapshot or a refusal. */
+    private final Set<BlockPosition> pendingPositions = new LinkedHashSet<>();
+
+    private final Map<BlockPosition, ChangeLog<BlockPosition>> logs = new HashMap<>();
+
+    ContainerView(ChunkCache cache, long minPosition, Runnable flushRequester) {
+        this.cache = cache;
+        this.minPosition = minPosition;
+        reader = new ChangeReader<>(ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER, flushRequester, position -> {
+            logs.remove(position);
+            pendingPositions.add(position);
+        });
+    }
+
+    /** Schedules a snapshot, also of a container that is already open. Returns false if too many are open. */
+    boolean tryOpenContainer(BlockPosition position) {
+        if (!entries.containsKey(position)) {
+            if (entries.size() >= Viewer.MAX_OPEN_CONTAINERS) {
+                return false;
+            }
+            entries.put(position, cache.retainEntry(position.getChunkId()));
+        }
+        stopChanges(position);
+        pendingPositions.add(position);
+        return true;
+    }
+
+    void closeContainer(BlockPosition position) {
+        ChunkEntry entry = entries.remove(position);
+        if (entry != null) {
+            stopChanges(position);
+            pendingPositions.remove(position);
+            cache.releaseEntry(entry);
+        }
+    }
+
+    /** Stops the changes of containers that {@code actor} can no longer reach, and schedules their refusal. */
+    void checkReach(Actor actor) {
+        if (actor.hasPermission(Actor.REMOTE_PERMISSION)) {
+            return;
+        }
+        for (BlockPosition position : entries.keySet()) {
+            if (!actor.canReach(position)) {
+                stopChanges(position);
+                pendingPositions.add(position);
+            }
+        }
+    }
+
+    boolean hasPendingContainers() {
+        return !pendingPositions.isEmpty();
+    }
+
+    void writeUpdates(FrameBuilder frame, Actor actor, boolean isCongested) {
+        reader.drainChanges(frame, isCongested);
+        if (isCongested || pendingPositions.isEmpty()) {
+            return;
+        }
+        int sizeLimitBytes = frame.getSizeBytes() + SNAPSHOT_BYTES_PER_FLUSH;
+        for (BlockPosition position : List.copyOf(pendingPositions)) {
+            if (frame.getSizeBytes() < sizeLimitBytes) {
+                answerOpenRequest(position, actor, frame);
+            }
+        }
+    }
+
+    void close() {
+        List.copyOf(entries.keySet()).forEach(this::closeContainer);
+    }
+
+    private void answerOpenRequest(BlockPosition position, Actor actor, FrameBuilder frame) {
+        if (!actor.canReach(position)) {
+            writeRefusal(position, "the container is out of reach", frame);
+            return;
+        }
+        ChunkEntry entry = requireNonNull(entries.get(position));
+        ChunkContents contents = cache.findContents(entry);
+        if (contents == null || !cache.hasReached(entry, minPosition)) {
+            cache.fetchContents(entry);
+            return;
+        }
+        frame.includePosition(entry.getPosition());
+        Container container = contents.getChunk().getContainer(position.getBlockIndex());
+        if (container == null) {
+            writeRefusal(position, "there is no container at the position", frame);
+        } else if (!actor.canAccess(container.getSpec())) {
+            writeRefusal(position, "another player owns the container", frame);
+        } else {
+            ContainerUpdate.Builder snapshot = createUpdate(position)
+                    .setVersion(contents.getChunk().getVersion())
+                    .setIsSnapshot(true)
+                    .setSlotCount(container.getSpec().slotCount())
+                    .addAllSlots(WireValues.toOccupiedSlots(container));
+            frame.append(ServerFrame.newBuilder().addContainerUpdates(snapshot).build());
+            ChangeLog<BlockPosition> log = entry.getContainerLog(position);
+            pendingPositions.remove(position);
+            logs.put(position, log);
+            reader.subscribe(log);
+        }
+    }
+
+    private void writeRefusal(BlockPosition position, String reason, FrameBuilder frame) {
+        frame.append(ServerFrame.newBuilder()
+                .addContainerUpdates(createUpdate(position).setCloseReason(reason))
+                .build());
+        closeContainer(position);
+    }
+
+    private void stopChanges(BlockPosition position) {
+        ChangeLog<BlockPosition> log = logs.remove(position);
+        if (log != null) {
+            reader.unsubscribe(log);
+        }
+    }
+
+    private static ContainerUpdate.Builder createUpdate(BlockPosition position) {
+        return ContainerUpdate.newBuilder().setPosition(WireValues.toPosition(position));
+    }
+}

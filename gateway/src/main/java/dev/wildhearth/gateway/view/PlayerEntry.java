@@ -1,0 +1,98 @@
+package dev.wildhearth.gateway.view;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import dev.wildhearth.protocol.DataEntry;
+import dev.wildhearth.protocol.PlayerUpdate;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A subscribed player record, shared by that player's connections to this gateway. */
+public final class PlayerEntry {
+    final ResourceId resourceId;
+    final ChangeLog<PlayerEntry> log = new ChangeLog<>(this);
+
+    /** Immutable, because a listener may unsubscribe while it runs. */
+    List<Runnable> listeners = List.of();
+
+    private @Nullable PlayerRecord playerRecord;
+    private long position;
+
+    PlayerEntry(ResourceId resourceId) {
+        this.resourceId = resourceId;
+    }
+
+    /** Returns the latest committed state, once the first snapshot has arrived. */
+    public @Nullable PlayerRecord findRecord() {
+        return playerRecord;
+    }
+
+    public int getSubscriberCount() {
+        return listeners.size();
+    }
+
+    void applySnapshot(PlayerRecord snapshot, long logPosition) {
+        if (playerRecord != null && playerRecord.getVersion() != snapshot.getVersion()) {
+            log.invalidate();
+        }
+        playerRecord = snapshot;
+        position = logPosition;
+        listeners.forEach(Runnable::run);
+    }
+
+    void applyDelta(ResourceDelta delta, long logPosition) {
+        PlayerRecord player = requireNonNull(playerRecord);
+        long previousEpoch = player.getEpoch();
+        player.apply(delta);
+        position = logPosition;
+        if (log.hasReaders()) {
+            publishChanges(delta);
+        }
+        if (player.getEpoch() != previousEpoch) {
+            listeners.forEach(Runnable::run);
+        }
+    }
+
+    void writeSnapshot(FrameBuilder frame) {
+        PlayerRecord player = requireNonNull(playerRecord);
+        PlayerUpdate.Builder snapshot =
+                createHeader().setIsSnapshot(true).addAllSlots(WireValues.toOccupiedSlots(player.getInventory()));
+        player.getCustomData().forEach((key, value) -> addClientData(snapshot, key, value));
+        frame.append(ServerFrame.newBuilder().addPlayerUpdates(snapshot).build());
+        frame.includePosition(position);
+    }
+
+    private void publishChanges(ResourceDelta delta) {
+        PlayerUpdate.Builder changes = PlayerUpdate.newBuilder();
+        for (Mutation mutation : delta.mutations()) {
+            switch (mutation) {
+                case Mutation.SetSlot slot -> changes.addSlots(WireValues.toSlot(slot.slotIndex(), slot.stack()));
+                case Mutation.SetCustomData data -> addClientData(changes, data.key(), data.value());
+                case Mutation.SetContainer _ -> log.invalidate();
+                default -> {}
+            }
+        }
+        if (changes.getSlotsCount() > 0 || changes.getDataCount() > 0) {
+            log.append(createHeader().build().toByteArray(), changes.build().toByteArray(), position);
+        }
+    }
+
+    private PlayerUpdate.Builder createHeader() {
+        PlayerRecord player = requireNonNull(playerRecord);
+        return PlayerUpdate.newBuilder()
+                .setVersion(player.getVersion())
+                .setSlotCount(player.getInventory().getSpec().slotCount());
+    }
+
+    private static void addClientData(PlayerUpdate.Builder update, String key, byte[] value) {
+        if (key.startsWith(PlayerRecord.CLIENT_DATA_PREFIX)) {
+            update.addData(DataEntry.newBuilder().setKey(key).setValue(ByteString.copyFrom(value)));
+        }
+    }
+}

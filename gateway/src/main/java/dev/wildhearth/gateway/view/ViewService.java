@@ -1,0 +1,116 @@
+package dev.wildhearth.gateway.view;
+
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.gateway.limit.TokenBucket;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.WorldSettings;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The subscriptions, cache and budget that all {@link Viewer}s of a gateway share. */
+public final class ViewService {
+    /** The burst of the gateway's snapshot budget. It bounds how long snapshots occupy the I/O threads at a time. */
+    private static final double SNAPSHOT_BURST_SECONDS = 0.01;
+
+    private final ViewSettings settings;
+    private final WorldSettings world;
+    private final ViewSource source;
+    private final ChunkCache chunkCache;
+    private final ViewMetrics metrics;
+    private final TokenBucket snapshotBudget;
+    private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
+    private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
+
+    public ViewService(
+            NodeContext context,
+            ViewSettings settings,
+            WorldSettings world,
+            Function<ViewSource.Listener, ViewSource> sourceFactory) {
+        this.settings = settings;
+        this.world = world;
+        source = sourceFactory.apply(new EventDispatcher());
+        chunkCache = new ChunkCache(context, settings, world, source);
+        metrics = ViewMetrics.register(context.metrics());
+        double bytesPerSecond = settings.totalSnapshotMibPerSecond() * 1024.0 * 1024.0;
+        snapshotBudget = new TokenBucket(bytesPerSecond, bytesPerSecond * SNAPSHOT_BURST_SECONDS);
+    }
+
+    /** Subscribes to a player record. {@code listener} runs after each snapshot and each change of the epoch. */
+    public PlayerEntry subscribePlayer(long playerId, Runnable listener) {
+        PlayerEntry entry = playersById.get(playerId);
+        if (entry == null) {
+            entry = new PlayerEntry(ResourceId.ofPlayer(playerId));
+            playersById.put(playerId, entry);
+            // An old copy is harmless: nothing is shown before the record has the connection's own epoch.
+            source.subscribe(entry.resourceId, 0);
+        }
+        entry.listeners =
+                Stream.concat(entry.listeners.stream(), Stream.of(listener)).toList();
+        return entry;
+    }
+
+    public void unsubscribePlayer(PlayerEntry entry, Runnable listener) {
+        entry.listeners = entry.listeners.stream()
+                .filter(other -> !other.equals(listener))
+                .toList();
+        if (entry.listeners.isEmpty()) {
+            playersById.remove(entry.resourceId.getPlayerId());
+            source.unsubscribe(entry.resourceId);
+        }
+    }
+
+    ChunkCache getChunkCache() {
+        return chunkCache;
+    }
+
+    ViewMetrics getMetrics() {
+        return metrics;
+    }
+
+    List<ChunkSquare.Offset> getLoadOrder(int radiusChunks) {
+        return loadOrdersByRadius.computeIfAbsent(radiusChunks, ChunkSquare::computeLoadOrder);
+    }
+
+    ChunkSquare createSquare(ResourceId center, int radiusChunks) {
+        return new ChunkSquare(center.getChunkX(), center.getChunkZ(), radiusChunks, world.sideChunks());
+    }
+
+    SnapshotBudget createBudget() {
+        return new SnapshotBudget(settings, snapshotBudget);
+    }
+
+    private final class EventDispatcher implements ViewSource.Listener {
+        @Override
+        public void onSnapshot(ResourceImage image, long position) {
+            switch (image.toResource()) {
+                case Chunk chunk -> chunkCache.applySnapshot(chunk, position);
+                case PlayerRecord player ->
+                    playersById.get(player.getId().getPlayerId()).applySnapshot(player, position);
+            }
+        }
+
+        @Override
+        public void onDelta(ResourceDelta delta, long position) {
+            if (delta.resourceId().isChunk()) {
+                chunkCache.applyDelta(delta, position);
+            } else {
+                playersById.get(delta.resourceId().getPlayerId()).applyDelta(delta, position);
+            }
+        }
+
+        @Override
+        public void onWatermarkAdvanced() {
+            // A viewer that waits for a watermark already has a flush scheduled, which reads it.
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.wildhearth.gateway.view;
+
+import dev.wildhearth.protocol.ChunkVersion;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
+import java.util.List;
+
+/**
+ * The committed state that one connection sees: chunks, open containers and the player's own record. A flush calls
+ * {@link #writeChanges} and then {@link #writeSnapshots}, for separate frames, so that no change waits for a snapshot.
+ */
+public final class Viewer {
+    public static final int MAX_OPEN_CONTAINERS = 256;
+
+    private final ChunkView chunks;
+    private final ContainerView containers;
+    private final PlayerEntry player;
+    private final ChangeReader<PlayerEntry> playerReader;
+    private final SnapshotBudget budget;
+    private final Runnable flushRequester;
+    private boolean needsPlayerSnapshot = true;
+    private Actor actor;
+
+    /**
+     * Creates a viewer that has sent nothing yet.
+     *
+     * @param minPosition the log position before which no state is shown
+     * @param flushRequester schedules a flush after the flush delay
+     */
+    public Viewer(
+            ViewService service,
+            PlayerEntry player,
+            Actor actor,
+            int radiusChunks,
+            long minPosition,
+            Runnable flushRequester) {
+        this.player = player;
+        this.actor = actor;
+        this.flushRequester = flushRequester;
+        chunks = new ChunkView(
+                service,
+                service.createSquare(actor.position().getChunkId(), radiusChunks),
+                minPosition,
+                flushRequester);
+        containers = new ContainerView(service.getChunkCache(), minPosition, flushRequester);
+        playerReader = new ChangeReader<>(
+                ServerFrame.PLAYER_UPDATES_FIELD_NUMBER, flushRequester, _ -> needsPlayerSnapshot = true);
+        budget = service.createBudget();
+    }
+
+    /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
+    public void addKnownChunks(List<ChunkVersion> knownChunks, ServerFrame.Builder welcome) {
+        chunks.addKnownChunks(knownChunks, welcome);
+    }
+
+    /** Records a move, which the next flush applies to the view. Returns whether the player is in another chunk. */
+    public boolean moveActor(Actor movedActor) {
+        actor = movedActor;
+        containers.checkReach(actor);
+        if (containers.hasPendingContainers()) {
+            flushRequester.run();
+        }
+        return !chunks.isCenteredOn(actor.position().getChunkId());
+    }
+
+    /** Makes the next flush answer with a snapshot or a refusal. Returns false if too many containers are open. */
+    public boolean tryOpenContainer(BlockPosition position) {
+        return containers.tryOpenContainer(position);
+    }
+
+    public void closeContainer(BlockPosition position) {
+        containers.closeContainer(position);
+    }
+
+    /** Writes all unsent changes. If the connection is congested, they are dropped and later replaced by snapshots. */
+    public void writeChanges(FrameBuilder frame, long queuedBytes) {
+        boolean isCongested = budget.isCongested(queuedBytes);
+        chunks.drainChanges(frame, isCongested);
+        containers.writeUpdates(frame, actor, isCongested);
+        playerReader.drainChanges(frame, isCongested);
+        if (needsPlayerSnapshot && !isCongested) {
+            needsPlayerSnapshot = false;
+            player.writeSnapshot(frame);
+            playerReader.subscribe(player.log);
+        }
+    }
+
+    /** Moves the view to the player and loads missing chunks. Requests another flush while anything is missing. */
+    public void writeSnapshots(FrameBuilder frame, long queuedBytes, long nowNanos) {
+        ResourceId center = actor.position().getChunkId();
+        if (!chunks.isCenteredOn(center)) {
+            chunks.moveCenter(center, frame);
+        }
+        if (chunks.getMissingCount() > 0) {
+            budget.refill(queuedBytes, nowNanos);
+            chunks.loadChunks(frame, budget, nowNanos);
+        }
+        if (chunks.getMissingCount() > 0 || containers.hasPendingContainers() || needsPlayerSnapshot) {
+            flushRequester.run();
+        }
+    }
+
+    public void close() {
+        chunks.close();
+        containers.close();
+        playerReader.unsubscribe(player.log);
+    }
+}

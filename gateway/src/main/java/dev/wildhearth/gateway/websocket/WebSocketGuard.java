@@ -1,0 +1,106 @@
+package dev.wildhearth.gateway.websocket;
+
+import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.gateway.limit.TokenBucket;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.ServerFrame;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.TooLongFrameException;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Refuses input that is invalid at the WebSocket level, and closes connections so that the last frame arrives. */
+@SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is already being closed.
+final class WebSocketGuard extends ChannelInboundHandlerAdapter {
+    private static final Logger LOG = LoggerFactory.getLogger(WebSocketGuard.class);
+
+    /** Closing a socket that has unread input resets it and can discard the last frame, so the client closes first. */
+    private static final int CLOSE_TIMEOUT_MILLIS = 1000;
+
+    /** Control frames and fragments do not reach the gateway's request limit. */
+    private static final int MAX_AUXILIARY_FRAMES_PER_SECOND = 1000;
+
+    private final Channel channel;
+    private final TokenBucket auxiliaryFrameLimit =
+            new TokenBucket(MAX_AUXILIARY_FRAMES_PER_SECOND, MAX_AUXILIARY_FRAMES_PER_SECOND);
+    private final long startNanos = System.nanoTime();
+    private boolean isClosing;
+
+    WebSocketGuard(Channel channel) {
+        this.channel = channel;
+    }
+
+    boolean isClosing() {
+        return isClosing;
+    }
+
+    /** Sends a close frame after everything that is queued, and discards further input. */
+    void closeGracefully() {
+        if (!isClosing) {
+            isClosing = true;
+            channel.writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.NORMAL_CLOSURE));
+            channel.eventLoop().schedule(() -> channel.close(), CLOSE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof WebSocketFrame frame && !admitFrame(frame)) {
+            frame.release();
+        } else {
+            context.fireChannelRead(message);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        if (cause instanceof TooLongFrameException
+                || (cause instanceof CorruptedWebSocketFrameException corrupted
+                        && corrupted.closeStatus().equals(WebSocketCloseStatus.MESSAGE_TOO_BIG))) {
+            refuseInput(
+                    Disconnect.Code.LIMIT_EXCEEDED,
+                    "frame is too large: limit=" + PlayerConnection.MAX_CLIENT_FRAME_BYTES);
+        } else if (cause instanceof CorruptedWebSocketFrameException) {
+            refuseInput(Disconnect.Code.MALFORMED_REQUEST, "invalid WebSocket frame: " + cause.getMessage());
+        } else {
+            LOG.debug("player connection failed: address={} cause={}", channel.remoteAddress(), cause.toString());
+            channel.close();
+        }
+    }
+
+    private boolean admitFrame(WebSocketFrame frame) {
+        boolean isWholeMessage = frame instanceof BinaryWebSocketFrame && frame.isFinalFragment();
+        if (frame instanceof TextWebSocketFrame) {
+            refuseInput(Disconnect.Code.MALFORMED_REQUEST, "WebSocket messages must be binary");
+        } else if (!isWholeMessage && !auxiliaryFrameLimit.tryConsume(1, System.nanoTime() - startNanos)) {
+            refuseInput(
+                    Disconnect.Code.LIMIT_EXCEEDED,
+                    "too many control frames or fragments: limit_per_second=" + MAX_AUXILIARY_FRAMES_PER_SECOND);
+        } else if (isClosing && frame instanceof CloseWebSocketFrame) {
+            channel.close();
+        }
+        // Pongs for a client that does not read would be queued without bound.
+        return !isClosing && (!(frame instanceof PingWebSocketFrame) || channel.isWritable());
+    }
+
+    private void refuseInput(Disconnect.Code code, String message) {
+        if (!isClosing) {
+            ServerFrame frame = ServerFrame.newBuilder()
+                    .setDisconnect(Disconnect.newBuilder().setCode(code).setMessage(message))
+                    .build();
+            channel.write(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.toByteArray())));
+            closeGracefully();
+        }
+    }
+}

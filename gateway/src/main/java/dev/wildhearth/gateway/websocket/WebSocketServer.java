@@ -1,0 +1,153 @@
+package dev.wildhearth.gateway.websocket;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.gateway.GatewaySettings;
+import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.transport.NativeTransport;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.netty.util.concurrent.Future;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/** Accepts players' TLS WebSocket connections. Their encryption and system calls run on its own threads. */
+public final class WebSocketServer implements Closeable {
+    private static final WebSocketServerProtocolConfig PROTOCOL_CONFIG = WebSocketServerProtocolConfig.newBuilder()
+            .websocketPath("/play")
+            .maxFramePayloadLength(PlayerConnection.MAX_CLIENT_FRAME_BYTES)
+            .closeOnProtocolViolation(false)
+            .withUTF8Validator(false)
+            .build();
+
+    /** Sockets beyond {@code maxConnections} that still get a handshake, so that they can be told of the limit. */
+    private static final int EXTRA_SOCKET_COUNT = 1024;
+
+    /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
+    private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
+
+    private final GatewaySettings settings;
+    private final Supplier<SslContext> sslContexts;
+    private final Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor;
+    private final EventLoopGroup ioThreads;
+    private final Map<EventExecutor, ThreadBridge> bridges = new HashMap<>();
+    private final AtomicInteger socketCount = new AtomicInteger();
+    private int port;
+
+    private WebSocketServer(
+            Supplier<SslContext> sslContexts,
+            EventLoop logicLoop,
+            GatewaySettings settings,
+            Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor) {
+        this.settings = settings;
+        this.sslContexts = sslContexts;
+        this.acceptor = acceptor;
+        ioThreads = new MultiThreadIoEventLoopGroup(
+                settings.ioThreadCount(),
+                new DefaultThreadFactory("player-io", true),
+                NativeTransport.createIoHandlerFactory());
+        Duration readInterval = Duration.ofNanos(1000L * settings.readIntervalMicros());
+        ioThreads.forEach(ioThread -> bridges.put(ioThread, new ThreadBridge(ioThread, logicLoop, readInterval)));
+    }
+
+    /**
+     * Listens on {@code address}. It may be called on any thread, including {@code logicLoop}.
+     *
+     * @param sslContexts called for each connection, so that a rotated certificate takes effect
+     * @param acceptor called on {@code logicLoop}, like the handlers that it returns
+     */
+    public static WebSocketServer start(
+            InetSocketAddress address,
+            Supplier<SslContext> sslContexts,
+            EventLoop logicLoop,
+            GatewaySettings settings,
+            Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor)
+            throws IOException {
+        var server = new WebSocketServer(sslContexts, logicLoop, settings, acceptor);
+        server.bindAddress(address);
+        return server;
+    }
+
+    public int getPort() {
+        return port;
+    }
+
+    /** Closes all sockets, and waits for the I/O threads to end. */
+    @Override
+    public void close() {
+        var _ = ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+
+    private void bindAddress(InetSocketAddress address) throws IOException {
+        var bootstrap = new ServerBootstrap()
+                .group(ioThreads)
+                .channel(NativeTransport.getServerChannelClass())
+                .option(ChannelOption.SO_REUSEADDR, true)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        initializeChannel(channel);
+                    }
+                });
+        if (Epoll.isAvailable()) {
+            bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+        }
+        ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
+        if (!binding.isSuccess()) {
+            close();
+            throw new IOException(
+                    "cannot listen for players: address=%s cause=%s"
+                            .formatted(address, binding.cause().getMessage()),
+                    binding.cause());
+        }
+        port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    }
+
+    private void initializeChannel(Channel channel) {
+        var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
+        if (socketCount.incrementAndGet() > settings.maxConnections() + EXTRA_SOCKET_COUNT) {
+            var _ = channel.close();
+            return;
+        }
+        var guard = new WebSocketGuard(channel);
+        var connection =
+                new WebSocketConnection(channel, guard, requireNonNull(bridges.get(channel.eventLoop())), acceptor);
+        channel.pipeline()
+                .addLast(
+                        sslContexts.get().newHandler(channel.alloc()),
+                        new HttpServerCodec(),
+                        new HttpObjectAggregator(0),
+                        guard,
+                        new WebSocketServerProtocolHandler(PROTOCOL_CONFIG),
+                        new WebSocketFrameAggregator(PlayerConnection.MAX_CLIENT_FRAME_BYTES),
+                        connection);
+        Future<?> handshakeTimer = channel.eventLoop()
+                .schedule(connection::closeUnlessAccepted, settings.loginTimeoutMillis(), TimeUnit.MILLISECONDS);
+        var _ = channel.closeFuture().addListener(_ -> handshakeTimer.cancel(false));
+    }
+}
