@@ -27,6 +27,9 @@ final class GroupPartitioner {
     /** Above this rate, lease handovers could not carry a link's edits, so the load cap does not cut it. */
     private static final double INSEPARABLE_LINK_EDITS_PER_SECOND = 200;
 
+    /** Above this rate, a link displaces less busy areas from a group that has {@link #MAX_GROUP_AREAS}. */
+    private static final double BUSY_LINK_EDITS_PER_SECOND = 10;
+
     private static final double SPLIT_LOAD_FACTOR = 1.25;
 
     private final GroupTable groups;
@@ -87,14 +90,15 @@ final class GroupPartitioner {
     private boolean tryMerge(AreaPair link, long nowNanos) {
         List<AreaId> firstAreas = groups.getGroupAreas(link.first());
         List<AreaId> secondAreas = groups.getGroupAreas(link.second());
-        if (firstAreas.size() + secondAreas.size() > MAX_GROUP_AREAS) {
-            return tryMergeBusiestAreas(link, nowNanos);
-        }
+
         double firstRate = statistics.sumAreaRates(firstAreas, nowNanos);
         double secondRate = statistics.sumAreaRates(secondAreas, nowNanos);
         if (statistics.linkRates().getRate(link, nowNanos) < MIN_LINK_FRACTION * Math.min(firstRate, secondRate)
                 || (firstRate + secondRate > maxGroupEditsPerSecond && !isInseparable(link, nowNanos))) {
             return false;
+        }
+        if (firstAreas.size() + secondAreas.size() > MAX_GROUP_AREAS) {
+            return tryMergeBusiestAreas(link, nowNanos);
         }
         if (firstRate >= secondRate) {
             groups.moveAreas(secondAreas, groups.getOrCreateGroup(link.first()));
@@ -105,11 +109,11 @@ final class GroupPartitioner {
     }
 
     /**
-     * Joins an inseparable link whose groups have too many areas for one, as when a crowd enters a dense settlement. The
+     * Joins a busy link whose groups have too many areas for one, as when a crowd enters a dense settlement. The
      * least busy areas are left out.
      */
     private boolean tryMergeBusiestAreas(AreaPair link, long nowNanos) {
-        if (!isInseparable(link, nowNanos)) {
+        if (statistics.linkRates().getRate(link, nowNanos) < BUSY_LINK_EDITS_PER_SECOND) {
             return false;
         }
         List<AreaId> areas = Stream.of(link.first(), link.second())

@@ -40,8 +40,9 @@ public final class RateTable<K> {
         Rate rate = Objects.requireNonNullElseGet(rates.get(key), Rate::new);
         long periodNanos = TimeUnit.MILLISECONDS.toNanos(Math.max(periodMillis, 1));
         double periodSeconds = periodNanos / NANOS_PER_SECOND;
-        double decay = StrictMath.exp(-periodSeconds);
-        rate.value = rate.getValue(nowNanos) * decay + Math.max(count, 0) / periodSeconds * (1 - decay);
+        double weight = 1 - StrictMath.exp(-periodSeconds);
+        rate.value *= StrictMath.exp(Math.min(0, rate.updatedAtNanos - nowNanos) / NANOS_PER_SECOND);
+        rate.value += Math.max(count, 0) / periodSeconds * weight;
         rate.periodNanos = periodNanos;
         rate.updatedAtNanos = nowNanos;
         rates.putLast(key, rate);

@@ -1,0 +1,94 @@
+package dev.wildhearth.lock;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.world.AreaId;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementTest {
+    private static final List<AreaId> TOWN =
+            LongStream.range(100, 104).mapToObj(AreaId::new).toList();
+
+    private final LockCluster cluster = new LockCluster(1, 3, 8);
+
+    @Test
+    void mergesTownAndKeepsItTogetherAcrossLeaderAndWorkerFailures() {
+        assertThat(getTownOwners(cluster.placement)).hasSizeGreaterThan(1);
+        var report = new LoadReport(
+                500,
+                200,
+                TOWN.stream().map(area -> new LoadReport.AreaLoad(area, 50)).toList(),
+                TOWN.stream()
+                        .skip(1)
+                        .map(area -> new LoadReport.AreaLink(TOWN.getFirst(), area, 10))
+                        .toList());
+        cluster.workers.forEach(worker -> cluster.getNode(worker)
+                .getContext()
+                .loop()
+                .scheduleRepeating(Duration.ofMillis(500), () -> worker.session.reportLoad(report)));
+
+        assertThat(cluster.waitUntil(() -> getTownOwners(cluster.placement).size() == 1
+                        && TOWN.stream().allMatch(cluster.placement::isHot)))
+                .isLessThan(Duration.ofSeconds(1));
+        NodeId firstOwner = getTownOwners(cluster.placement).getFirst();
+
+        cluster.awaitLeader().crash();
+        var lateSubscriber = new PlacementClient(
+                cluster.simulation.addNode(new NodeId(Role.COMMITLOG, 0)).start());
+        assertTownStaysOn(firstOwner);
+
+        cluster.simulation.getNode(firstOwner).pause();
+        cluster.waitUntil(() -> !cluster.placement.getLiveWorkers().contains(firstOwner));
+        NodeId secondOwner = getTownOwners(cluster.placement).getFirst();
+        cluster.runMillis(1000);
+        cluster.simulation.getNode(firstOwner).resume();
+        assertTownStaysOn(secondOwner);
+        assertThat(getTownOwners(lateSubscriber)).containsExactly(secondOwner).doesNotContain(firstOwner);
+    }
+
+    @Test
+    void subscriberThatMissedManyVersionsReceivesCompletePlacement() {
+        SimulatedNode node = cluster.simulation.addNode(new NodeId(Role.GATEWAY, 1));
+        var subscriber = new PlacementClient(node.start());
+        for (int step = 0; step < 200; step++) {
+            var link = new LoadReport.AreaLink(new AreaId(step * 2L), new AreaId(step * 2L + 1), 5);
+            cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, List.of(), List.of(link)));
+            cluster.runMillis(500);
+            if (step == 10) {
+                cluster.simulation.getNetwork().isolateNode(node.getId());
+            }
+        }
+
+        cluster.simulation.getNetwork().heal();
+
+        List<AreaId> areas = LongStream.range(0, 400).mapToObj(AreaId::new).toList();
+        BooleanSupplier isCurrent = () ->
+                areas.stream().allMatch(area -> subscriber.findOwner(area).equals(cluster.placement.findOwner(area)));
+        assertThat(isCurrent.getAsBoolean()).isFalse();
+        assertThat(cluster.waitUntil(isCurrent)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    private void assertTownStaysOn(NodeId owner) {
+        assertThat(cluster.simulation.runUntil(
+                        () -> !getTownOwners(cluster.placement).equals(List.of(owner)), Duration.ofSeconds(40)))
+                .as("the town moved")
+                .isFalse();
+    }
+
+    private static List<NodeId> getTownOwners(PlacementView view) {
+        return TOWN.stream()
+                .map(area -> view.findOwner(area).orElseThrow())
+                .distinct()
+                .toList();
+    }
+}

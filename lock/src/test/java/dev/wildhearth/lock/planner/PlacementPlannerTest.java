@@ -1,0 +1,141 @@
+package dev.wildhearth.lock.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.cluster.placement.AreaOverride;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class PlacementPlannerTest {
+    private final PlannerFixture fixture = new PlannerFixture(12);
+
+    @Test
+    void mergesHomesAndThenLeavesThemInPlace() {
+        fixture.addHomes(2500, 512);
+        double initialRate = fixture.getCrossWorkerRate();
+        fixture.runSeconds(40);
+        assertThat(fixture.getCrossWorkerRate()).isLessThan(initialRate / 100);
+        Map<AreaId, NodeId> owners =
+                fixture.areaRates.keySet().stream().collect(Collectors.toMap(area -> area, fixture::getOwner));
+
+        fixture.runSeconds(30);
+
+        assertThat(owners.keySet())
+                .filteredOn(area -> !fixture.getOwner(area).equals(owners.get(area)))
+                .hasSizeLessThan(owners.size() / 100);
+    }
+
+    @Test
+    void splitsGroupOnlyAfterSplitDelay() {
+        List<AreaId> town = fixture.addSite(6, 6, 3200);
+        fixture.runSeconds(40);
+        fixture.areaRates.clear();
+        fixture.linkRates.clear();
+
+        fixture.runSeconds(25);
+        assertThat(town.stream().map(fixture::getOwner).distinct()).hasSize(1);
+        assertThat(fixture.overrides.values()).hasSize(4).noneMatch(AreaOverride::isHot);
+
+        fixture.runSeconds(15);
+        assertThat(fixture.overrides).isEmpty();
+    }
+
+    @Test
+    void keepsMovingCrowdOnOneWorkerAndReleasesItsTrail() {
+        Set<NodeId> owners = new HashSet<>();
+        for (int chunkX = 6; chunkX < 200; chunkX++) {
+            fixture.areaRates.clear();
+            fixture.linkRates.clear();
+            List<AreaId> crowd = fixture.addSite(chunkX, 6, 3200);
+            fixture.runSeconds(1);
+            crowd.forEach(area -> owners.add(fixture.getOwner(area)));
+            fixture.runSeconds(3);
+        }
+
+        assertThat(owners).hasSize(1);
+        assertThat(fixture.overrides).hasSizeLessThanOrEqualTo(8);
+    }
+
+    @Test
+    void keepsCrowdTogetherInDenseSettlement() {
+        fixture.addHomes(4000, 200);
+        fixture.runSeconds(10);
+
+        List<List<AreaId>> crowds = IntStream.range(0, 5)
+                .mapToObj(index -> fixture.addSite(6 + 40 * index, 102, 3200))
+                .toList();
+        fixture.runSeconds(2);
+
+        assertThat(crowds)
+                .allSatisfy(crowd -> assertThat(
+                                crowd.stream().map(fixture::getOwner).distinct())
+                        .hasSize(1));
+    }
+
+    @Test
+    void movesOtherAreasOffWorkerOfVeryHotGroup() {
+        fixture.addHomes(2500, 6325);
+        List<AreaId> town = fixture.addSite(6, 6, 9600);
+        fixture.runSeconds(1);
+        NodeId owner = fixture.getOwner(town.getFirst());
+        assertThat(fixture.getWorkerRates().get(owner)).isGreaterThan(11_000);
+
+        fixture.runSeconds(20);
+
+        assertThat(fixture.areaRates.keySet())
+                .filteredOn(area -> fixture.getOwner(area).equals(owner))
+                .containsExactlyInAnyOrderElementsOf(town);
+    }
+
+    @Test
+    void spreadsHotGroupsOverWorkers() {
+        IntStream.range(0, 10).forEach(index -> fixture.addSite(6 + 80 * index, 6, 3200));
+
+        fixture.runSeconds(20);
+
+        assertThat(fixture.getWorkerRates().values()).hasSize(10).containsOnly(3200.0);
+    }
+
+    @Test
+    void splitsGroupOverLoadCapAtWeakestLink() {
+        List<AreaId> firstTown = fixture.addSite(6, 6, 5000);
+        List<AreaId> secondTown = fixture.addSite(22, 6, 5000);
+        fixture.linkRates.put(AreaPair.of(firstTown.getLast(), secondTown.getFirst()), 80.0);
+        fixture.runSeconds(35);
+        assertThat(fixture.getWorkerRates()).hasSize(1);
+
+        fixture.addSite(6, 6, 10_000);
+        fixture.addSite(22, 6, 10_000);
+        fixture.runSeconds(10);
+
+        assertThat(fixture.getWorkerRates().values()).containsExactly(15_000.0, 15_000.0);
+    }
+
+    @Test
+    void movesAreasToReturningWorkerGradually() {
+        fixture.addHomes(2500, 6325);
+        fixture.runSeconds(10);
+        NodeId worker = fixture.addWorker(12);
+
+        var areaCounts = new ArrayList<Long>();
+        for (int second = 0; second < 10; second++) {
+            areaCounts.add(fixture.areaRates.keySet().stream()
+                    .filter(area -> fixture.getOwner(area).equals(worker))
+                    .count());
+            fixture.runSeconds(1);
+        }
+
+        long fairCount = fixture.areaRates.size() / 13;
+        assertThat(areaCounts).startsWith(0L).isSorted();
+        assertThat(areaCounts.get(2)).isLessThan(fairCount / 2);
+        assertThat(areaCounts.getLast()).isBetween(fairCount * 3 / 4, fairCount * 5 / 4);
+    }
+}
