@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.config.HostConfig;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -16,10 +17,11 @@ public final class HostExporter {
     private HostExporter() {}
 
     /**
-     * Copies the cluster file, the public keys and the host's own credentials. The initial state of its replicas is
-     * moved, so only the first export contains it.
+     * Copies the cluster file, public keys, plug-ins, {@code sharedFiles} and the host's own credentials. The initial
+     * state of its replicas is moved, so only the first export contains it.
      */
-    public static void exportHost(ClusterDirectory source, HostConfig host, ClusterDirectory target) {
+    public static void exportHost(
+            ClusterDirectory source, HostConfig host, List<Path> sharedFiles, ClusterDirectory target) {
         requireSameCluster(source, target);
         var files = new ArrayList<>(List.of(source.getTrustedCertificatesFile(), source.getTokenPublicKeysFile()));
         for (NodeId nodeId : host.getNodeIds()) {
@@ -28,6 +30,8 @@ public final class HostExporter {
                 files.add(source.getPlayerCredentialFile(nodeId));
             }
         }
+        files.addAll(sharedFiles);
+        files.addAll(source.listPluginJars());
         files.add(source.getConfigFile());
         files.forEach(file ->
                 DurableFiles.copyFile(file, target.root().resolve(source.root().relativize(file))));

@@ -69,10 +69,9 @@ public final class ClusterConfig implements Topology {
     }
 
     public static ClusterConfig load(Path file) {
-        var options = new LoaderOptions();
-        options.setAllowDuplicateKeys(false);
+
         try (InputStream input = Files.newInputStream(file)) {
-            return new ClusterConfig(file, new Yaml(new SafeConstructor(options)).load(input));
+            return new ClusterConfig(file, createParser().load(input));
         } catch (NoSuchFileException e) {
             throw new ConfigurationException(file + ": no such file; `wildhearth cluster init` creates one", e);
         } catch (IOException | YAMLException e) {
@@ -120,13 +119,28 @@ public final class ClusterConfig implements Topology {
         return binder.bindSettings(section, sections.get(section), defaults);
     }
 
-    public void requireKnownSections(Collection<String> knownSections) {
-        sections.forEach((name, value) -> {
-            if (!knownSections.contains(name)) {
-                throw binder.createError(
-                        name, "unknown section: value=%s known_sections=%s".formatted(value, knownSections));
-            }
-        });
+    /** Binds every section to the component of {@code defaults} that has its name. An unknown section is an error. */
+    public <T extends Record> T getAllSettings(T defaults) {
+        return binder.bindSettings("", sections, defaults);
+    }
+
+    /** Returns a copy in which the field at {@code dottedPath}, such as {@code world.seed}, has a new value. */
+    @SuppressWarnings("unchecked")
+    public ClusterConfig withField(String dottedPath, String yamlValue) {
+        var newSections = (Map<String, Object>) SettingsBinder.toYamlValue(sections);
+        List<String> names = List.of(dottedPath.split("\\.", -1));
+        Map<String, Object> fields = newSections;
+        for (String name : names.subList(0, names.size() - 1)) {
+            fields = binder.requireType(
+                    name, fields.computeIfAbsent(name, _ -> new LinkedHashMap<>()), Map.class, "a mapping");
+        }
+        try {
+            fields.put(
+                    names.getLast(), Objects.requireNonNullElse(createParser().<Object>load(yamlValue), ""));
+        } catch (YAMLException _) {
+            throw binder.createError(dottedPath, "expected YAML: value=" + yamlValue);
+        }
+        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), newSections));
     }
 
     /** Returns a copy that has {@code host}, in place of any host with the same name. */
@@ -169,6 +183,12 @@ public final class ClusterConfig implements Topology {
                         "ports of %s must be from 1 to %d: value=%d".formatted(nodeId, MAX_PORT, basePort));
             }
         }
+    }
+
+    private static Yaml createParser() {
+        var options = new LoaderOptions();
+        options.setAllowDuplicateKeys(false);
+        return new Yaml(new SafeConstructor(options));
     }
 
     private static Map<String, Object> createDocument(

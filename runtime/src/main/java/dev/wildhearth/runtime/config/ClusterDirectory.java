@@ -58,6 +58,13 @@ public record ClusterDirectory(Path root) {
         return root.resolve("keys/token-public-keys.json");
     }
 
+    /** Returns the jars of game plug-ins, in the order in which workers load them. */
+    public List<Path> listPluginJars() {
+        return DurableFiles.listDirectory(root.resolve("plugins")).stream()
+                .filter(file -> file.toString().endsWith(".jar"))
+                .toList();
+    }
+
     public Path getDataDirectory(NodeId nodeId) {
         return root.resolve("data/" + nodeId);
     }
@@ -73,9 +80,7 @@ public record ClusterDirectory(Path root) {
 
     /** Returns the nodes whose data directories have ever been locked. */
     public List<NodeId> findStartedNodes() {
-        Path dataRoot = root.resolve("data");
-        List<Path> entries = Files.exists(dataRoot) ? DurableFiles.listDirectory(dataRoot) : List.of();
-        return entries.stream()
+        return DurableFiles.listDirectory(root.resolve("data")).stream()
                 .map(entry -> entry.getFileName().toString())
                 .filter(name -> name.matches("[a-z]+-\\d+\\.lock"))
                 .map(name -> NodeId.parse(name.replace(".lock", "")))

@@ -41,7 +41,8 @@ public record NodeConfig(NodeId id, HostConfig host, int basePort) {
     }
 
     public URI getPlayerUri() {
-        return createUri("wss", host.getEffectivePlayerAddress(), getPlayerPort());
+        return createUri("wss", host.getEffectivePlayerAddress(), getPlayerPort())
+                .resolve("/play");
     }
 
     public InetSocketAddress resolveBindAddress(int port) {

@@ -50,8 +50,9 @@ final class SettingsBinder {
     }
 
     /** Converts {@code value} to maps, lists and scalars. */
-    static Object toYamlValue(Object value) {
+    static Object toYamlValue(@Nullable Object value) {
         return switch (value) {
+            case null -> "";
             case Duration duration -> Durations.formatDuration(duration);
             case Enum<?> constant -> constant.name().toLowerCase(Locale.ROOT);
             case List<?> elements ->
@@ -114,6 +115,9 @@ final class SettingsBinder {
         if (type == boolean.class) {
             return requireType(field, value, Boolean.class, "true or false");
         }
+        if (type == String.class && value instanceof Integer number) {
+            return number.toString();
+        }
         if (type == Duration.class) {
             try {
                 return Durations.parseDuration(String.valueOf(value));
@@ -134,14 +138,14 @@ final class SettingsBinder {
 
     private Object bindRecord(String field, @Nullable Object value, Class<?> type, @Nullable Object defaults) {
         Map<?, ?> fields = requireType(field, value, Map.class, "a mapping");
+        String prefix = field.isEmpty() ? "" : field + ".";
         List<RecordComponent> components = List.of(type.getRecordComponents());
         List<String> knownFields =
                 components.stream().map(SettingsBinder::getFieldName).toList();
         fields.forEach((name, fieldValue) -> {
             if (!knownFields.contains(String.valueOf(name))) {
                 throw createError(
-                        field + "." + name,
-                        "unknown field: value=%s known_fields=%s".formatted(fieldValue, knownFields));
+                        prefix + name, "unknown field: value=%s known_fields=%s".formatted(fieldValue, knownFields));
             }
         });
         var arguments = new ArrayList<>();
@@ -151,8 +155,7 @@ final class SettingsBinder {
             arguments.add(
                     defaultValue != null && !fields.containsKey(name)
                             ? defaultValue
-                            : bindValue(
-                                    field + "." + name, fields.get(name), component.getGenericType(), defaultValue));
+                            : bindValue(prefix + name, fields.get(name), component.getGenericType(), defaultValue));
         }
         try {
             Constructor<?> constructor = type.getDeclaredConstructor(

@@ -7,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
@@ -96,14 +97,15 @@ public final class DurableFiles {
     }
 
     public static boolean isAbsentOrEmpty(Path directory) {
-        return !Files.exists(directory)
-                || listDirectory(directory).stream().allMatch(entry -> entry.endsWith("lost+found"));
+        return listDirectory(directory).stream().allMatch(entry -> entry.endsWith("lost+found"));
     }
 
-    /** Returns the entries of {@code directory} in ascending order. */
+    /** Returns the entries of {@code directory} in ascending order, or none if it does not exist. */
     public static List<Path> listDirectory(Path directory) {
         try (Stream<Path> entries = Files.list(directory)) {
             return entries.sorted().toList();
+        } catch (NoSuchFileException _) {
+            return List.of();
         } catch (IOException e) {
             throw createFailure("list", directory, e);
         }

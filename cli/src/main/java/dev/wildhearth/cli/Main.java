@@ -1,0 +1,92 @@
+package dev.wildhearth.cli;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cli.cluster.ClusterCommand;
+import dev.wildhearth.cli.keys.KeysCommand;
+import dev.wildhearth.cli.keys.TokenCommand;
+import dev.wildhearth.cli.node.NodeCommand;
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.Durations;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** The {@code wildhearth} command. */
+@Command(
+        name = "wildhearth",
+        description = "Runs and operates a Wildhearth world.",
+        mixinStandardHelpOptions = true,
+        showDefaultValues = true,
+        sortOptions = false,
+        usageHelpWidth = 100,
+        scope = CommandLine.ScopeType.INHERIT,
+        versionProvider = Main.ManifestVersion.class,
+        subcommands = {
+            ClusterCommand.class,
+            NodeCommand.class,
+            KeysCommand.class,
+            TokenCommand.class,
+        })
+public final class Main {
+    static final class ManifestVersion implements CommandLine.IVersionProvider {
+        @Override
+        public String[] getVersion() {
+            return new String[] {"wildhearth " + Main.class.getPackage().getImplementationVersion()};
+        }
+    }
+
+    private Main() {}
+
+    public static void main(String[] arguments) {
+        Locale.setDefault(Locale.ROOT);
+        System.exit(createCommandLine().execute(arguments));
+    }
+
+    public static CommandLine createCommandLine() {
+        var commandLine = new CommandLine(new Main())
+                .registerConverter(NodeId.class, createConverter(NodeId::parse))
+                .registerConverter(Duration.class, createConverter(Durations::parseDuration))
+                .setCaseInsensitiveEnumValuesAllowed(true)
+                .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command.getErr()));
+        commandLine
+                .getCommandSpec()
+                .usageMessage()
+                .footer("In a source checkout, `test` runs all checks and `package --output DIR` builds the archive.");
+        return commandLine;
+    }
+
+    private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {
+        return text -> {
+            try {
+                return parser.apply(text);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        };
+    }
+
+    /** Prints an expected failure as its message, and a defect with its stack trace. */
+    private static int reportFailure(Throwable failure, PrintWriter errorOutput) {
+        Throwable cause = failure.getCause();
+        switch (failure) {
+            case CompletionException _, ExecutionException _
+            when cause != null -> reportFailure(requireNonNull(cause), errorOutput);
+            case ConfigurationException _, ClusterException _, UncheckedIOException _ ->
+                errorOutput.println("error: " + failure.getMessage());
+            case IOException _ -> errorOutput.println("error: " + failure);
+            default -> failure.printStackTrace(errorOutput);
+        }
+        errorOutput.flush();
+        return CommandLine.ExitCode.SOFTWARE;
+    }
+}

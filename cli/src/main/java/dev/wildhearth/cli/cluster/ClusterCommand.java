@@ -1,0 +1,20 @@
+package dev.wildhearth.cli.cluster;
+
+import picocli.CommandLine.Command;
+
+/** Groups the commands that manage a cluster's nodes. */
+@Command(
+        name = "cluster",
+        description = "Creates, starts, inspects, changes and stops a cluster.",
+        subcommands = {
+            InitCommand.class,
+            UpCommand.class,
+            StatusCommand.class,
+            DownCommand.class,
+            RestartCommand.class,
+            ExportCommand.class,
+            AddCommand.class,
+            RemoveCommand.class,
+            ForceRejoinCommand.class,
+        })
+public final class ClusterCommand {}

@@ -1,0 +1,74 @@
+package dev.wildhearth.cli.cluster;
+
+import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cli.node.ClusterSettings;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "up",
+        description =
+                "Starts this machine's stopped nodes and waits until they serve. Initializes a new directory first.")
+final class UpCommand implements Runnable {
+    @Mixin
+    private final DirectoryOption directoryOption = new DirectoryOption();
+
+    @Mixin
+    private final NodeSelection selection = new NodeSelection();
+
+    @Mixin
+    private final LayoutOptions layout = new LayoutOptions();
+
+    @Option(
+            names = "--timeout",
+            paramLabel = "DURATION",
+            defaultValue = "5m",
+            description = "How long to wait for the nodes to serve.")
+    private Duration timeout = Duration.ZERO;
+
+    @Option(names = "--no-wait", description = "Returns once the processes are started.")
+    private boolean skipsWait;
+
+    @Override
+    public void run() {
+        ClusterDirectory directory = directoryOption.getDirectory();
+        PrintWriter output = directoryOption.getOutput();
+        if (!Files.exists(directory.getConfigFile())) {
+            InitCommand.initializeCluster(directoryOption, layout);
+        } else if (layout.hasAnyOption()) {
+            throw new ConfigurationException(
+                    "the options of `cluster init` apply only to a new directory; omit them, and edit "
+                            + directory.getConfigFile());
+        }
+        try (Cluster cluster = directoryOption.openCluster()) {
+            ClusterConfig config = cluster.getConfig();
+            var _ = ClusterSettings.bindSections(config);
+            List<NodeId> nodeIds = selection.selectNodes(cluster, cluster::getLocalNodes);
+            if (nodeIds.isEmpty()) {
+                throw new ConfigurationException(
+                        "no node has both an address of this machine and a key in %s; use `cluster init --config` or --host"
+                                .formatted(directory.root()));
+            }
+            cluster.startNodes(nodeIds);
+            if (!skipsWait) {
+                cluster.waitUntilServing(nodeIds, timeout);
+            }
+            output.printf("%d nodes are %s.%n", nodeIds.size(), skipsWait ? "started" : "serving");
+            config.getNodes(Role.GATEWAY)
+                    .forEach(gatewayId -> output.println(
+                            "Gateway: " + config.getNode(gatewayId).getPlayerUri()));
+            output.println("Certificate for clients: " + directory.getTrustedCertificatesFile());
+        }
+    }
+}
