@@ -62,8 +62,11 @@ abstract class LeaderService<Q> {
         connections.forEach(connection -> connection.send(message));
     }
 
+    /** A new client knows no epoch, so without the confirmation a deposed leader could give it an old partition map. */
     private void announceEpoch(Connection<LeaderMessage> connection) {
-        connection.send(new LeaderMessage.EpochStarted(state.getEpoch()));
-        getInitialMessage().ifPresent(connection::send);
+        leadership.confirmLeadership(() -> {
+            connection.send(new LeaderMessage.EpochStarted(state.getEpoch()));
+            getInitialMessage().ifPresent(connection::send);
+        });
     }
 }

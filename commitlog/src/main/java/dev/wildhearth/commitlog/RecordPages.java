@@ -93,6 +93,7 @@ final class RecordPages {
         Page page = pages.get(findPageIndexAfter(cursor.position));
         int startOffset = page.equals(cursor.page) ? cursor.offset : findOffsetAfter(page, cursor.position);
         cursor.position = page.lastPosition;
+        // An idle cursor must not keep an oversized page in memory after its truncation.
         cursor.page = page.length < PAGE_BYTES ? page : null;
         cursor.offset = page.length;
         return Arrays.copyOfRange(page.bytes, startOffset, page.length);
