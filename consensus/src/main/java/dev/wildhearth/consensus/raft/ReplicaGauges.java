@@ -10,6 +10,7 @@ final class ReplicaGauges {
     private final Metrics.Gauge leader;
     private final Metrics.Gauge recovering;
     private final Metrics.Gauge term;
+    private final Metrics.Gauge members;
     private final Metrics.Gauge commitIndex;
     private final Metrics.Gauge membershipMismatch;
 
@@ -18,6 +19,7 @@ final class ReplicaGauges {
         Metrics metrics = raft.node().metrics();
         leader = metrics.getGauge("raft_leader", "1 while this replica leads its group");
         recovering = metrics.getGauge("raft_recovering", "1 until this replica has rejoined its group");
+        members = metrics.getGauge("raft_members", "Voters in the committed membership");
         term = metrics.getGauge("raft_term", "Current Raft term");
         commitIndex = metrics.getGauge("raft_commit_index", "Index of the last applied log entry");
         membershipMismatch =
@@ -29,6 +31,7 @@ final class ReplicaGauges {
                 raft.node().topology().getNodes(raft.node().nodeId().role());
         leader.set(isLeader ? 1 : 0);
         recovering.set(raft.rejoin().hasRejoined() ? 0 : 1);
+        members.set(raft.core().getCommittedMembership().voters().size());
         term.set(raft.core().getTerm());
         commitIndex.set(raft.core().getCommitIndex());
         membershipMismatch.set(raft.core().getCommittedMembership().voters().equals(listedNodes) ? 0 : 1);
