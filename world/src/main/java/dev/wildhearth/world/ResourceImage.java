@@ -2,6 +2,7 @@ package dev.wildhearth.world;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
@@ -75,6 +76,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         var entries = new ArrayList<SetCustomData>();
         resource.getCustomData().forEach((key, value) -> entries.add(new SetCustomData(key, value)));
         return entries.isEmpty() ? new byte[0] : CUSTOM_DATA_CODEC.encode(entries);
+    }
+
+    /** Returns the version without decoding the rest of the state. */
+    public long readVersion() {
+        return state.length == 0 ? 0 : new ByteReader(state).readLong();
     }
 
     /** Decodes a new mutable copy. */

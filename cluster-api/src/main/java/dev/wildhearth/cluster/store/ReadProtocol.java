@@ -1,0 +1,89 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.WorldSettings;
+import java.util.List;
+
+/** Reads and machine listings, from a worker to a chunk store. The store sends empty {@link Replies} as it accepts. */
+public final class ReadProtocol {
+    public static final Protocol<Request, Response> PROTOCOL =
+            Protocol.of("store-read", 1, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+
+    private ReadProtocol() {}
+
+    /** A message to the store. */
+    public sealed interface Request {}
+
+    /** Each call gets one reply, in any order, unless the connection closes. */
+    @Tag(1)
+    public record Calls(List<Call> calls) implements Request {}
+
+    /** Requests {@link AreasChanged} for every partition that the store serves, now or later. */
+    @Tag(2)
+    public record WatchAreas() implements Request {}
+
+    /** A query that waits until the store has applied {@code minPosition}. */
+    public record Call(long callId, long minPosition, Query query) {}
+
+    /** What a call reads. */
+    public sealed interface Query {
+        int getPartition(WorldSettings world);
+    }
+
+    /** Answered by {@link Image}. */
+    @Tag(1)
+    public record ReadResource(ResourceId resourceId, boolean includesTerrain) implements Query {
+        @Override
+        public int getPartition(WorldSettings world) {
+            return world.getPartition(resourceId);
+        }
+    }
+
+    /** Answered by {@link Machines}. */
+    @Tag(2)
+    public record ListMachines(AreaId areaId) implements Query {
+        @Override
+        public int getPartition(WorldSettings world) {
+            return world.getPartition(areaId.getFirstChunk());
+        }
+    }
+
+    /** A message from the store. */
+    public sealed interface Response {}
+
+    /** A batch of replies. */
+    @Tag(1)
+    public record Replies(List<Reply> replies) implements Response {}
+
+    /**
+     * Areas whose machines changed at or before {@code position}.
+     *
+     * @param isComplete whether these are all of the partition's areas that have machines
+     */
+    @Tag(2)
+    public record AreasChanged(int partition, long position, boolean isComplete, long[] mortonCodes)
+            implements Response {}
+
+    /** The reply to one call. */
+    public record Reply(long callId, Result result) {}
+
+    /** The result of a query. */
+    public sealed interface Result {}
+
+    /** A resource that reflects exactly the log up to {@code position}. */
+    @Tag(1)
+    public record Image(ResourceImage image, long position) implements Result {}
+
+    /** An area's machines. */
+    @Tag(2)
+    public record Machines(List<MachineIndex.Entry> entries) implements Result {}
+
+    /** The store does not serve the partition at present. */
+    @Tag(3)
+    public record Unavailable() implements Result {}
+}

@@ -1,0 +1,206 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.AuditPage;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.CensusPage;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.ExportPage;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.GenerationStatus;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.Request;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.Response;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Census, export, audit trail and world generation. Any thread may call its methods. Consumers run on the event loop,
+ * and a future fails with an {@link IOException} as its cause if the stores cannot answer.
+ */
+public final class StoreAdminClient {
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+    private static final int MAX_CENSUS_ATTEMPTS = 24;
+    private static final int MAX_GENERATION_ATTEMPTS = 240;
+
+    private final NodeContext context;
+    private final WorldSettings world;
+    private final PartitionView partitionView;
+    private final Map<NodeId, StoreCaller<Request, Response>> callers = new TreeMap<>();
+
+    public StoreAdminClient(NodeContext context, WorldSettings world, PartitionView partitionView) {
+        this.context = context;
+        this.world = world;
+        this.partitionView = partitionView;
+    }
+
+    /** Counts every item at a marker, using any copy of each partition that has the marker. */
+    public CompletableFuture<Census> takeCensus(long markerPosition) {
+        List<CompletableFuture<ItemCounter>> counters = IntStream.range(0, world.partitionCount())
+                .mapToObj(partition -> retryOperation(
+                        MAX_CENSUS_ATTEMPTS,
+                        attempt -> countItems(
+                                selectStore(partition, attempt), partition, markerPosition, 0, new ItemCounter())))
+                .toList();
+        return joinAll(counters).thenApply(partitionCounters -> {
+            var total = new ItemCounter();
+            partitionCounters.forEach(counter -> total.addSubtotal(counter.toSubtotal()));
+            return total.toCensus(markerPosition);
+        });
+    }
+
+    /**
+     * Reads all written resources of one copy at a marker. An image without terrain has the generator's. Copies compact
+     * block changes independently, so equal chunks may have different images.
+     */
+    public CompletableFuture<Void> exportPartition(
+            NodeId store, int partition, long markerPosition, Consumer<ResourceImage> consumer) {
+        return exportResources(store, partition, markerPosition, 0, consumer);
+    }
+
+    /**
+     * Reads the matching records of one copy in position order.
+     *
+     * @return the position up to which retention has deleted records, or 0
+     */
+    public CompletableFuture<Long> readAuditTrail(
+            NodeId store, int partition, AuditQuery query, Consumer<AuditRecord> consumer) {
+        return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class)
+                .thenCompose(page -> {
+                    page.records().forEach(consumer);
+                    return page.nextQuery()
+                            .map(nextQuery -> readAuditTrail(store, partition, nextQuery, consumer))
+                            .orElseGet(() -> CompletableFuture.completedFuture(page.trimmedPosition()));
+                });
+    }
+
+    /**
+     * Makes every copy store the terrain of {@code plan} instead of its previous plan, and completes when all have.
+     * The stores continue without this client, also after a restart.
+     */
+    public CompletableFuture<GenerationProgress> generateWorld(
+            GenerationPlan plan, Consumer<GenerationProgress> progressConsumer) {
+        return retryOperation(MAX_GENERATION_ATTEMPTS, _ -> pollGeneration(plan))
+                .thenCompose(statuses -> {
+                    GenerationProgress progress = GenerationProgress.ZERO;
+                    for (Map.Entry<NodeId, GenerationStatus> status : statuses) {
+                        if (status.getValue().isDiskFull()) {
+                            return CompletableFuture.failedFuture(new IOException(
+                                    "generation is suspended until disk space is freed: store=" + status.getKey()));
+                        }
+                        progress = progress.add(status.getValue().progress());
+                    }
+                    progressConsumer.accept(progress);
+                    // A store that has not received its assignment yet reports too few copies.
+                    return progress.completedCopyCount()
+                                    >= Math.max(
+                                            progress.copyCount(), streamCopies().count())
+                            ? CompletableFuture.completedFuture(progress)
+                            : runAfter(POLL_INTERVAL, () -> generateWorld(plan, progressConsumer));
+                });
+    }
+
+    /** Disconnects and abandons all operations. */
+    public void close() {
+        context.loop().execute(() -> callers.values().forEach(StoreCaller::close));
+    }
+
+    private CompletableFuture<List<Map.Entry<NodeId, GenerationStatus>>> pollGeneration(GenerationPlan plan) {
+        return joinAll(streamCopies()
+                .distinct()
+                .map(store -> sendRequest(store, new StoreAdminProtocol.GenerateTerrain(plan), GenerationStatus.class)
+                        .thenApply(status -> Map.entry(store, status)))
+                .toList());
+    }
+
+    private Stream<NodeId> streamCopies() {
+        return IntStream.range(0, world.partitionCount())
+                .mapToObj(this::getStores)
+                .flatMap(List::stream);
+    }
+
+    private NodeId selectStore(int partition, int attempt) {
+        List<NodeId> stores = getStores(partition).stream().sorted().toList();
+        return stores.get((partition + attempt) % stores.size());
+    }
+
+    private List<NodeId> getStores(int partition) {
+        List<NodeId> stores = partitionView.getServingStores(partition);
+        if (stores.isEmpty()) {
+            throw new CompletionException(new IOException("no serving store is known: partition=" + partition));
+        }
+        return stores;
+    }
+
+    private CompletableFuture<ItemCounter> countItems(
+            NodeId store, int partition, long markerPosition, long startKey, ItemCounter counter) {
+        var request = new StoreAdminProtocol.CountItems(partition, markerPosition, startKey);
+        return sendRequest(store, request, CensusPage.class).thenCompose(page -> {
+            counter.addSubtotal(page.subtotal());
+            return page.nextKey()
+                    .map(nextKey -> countItems(store, partition, markerPosition, nextKey, counter))
+                    .orElseGet(() -> CompletableFuture.completedFuture(counter));
+        });
+    }
+
+    private CompletableFuture<Void> exportResources(
+            NodeId store, int partition, long markerPosition, long startKey, Consumer<ResourceImage> consumer) {
+        var request = new StoreAdminProtocol.ExportResources(partition, markerPosition, startKey);
+        return sendRequest(store, request, ExportPage.class).thenCompose(page -> {
+            page.images().forEach(consumer);
+            return page.nextKey()
+                    .map(nextKey -> exportResources(store, partition, markerPosition, nextKey, consumer))
+                    .orElseGet(CompletableFuture::allOf);
+        });
+    }
+
+    private <T extends Response> CompletableFuture<T> sendRequest(NodeId store, Request request, Class<T> type) {
+        var result = new CompletableFuture<T>();
+        Consumer<String> onFailure = reason -> result.completeExceptionally(new IOException(reason));
+        Consumer<Response> onResponse = response -> {
+            if (response instanceof StoreAdminProtocol.Refusal(String reason)) {
+                onFailure.accept(reason + " store=" + store);
+            } else {
+                result.complete(type.cast(response));
+            }
+        };
+        context.loop()
+                .execute(() -> callers.computeIfAbsent(
+                                store,
+                                _ -> new StoreCaller<>(context, store, StoreAdminProtocol.PROTOCOL, RESPONSE_TIMEOUT))
+                        .sendRequest(request, onResponse, onFailure));
+        return result;
+    }
+
+    /** Runs {@code operation}, which receives the number of remaining attempts, until it succeeds. */
+    private <T> CompletableFuture<T> retryOperation(int attemptCount, IntFunction<CompletableFuture<T>> operation) {
+        return runAfter(Duration.ZERO, () -> operation.apply(attemptCount))
+                .exceptionallyCompose(failure -> attemptCount == 1
+                        ? CompletableFuture.failedFuture(failure)
+                        : runAfter(POLL_INTERVAL, () -> retryOperation(attemptCount - 1, operation)));
+    }
+
+    /** Starts {@code operation} on the event loop after {@code delay}. */
+    private <T> CompletableFuture<T> runAfter(Duration delay, Supplier<CompletableFuture<T>> operation) {
+        Executor executor = task -> context.loop().execute(() -> context.loop().schedule(delay, task));
+        return CompletableFuture.supplyAsync(operation, executor).thenCompose(Function.identity());
+    }
+
+    private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {
+        return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+}

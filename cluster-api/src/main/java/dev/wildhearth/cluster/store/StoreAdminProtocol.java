@@ -1,0 +1,63 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.world.ResourceImage;
+import java.util.List;
+import java.util.Optional;
+
+/** Administration of a chunk store. Each request gets one response, in order. Scans return one page per request. */
+public final class StoreAdminProtocol {
+    public static final Protocol<Request, Response> PROTOCOL =
+            Protocol.of("store-admin", 1, Request.class, Response.class, Role.ADMIN);
+
+    private StoreAdminProtocol() {}
+
+    /** A message to the store. */
+    public sealed interface Request {}
+
+    /** Counts the items of written resources from the id value {@code startKey}. Answered by {@link CensusPage}. */
+    @Tag(1)
+    public record CountItems(int partition, long markerPosition, long startKey) implements Request {}
+
+    /** Reads written resources from the id value {@code startKey}. Answered by {@link ExportPage}. */
+    @Tag(2)
+    public record ExportResources(int partition, long markerPosition, long startKey) implements Request {}
+
+    /** Answered by {@link AuditPage}. */
+    @Tag(3)
+    public record ReadAuditTrail(int partition, AuditQuery query) implements Request {}
+
+    /** Sets the plan of all of the store's partitions, unless they have it. Answered by {@link GenerationStatus}. */
+    @Tag(4)
+    public record GenerateTerrain(GenerationPlan plan) implements Request {}
+
+    /** A message from the store. */
+    public sealed interface Response {}
+
+    /** A page of a census; {@code nextKey} is absent on the last. */
+    @Tag(1)
+    public record CensusPage(ItemCounter.Subtotal subtotal, Optional<Long> nextKey) implements Response {}
+
+    /** A page of an export; {@code nextKey} is absent on the last. */
+    @Tag(2)
+    public record ExportPage(List<ResourceImage> images, Optional<Long> nextKey) implements Response {}
+
+    /**
+     * A page of the audit trail; {@code nextQuery} is absent on the last.
+     *
+     * @param trimmedPosition retention has deleted the records up to this position
+     */
+    @Tag(3)
+    public record AuditPage(List<AuditRecord> records, long trimmedPosition, Optional<AuditQuery> nextQuery)
+            implements Response {}
+
+    /** The progress of the store's assigned partitions. Generation is suspended while {@code isDiskFull}. */
+    @Tag(4)
+    public record GenerationStatus(GenerationProgress progress, boolean isDiskFull) implements Response {}
+
+    /** The store cannot answer, although another copy may. */
+    @Tag(5)
+    public record Refusal(String reason) implements Response {}
+}

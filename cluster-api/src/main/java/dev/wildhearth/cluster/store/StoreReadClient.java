@@ -1,0 +1,258 @@
+package dev.wildhearth.cluster.store;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.cluster.store.ReadProtocol.Call;
+import dev.wildhearth.cluster.store.ReadProtocol.Result;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from chunk stores in batches. A call goes to one copy, and to the next as soon as that copy refuses it,
+ * disconnects or is slow. The first result wins, and a store that lost is avoided for a while.
+ */
+public final class StoreReadClient implements ResourceReader, MachineIndex {
+    private static final Duration SEND_INTERVAL = Duration.ofNanos(500_000);
+    private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(5);
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(15).toNanos();
+    private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(200).toNanos();
+    private static final long REFUSAL_BACKOFF_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
+    private static final int LATENCY_SMOOTHING_DIVISOR = 64;
+    private static final int HEDGE_LATENCY_MULTIPLIER = 3;
+
+    /** Limit for each partition, so that one whose copies are all down delays no other. */
+    private static final int MAX_ACTIVE_CALLS = 64;
+
+    private final EventLoop loop;
+    private final WorldSettings world;
+    private final StoreLinks<ReadProtocol.Request, ReadProtocol.Response, Store> links;
+    private final Pacer sendPacer;
+    private final Pacer hedgePacer;
+    private final Metrics.Counter hedgedCalls;
+    private final Long2ObjectLinkedOpenHashMap<PendingCall> activeCalls = new Long2ObjectLinkedOpenHashMap<>();
+    private final int[] activeCallCounts;
+    private final List<ArrayDeque<PendingCall>> queuedCalls;
+
+    private @Nullable AreaWatch areaWatch;
+    private long lastCallId;
+    private long smoothedLatencyNanos;
+
+    public StoreReadClient(NodeContext context, WorldSettings world, PartitionView partitionView) {
+        this.world = world;
+        loop = context.loop();
+        activeCallCounts = new int[world.partitionCount()];
+        queuedCalls = Stream.generate(ArrayDeque<PendingCall>::new)
+                .limit(world.partitionCount())
+                .toList();
+        sendPacer = new Pacer(loop, SEND_INTERVAL, this::sendCalls);
+        hedgePacer = new Pacer(loop, HEDGE_CHECK_INTERVAL, this::hedgeSlowCalls);
+        hedgedCalls = context.metrics().getCounter("store_client_hedged_reads_total", "Reads sent to a further copy");
+        links = new StoreLinks<>(
+                context, ReadProtocol.PROTOCOL, world.partitionCount(), partitionView, new LinkListener());
+    }
+
+    @Override
+    public void readResource(ResourceId resourceId, long minPosition, boolean includesTerrain, Callback callback) {
+        submitCall(new ReadProtocol.ReadResource(resourceId, includesTerrain), minPosition, result -> {
+            var image = (ReadProtocol.Image) result;
+            callback.onRead(image.image(), image.position());
+        });
+    }
+
+    @Override
+    public void listMachines(AreaId areaId, long minPosition, Consumer<List<Entry>> callback) {
+        submitCall(
+                new ReadProtocol.ListMachines(areaId),
+                minPosition,
+                result -> callback.accept(((ReadProtocol.Machines) result).entries()));
+    }
+
+    @Override
+    public void watchAreas(Listener listener) {
+        areaWatch = new AreaWatch(listener);
+        links.forEachStore(store -> store.connection.send(new ReadProtocol.WatchAreas()));
+    }
+
+    /** Disconnects and abandons all calls. */
+    public void close() {
+        links.close();
+        activeCalls.clear();
+    }
+
+    private void submitCall(ReadProtocol.Query query, long minPosition, Consumer<Result> callback) {
+        var pending = new PendingCall(new Call(++lastCallId, minPosition, query), query.getPartition(world), callback);
+        if (activeCallCounts[pending.partition] < MAX_ACTIVE_CALLS) {
+            activateCall(pending);
+        } else {
+            queuedCalls.get(pending.partition).add(pending);
+        }
+    }
+
+    private void activateCall(PendingCall pending) {
+        activeCallCounts[pending.partition]++;
+        activeCalls.put(pending.call.callId(), pending);
+        sendToNextStore(pending, loop.getMonotonicNanos());
+        hedgePacer.requestRun();
+    }
+
+    private void sendToNextStore(PendingCall pending, long nowNanos) {
+        Store store = links.findStore(
+                pending.partition, copy -> copy.suspectedUntilNanos <= nowNanos && pending.canSendTo(copy));
+        if (store == null) {
+            store = links.findStore(pending.partition, pending::canSendTo);
+        }
+        if (store == null) {
+            return;
+        }
+        if (!pending.awaitedStores.isEmpty()) {
+            hedgedCalls.increment();
+        }
+        pending.awaitedStores.add(store);
+        pending.lastSendNanos = nowNanos;
+        store.unsentCalls.add(pending.call);
+        sendPacer.requestRun();
+    }
+
+    private void sendCalls() {
+        links.forEachStore(store -> {
+            if (!store.unsentCalls.isEmpty()) {
+                store.connection.send(new ReadProtocol.Calls(List.copyOf(store.unsentCalls)));
+                store.unsentCalls.clear();
+            }
+        });
+    }
+
+    private void hedgeSlowCalls() {
+        long nowNanos = loop.getMonotonicNanos();
+        for (PendingCall pending : activeCalls.values()) {
+            long waitNanos = nowNanos - pending.lastSendNanos;
+            if (waitNanos >= REFUSAL_BACKOFF_NANOS) {
+                pending.refusingStores.clear();
+            }
+            if (pending.awaitedStores.isEmpty()
+                    || waitNanos >= computeHedgeDelayNanos(pending.awaitedStores.getLast(), nowNanos)) {
+                sendToNextStore(pending, nowNanos);
+            }
+        }
+        if (!activeCalls.isEmpty()) {
+            hedgePacer.requestRun();
+        }
+    }
+
+    /** The delay follows recent latency while {@code store} replies, so that hedging does not multiply an overload. */
+    private long computeHedgeDelayNanos(Store store, long nowNanos) {
+        return nowNanos - store.lastReplyNanos >= MIN_HEDGE_DELAY_NANOS
+                ? MIN_HEDGE_DELAY_NANOS
+                : Math.clamp(
+                        HEDGE_LATENCY_MULTIPLIER * smoothedLatencyNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
+    }
+
+    private void handleReply(Store store, ReadProtocol.Reply reply, long nowNanos) {
+        PendingCall pending = activeCalls.get(reply.callId());
+        if (pending == null) {
+            return;
+        }
+        if (reply.result() instanceof ReadProtocol.Unavailable) {
+            store.suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
+            pending.awaitedStores.remove(store);
+            pending.refusingStores.add(store);
+            sendToNextStore(pending, nowNanos);
+            return;
+        }
+        for (Store slowerStore : pending.awaitedStores.subList(0, pending.awaitedStores.indexOf(store))) {
+            slowerStore.suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
+        }
+        long latencyNanos = Math.min(nowNanos - pending.lastSendNanos, MAX_HEDGE_DELAY_NANOS);
+        smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / LATENCY_SMOOTHING_DIVISOR;
+        activeCalls.remove(reply.callId());
+        activeCallCounts[pending.partition]--;
+        PendingCall nextCall = queuedCalls.get(pending.partition).poll();
+        if (nextCall != null) {
+            activateCall(nextCall);
+        }
+        pending.callback.accept(reply.result());
+    }
+
+    private static final class Store {
+        final Connection<ReadProtocol.Request> connection;
+        final List<Call> unsentCalls = new ArrayList<>();
+        long lastReplyNanos;
+        long suspectedUntilNanos;
+
+        Store(Connection<ReadProtocol.Request> connection) {
+            this.connection = connection;
+        }
+    }
+
+    private static final class PendingCall {
+        final Call call;
+        final int partition;
+        final Consumer<Result> callback;
+
+        /** The stores that have the call and have not replied, in send order. */
+        final List<Store> awaitedStores = new ArrayList<>(1);
+
+        final List<Store> refusingStores = new ArrayList<>();
+        long lastSendNanos;
+
+        PendingCall(Call call, int partition, Consumer<Result> callback) {
+            this.call = call;
+            this.partition = partition;
+            this.callback = callback;
+        }
+
+        boolean canSendTo(Store store) {
+            return !awaitedStores.contains(store) && !refusingStores.contains(store);
+        }
+    }
+
+    private final class LinkListener
+            implements StoreLinks.Listener<ReadProtocol.Request, ReadProtocol.Response, Store> {
+        @Override
+        public Store onOpen(Connection<ReadProtocol.Request> connection) {
+            if (areaWatch != null) {
+                connection.send(new ReadProtocol.WatchAreas());
+            }
+            return new Store(connection);
+        }
+
+        @Override
+        public void onMessage(Store store, ReadProtocol.Response message) {
+            switch (message) {
+                case ReadProtocol.Replies(List<ReadProtocol.Reply> replies) -> {
+                    long nowNanos = loop.getMonotonicNanos();
+                    store.lastReplyNanos = nowNanos;
+                    replies.forEach(reply -> handleReply(store, reply, nowNanos));
+                }
+                case ReadProtocol.AreasChanged change ->
+                    requireNonNull(areaWatch).applyChange(change);
+            }
+        }
+
+        @Override
+        public void onClose(Store store) {
+            long nowNanos = loop.getMonotonicNanos();
+            for (PendingCall pending : activeCalls.values()) {
+                if (pending.awaitedStores.remove(store)) {
+                    sendToNextStore(pending, nowNanos);
+                }
+            }
+        }
+    }
+}

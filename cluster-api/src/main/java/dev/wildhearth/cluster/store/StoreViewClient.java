@@ -1,0 +1,177 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Subscribes at one store for each partition, and changes store when that one fails, lags or loses the partition. */
+public final class StoreViewClient implements ViewSource {
+    private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
+
+    private final WorldSettings world;
+    private final Listener listener;
+    private final List<ViewRoute> routes;
+    private final StoreLinks<ViewProtocol.Commands, ViewProtocol.Update, ViewLink> links;
+    private final Pacer sendPacer;
+    private final EventLoop.Timer healthTimer;
+    private final Metrics.Counter storeChanges;
+
+    /** The value of {@link #highestPosition} at each recent health check, oldest first. */
+    private final LongArrayList recentPositions = new LongArrayList(new long[ViewLink.FAILURE_CHECK_COUNT]);
+
+    private long highestPosition;
+
+    public StoreViewClient(NodeContext context, WorldSettings world, PartitionView partitionView, Listener listener) {
+        this.world = world;
+        this.listener = listener;
+        routes = IntStream.range(0, world.partitionCount())
+                .mapToObj(partition -> new ViewRoute(partition, listener))
+                .toList();
+        links = new StoreLinks<>(
+                context, ViewProtocol.PROTOCOL, world.partitionCount(), partitionView, new LinkListener());
+        sendPacer = new Pacer(context.loop(), SEND_INTERVAL, () -> links.forEachStore(ViewLink::sendCommands));
+        storeChanges = context.metrics()
+                .getCounter("store_client_view_moves_total", "Moves of a partition's subscriptions to another store");
+        healthTimer = context.loop().scheduleRepeating(ViewProtocol.HEARTBEAT_INTERVAL, this::checkStores);
+    }
+
+    @Override
+    public void subscribe(ResourceId resourceId, long minPosition) {
+        ViewRoute route = getRoute(resourceId);
+        if (!route.hasLink()) {
+            switchLink(route, selectLink(route));
+        }
+        route.subscribe(resourceId, minPosition);
+        sendPacer.requestRun();
+    }
+
+    @Override
+    public void unsubscribe(ResourceId resourceId) {
+        // The command is not urgent: it leaves with the next subscription or health check.
+        getRoute(resourceId).unsubscribe(resourceId);
+    }
+
+    @Override
+    public long getWatermark(ResourceId resourceId) {
+        return getRoute(resourceId).getWatermark(resourceId);
+    }
+
+    public void close() {
+        healthTimer.cancel();
+        links.close();
+    }
+
+    private ViewRoute getRoute(ResourceId resourceId) {
+        return routes.get(world.getPartition(resourceId));
+    }
+
+    private void checkStores() {
+        long expectedPosition = recentPositions.removeLong(0);
+        recentPositions.add(highestPosition);
+        links.forEachStore(link -> link.checkHealth(expectedPosition));
+        boolean hasFailedBack = false;
+        for (ViewRoute route : routes) {
+            ViewLink currentLink = links.findStore(route.getPartition(), route::isRoutedTo);
+            ViewLink bestLink = selectLink(route);
+            if (currentLink == null || bestLink == null || route.isEmpty()) {
+                route.refusingLinks.clear();
+                switchLink(route, selectLink(route));
+            } else if (!currentLink.isHealthy() && bestLink.isHealthy()) {
+                switchLink(route, bestLink);
+            } else if (!hasFailedBack && !route.isRoutedTo(bestLink) && bestLink.isStable()) {
+                hasFailedBack = true;
+                switchLink(route, bestLink);
+            } else {
+                route.refusingLinks.removeIf(link -> link.isStable() || !currentLink.isHealthy());
+            }
+        }
+        links.forEachStore(ViewLink::sendCommands);
+    }
+
+    private @Nullable ViewLink selectLink(ViewRoute route) {
+        Predicate<ViewLink> isEligible = link -> !route.refusingLinks.contains(link);
+        ViewLink healthyLink = links.findStore(route.getPartition(), isEligible.and(ViewLink::isHealthy));
+        return healthyLink != null ? healthyLink : links.findStore(route.getPartition(), isEligible);
+    }
+
+    private void switchLink(ViewRoute route, @Nullable ViewLink link) {
+        if (!route.isRoutedTo(link)) {
+            storeChanges.add(route.isEmpty() ? 0 : 1);
+            route.switchLink(link);
+            sendPacer.requestRun();
+        }
+    }
+
+    private void handleEvent(ViewLink link, ViewProtocol.Event event) {
+        switch (event) {
+            case ViewProtocol.Deltas(byte[] encoding) -> {
+                var reader = new ByteReader(encoding);
+                while (reader.hasRemaining()) {
+                    long position = reader.readLong();
+                    ResourceDelta delta = ResourceDelta.CODEC.read(reader);
+                    getRoute(delta.resourceId()).handleDelta(link, delta, position);
+                }
+            }
+            case ViewProtocol.Snapshot snapshot -> {
+                link.acknowledgeSnapshot(snapshot);
+                getRoute(snapshot.image().resourceId()).handleSnapshot(snapshot);
+            }
+            case ViewProtocol.Resumed resumed -> getRoute(resumed.resourceId()).handleResumption(resumed);
+            case ViewProtocol.PartitionUnavailable(int partition) -> {
+                ViewRoute route = routes.get(partition);
+                if (route.isRoutedTo(link)) {
+                    link.resetStability();
+                    route.refusingLinks.add(link);
+                    switchLink(route, selectLink(route));
+                }
+            }
+        }
+    }
+
+    private final class LinkListener
+            implements StoreLinks.Listener<ViewProtocol.Commands, ViewProtocol.Update, ViewLink> {
+        @Override
+        public ViewLink onOpen(Connection<ViewProtocol.Commands> connection) {
+            return new ViewLink(connection);
+        }
+
+        @Override
+        public void onMessage(ViewLink link, ViewProtocol.Update update) {
+            link.recordUpdate(update);
+            highestPosition = Math.max(highestPosition, update.minPosition());
+            for (ViewProtocol.Event event : update.events()) {
+                handleEvent(link, event);
+            }
+            long[] watermarks = update.watermarks();
+            for (int index = 0; index < watermarks.length; index += 2) {
+                routes.get((int) watermarks[index]).handleWatermark(link, watermarks[index + 1]);
+            }
+            if (watermarks.length > 0 || !update.events().isEmpty()) {
+                listener.onWatermarkAdvanced();
+            }
+        }
+
+        @Override
+        public void onClose(ViewLink link) {
+            for (ViewRoute route : routes) {
+                route.refusingLinks.remove(link);
+                if (route.isRoutedTo(link)) {
+                    switchLink(route, selectLink(route));
+                }
+            }
+        }
+    }
+}

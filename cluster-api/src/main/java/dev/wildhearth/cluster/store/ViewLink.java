@@ -1,0 +1,77 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.runtime.Connection;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A gateway's connection to one chunk store, and that store's health. */
+final class ViewLink {
+    /** A store is unhealthy if it is silent for this many checks, or behind where another was that many checks ago. */
+    static final int FAILURE_CHECK_COUNT = 3;
+
+    private static final int STABLE_CHECK_COUNT = 200;
+    private static final int MAX_COMMANDS_PER_MESSAGE = 4096;
+    private static final int ACKNOWLEDGEMENT_BYTES = ViewProtocol.SNAPSHOT_WINDOW_BYTES / 4;
+
+    private final Connection<ViewProtocol.Commands> connection;
+    private final List<ViewProtocol.Command> unsentCommands = new ArrayList<>();
+
+    private long minPosition;
+    private long unacknowledgedBytes;
+
+    /** Health is counted in checks instead of elapsed time, so that a local pause does not count against the store. */
+    private int silentCheckCount;
+
+    private int healthyCheckCount = 1;
+
+    ViewLink(Connection<ViewProtocol.Commands> connection) {
+        this.connection = connection;
+    }
+
+    void queueCommand(ViewProtocol.Command command) {
+        unsentCommands.add(command);
+        if (unsentCommands.size() >= MAX_COMMANDS_PER_MESSAGE) {
+            sendCommands();
+        }
+    }
+
+    void sendCommands() {
+        if (!unsentCommands.isEmpty()) {
+            connection.send(new ViewProtocol.Commands(List.copyOf(unsentCommands)));
+            unsentCommands.clear();
+        }
+    }
+
+    void acknowledgeSnapshot(ViewProtocol.Snapshot snapshot) {
+        unacknowledgedBytes += snapshot.getByteCount();
+        if (unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES) {
+            queueCommand(new ViewProtocol.AcknowledgeSnapshots(unacknowledgedBytes));
+            unacknowledgedBytes = 0;
+            sendCommands();
+        }
+    }
+
+    void recordUpdate(ViewProtocol.Update update) {
+        silentCheckCount = 0;
+        minPosition = update.minPosition();
+    }
+
+    void checkHealth(long expectedPosition) {
+        silentCheckCount++;
+        boolean isHealthy = silentCheckCount < FAILURE_CHECK_COUNT && minPosition >= expectedPosition;
+        healthyCheckCount = isHealthy ? Math.min(healthyCheckCount + 1, STABLE_CHECK_COUNT) : 0;
+    }
+
+    void resetStability() {
+        healthyCheckCount = Math.min(healthyCheckCount, 1);
+    }
+
+    boolean isHealthy() {
+        return healthyCheckCount > 0;
+    }
+
+    /** Returns whether the store has been healthy long enough to take partitions from healthy stores. */
+    boolean isStable() {
+        return healthyCheckCount == STABLE_CHECK_COUNT;
+    }
+}

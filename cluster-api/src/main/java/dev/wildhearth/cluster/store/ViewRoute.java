@@ -1,0 +1,155 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A gateway's subscriptions in one partition, which are all at one store. */
+final class ViewRoute {
+    private final int partition;
+    private final ViewSource.Listener listener;
+    private final Long2ObjectOpenHashMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>();
+
+    /** Stores that recently reported the partition as unavailable. */
+    final List<ViewLink> refusingLinks = new ArrayList<>();
+
+    private @Nullable ViewLink link;
+    private long lastRequestId;
+
+    /** The last watermark from {@link #link}. It holds for active subscriptions only. */
+    private long watermark;
+
+    private static final class Subscription {
+        /** Identifies the latest request, because replies to earlier ones may still arrive. */
+        long requestId;
+
+        /** Whether the latest request has been answered. Until then, deltas are ignored. */
+        boolean isActive;
+
+        /** The version of the next delta, or 0 if the listener awaits a snapshot. */
+        long nextVersion;
+
+        /** The highest position requested or delivered. No store may serve an older state. */
+        long minPosition;
+
+        long watermark;
+    }
+
+    ViewRoute(int partition, ViewSource.Listener listener) {
+        this.partition = partition;
+        this.listener = listener;
+    }
+
+    int getPartition() {
+        return partition;
+    }
+
+    boolean isRoutedTo(@Nullable ViewLink candidate) {
+        return Objects.equals(link, candidate);
+    }
+
+    boolean hasLink() {
+        return link != null;
+    }
+
+    boolean isEmpty() {
+        return subscriptions.isEmpty();
+    }
+
+    void subscribe(ResourceId resourceId, long minPosition) {
+        Subscription subscription = subscriptions.computeIfAbsent(resourceId.value(), _ -> new Subscription());
+        deactivate(subscription);
+        subscription.nextVersion = 0;
+        subscription.minPosition = Math.max(subscription.minPosition, minPosition);
+        sendRequest(resourceId, subscription);
+    }
+
+    void unsubscribe(ResourceId resourceId) {
+        if (subscriptions.remove(resourceId.value()) != null && link != null) {
+            link.queueCommand(new ViewProtocol.Unsubscribe(resourceId));
+        }
+    }
+
+    long getWatermark(ResourceId resourceId) {
+        Subscription subscription = subscriptions.get(resourceId.value());
+        return subscription == null ? 0 : computeWatermark(subscription);
+    }
+
+    /** Moves all subscriptions to {@code newLink}, which sends snapshots only of resources that have changed. */
+    void switchLink(@Nullable ViewLink newLink) {
+        if (link != null) {
+            link.queueCommand(new ViewProtocol.UnsubscribePartition(partition));
+        }
+        link = newLink;
+        subscriptions.long2ObjectEntrySet().fastForEach(entry -> {
+            deactivate(entry.getValue());
+            sendRequest(new ResourceId(entry.getLongKey()), entry.getValue());
+        });
+        watermark = 0;
+    }
+
+    void handleSnapshot(ViewProtocol.Snapshot snapshot) {
+        Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
+        if (subscription != null) {
+            subscription.nextVersion = snapshot.image().readVersion() + 1;
+            listener.onSnapshot(snapshot.image(), snapshot.position());
+        }
+    }
+
+    void handleResumption(ViewProtocol.Resumed resumed) {
+        activate(resumed.resourceId(), resumed.requestId(), resumed.position());
+    }
+
+    void handleDelta(ViewLink source, ResourceDelta delta, long position) {
+        Subscription subscription = subscriptions.get(delta.resourceId().value());
+        if (subscription == null || !subscription.isActive || !isRoutedTo(source)) {
+            return;
+        }
+        if (delta.version() != subscription.nextVersion) {
+            throw new IllegalStateException("delta is not the next version: resourceId=%s version=%d nextVersion=%d"
+                    .formatted(delta.resourceId(), delta.version(), subscription.nextVersion));
+        }
+        subscription.nextVersion++;
+        subscription.minPosition = position;
+        listener.onDelta(delta, position);
+    }
+
+    void handleWatermark(ViewLink source, long position) {
+        if (isRoutedTo(source)) {
+            watermark = position;
+        }
+    }
+
+    private @Nullable Subscription activate(ResourceId resourceId, long requestId, long position) {
+        Subscription subscription = subscriptions.get(resourceId.value());
+        if (subscription == null || subscription.requestId != requestId) {
+            return null;
+        }
+        subscription.isActive = true;
+        subscription.minPosition = position;
+        subscription.watermark = position;
+        return subscription;
+    }
+
+    private void deactivate(Subscription subscription) {
+        subscription.watermark = computeWatermark(subscription);
+        subscription.minPosition = Math.max(subscription.minPosition, subscription.watermark);
+        subscription.isActive = false;
+    }
+
+    private long computeWatermark(Subscription subscription) {
+        return subscription.isActive ? Math.max(subscription.watermark, watermark) : subscription.watermark;
+    }
+
+    private void sendRequest(ResourceId resourceId, Subscription subscription) {
+        subscription.requestId = ++lastRequestId;
+        if (link != null) {
+            link.queueCommand(new ViewProtocol.Subscribe(
+                    resourceId, subscription.requestId, subscription.minPosition, subscription.nextVersion));
+        }
+    }
+}
