@@ -83,6 +83,10 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return state.length == 0 ? 0 : new ByteReader(state).readLong();
     }
 
+    public long getByteCount() {
+        return (long) state.length + terrain.length + customData.length;
+    }
+
     /** Decodes a new mutable copy. */
     public Resource toResource() {
         Resource resource = Resource.createInitial(resourceId);

@@ -20,7 +20,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -196,7 +195,7 @@ public final class StoreAdminClient {
     /** Starts {@code operation} on the event loop after {@code delay}. */
     private <T> CompletableFuture<T> runAfter(Duration delay, Supplier<CompletableFuture<T>> operation) {
         Executor executor = task -> context.loop().execute(() -> context.loop().schedule(delay, task));
-        return CompletableFuture.supplyAsync(operation, executor).thenCompose(Function.identity());
+        return CompletableFuture.completedFuture(operation).thenComposeAsync(Supplier::get, executor);
     }
 
     private static <T> CompletableFuture<List<T>> joinAll(List<CompletableFuture<T>> futures) {

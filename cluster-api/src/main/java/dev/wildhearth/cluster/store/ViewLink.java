@@ -43,7 +43,7 @@ final class ViewLink {
     }
 
     void acknowledgeSnapshot(ViewProtocol.Snapshot snapshot) {
-        unacknowledgedBytes += snapshot.getByteCount();
+        unacknowledgedBytes += snapshot.image().getByteCount();
         if (unacknowledgedBytes >= ACKNOWLEDGEMENT_BYTES) {
             queueCommand(new ViewProtocol.AcknowledgeSnapshots(unacknowledgedBytes));
             unacknowledgedBytes = 0;

@@ -47,7 +47,7 @@ public final class ViewProtocol {
     @Tag(3)
     public record UnsubscribePartition(int partition) implements Command {}
 
-    /** Returns the {@link Snapshot#getByteCount} of received snapshots to the window. */
+    /** Returns the {@link ResourceImage#getByteCount} of received snapshots to the window. */
     @Tag(4)
     public record AcknowledgeSnapshots(long byteCount) implements Command {}
 
@@ -64,11 +64,7 @@ public final class ViewProtocol {
 
     /** Starts a subscription with the resource's contents. */
     @Tag(1)
-    public record Snapshot(long requestId, ResourceImage image, long position) implements Event {
-        public long getByteCount() {
-            return (long) image.state().length + image.terrain().length + image.customData().length;
-        }
-    }
+    public record Snapshot(long requestId, ResourceImage image, long position) implements Event {}
 
     /** Starts a subscription whose subscriber already has the version at {@code position}. */
     @Tag(2)

@@ -1,0 +1,121 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.cluster.store.GenerationProgress;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.Refusal;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.Response;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/** Answers {@link StoreAdminProtocol} requests. */
+final class AdminService {
+    private static final Duration POSITION_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int MAX_DEADLINE_COUNT = 64;
+
+    private final StoreContext context;
+    private final SnapshotRegistry snapshots;
+    private final GenerationScheduler generation;
+    private final SequencedMap<Long, Long> deadlinesByPosition = new LinkedHashMap<>();
+
+    AdminService(StoreContext context, SnapshotRegistry snapshots, GenerationScheduler generation) {
+        this.context = context;
+        this.snapshots = snapshots;
+        this.generation = generation;
+    }
+
+    void handleRequest(StoreAdminProtocol.Request request, Consumer<Response> responder) {
+        switch (request) {
+            case StoreAdminProtocol.CountItems(int index, long position, long startKey) ->
+                scanMarker(index, position, rows -> new PartitionScanner(rows, index).countItems(startKey), responder);
+            case StoreAdminProtocol.ExportResources(int index, long position, long startKey) ->
+                scanMarker(
+                        index,
+                        position,
+                        rows -> new PartitionScanner(rows, index).exportResources(startKey),
+                        responder);
+            case StoreAdminProtocol.ReadAuditTrail(int index, AuditQuery query) -> {
+                long minPosition = query.endPosition() == AuditQuery.LATEST_POSITION ? 0 : query.endPosition();
+                awaitPosition(index, minPosition, responder, partition -> readAuditTrail(partition, query, responder));
+            }
+            case StoreAdminProtocol.GenerateTerrain(GenerationPlan plan) -> responder.accept(generateTerrain(plan));
+        }
+    }
+
+    private void scanMarker(
+            int index, long position, SnapshotRegistry.Scan<Response> scan, Consumer<Response> responder) {
+        String reason = "marker is unknown or has expired: partition=%d position=%d".formatted(index, position);
+        awaitPosition(
+                index,
+                position,
+                responder,
+                partition -> snapshots.scanSnapshot(
+                        partition,
+                        SnapshotRegistry.Kind.MARKER,
+                        position,
+                        scan,
+                        page -> responder.accept(page.orElse(new Refusal(reason)))));
+    }
+
+    private void readAuditTrail(Partition partition, AuditQuery query, Consumer<Response> responder) {
+        AuditQuery boundedQuery =
+                query.withPositions(query.afterPosition(), Math.min(query.endPosition(), partition.getPosition()));
+        SnapshotRegistry.Scan<Response> scan =
+                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery);
+        long position = snapshots.captureAtLeast(partition, boundedQuery.endPosition());
+        snapshots.scanSnapshot(
+                partition,
+                SnapshotRegistry.Kind.SCAN,
+                position,
+                scan,
+                page -> responder.accept(page.orElse(createNotServedRefusal(partition.index))));
+    }
+
+    private Response generateTerrain(GenerationPlan plan) {
+        GenerationProgress progress = GenerationProgress.ZERO;
+        for (int index = 0; index < context.world().partitionCount(); index++) {
+            Partition partition = context.partitions().findServed(index);
+            if (partition != null) {
+                generation.setPlan(partition, plan);
+                GenerationState state = partition.generation;
+                progress = progress.add(
+                        new GenerationProgress(state.isComplete() ? 1 : 0, 1, state.chunkCount(), state.byteCount()));
+            } else if (context.isAssigned(index, context.node().nodeId())) {
+                progress = progress.add(new GenerationProgress(0, 1, 0, 0));
+            }
+        }
+        return new StoreAdminProtocol.GenerationStatus(progress, generation.isDiskFull());
+    }
+
+    /** Passes the partition to {@code action} once it has applied {@code position}, or refuses the request. */
+    private void awaitPosition(int index, long position, Consumer<Response> responder, Consumer<Partition> action) {
+        Partition partition = context.partitions().findServed(index);
+        if (partition == null) {
+            responder.accept(createNotServedRefusal(index));
+        } else if (partition.getPosition() >= position) {
+            action.accept(partition);
+        } else if (hasWaitExpired(position)) {
+            responder.accept(new Refusal("position is not applied: partition=%d position=%d appliedPosition=%d"
+                    .formatted(index, position, partition.getPosition())));
+        } else {
+            context.getLoop().schedule(POLL_INTERVAL, () -> awaitPosition(index, position, responder, action));
+        }
+    }
+
+    /** Requests for one position share a deadline, so that a lagging store delays a census once, not per partition. */
+    private boolean hasWaitExpired(long position) {
+        long nowNanos = context.getLoop().getMonotonicNanos();
+        if (deadlinesByPosition.size() > MAX_DEADLINE_COUNT) {
+            deadlinesByPosition.pollFirstEntry();
+        }
+        return nowNanos >= deadlinesByPosition.computeIfAbsent(position, _ -> nowNanos + POSITION_TIMEOUT.toNanos());
+    }
+
+    private static Response createNotServedRefusal(int partition) {
+        return new Refusal("partition is not served: partition=" + partition);
+    }
+}

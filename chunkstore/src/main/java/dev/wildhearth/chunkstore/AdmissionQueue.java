@@ -1,0 +1,59 @@
+package dev.wildhearth.chunkstore;
+
+import java.util.LinkedHashSet;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+
+/** Starts one connection's requests at the rate at which the connection takes their results, which bounds its memory. */
+final class AdmissionQueue<T> {
+    private final LinkedHashSet<T> urgentRequests = new LinkedHashSet<>();
+    private final LinkedHashSet<T> otherRequests = new LinkedHashSet<>();
+    private final int maxActiveCount;
+    private final BooleanSupplier hasCapacity;
+    private final Consumer<T> starter;
+
+    private int activeCount;
+    private boolean isStarting;
+
+    /** Each request passed to {@code starter} needs one call of {@link #finishRequest}, at once or later. */
+    AdmissionQueue(int maxActiveCount, BooleanSupplier hasCapacity, Consumer<T> starter) {
+        this.maxActiveCount = maxActiveCount;
+        this.hasCapacity = hasCapacity;
+        this.starter = starter;
+    }
+
+    /** An urgent request starts first, and may exceed {@code maxActiveCount} by a factor of two. */
+    void addRequest(T request, boolean isUrgent) {
+        (isUrgent ? urgentRequests : otherRequests).add(request);
+        startRequests();
+    }
+
+    /** Removes {@code request} unless it has started. */
+    void removeRequest(T request) {
+        urgentRequests.remove(request);
+        otherRequests.remove(request);
+    }
+
+    void finishRequest() {
+        activeCount--;
+        startRequests();
+    }
+
+    void startRequests() {
+        if (isStarting) {
+            return;
+        }
+        isStarting = true;
+        while (hasStartableRequest() && hasCapacity.getAsBoolean()) {
+            activeCount++;
+            starter.accept((urgentRequests.isEmpty() ? otherRequests : urgentRequests).removeFirst());
+        }
+        isStarting = false;
+    }
+
+    private boolean hasStartableRequest() {
+        return urgentRequests.isEmpty()
+                ? !otherRequests.isEmpty() && activeCount < maxActiveCount
+                : activeCount < 2 * maxActiveCount;
+    }
+}

@@ -1,0 +1,82 @@
+package dev.wildhearth.chunkstore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.Terrain;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+
+/** Merges a chunk's block changes into its terrain once they make its state expensive to flush and send. */
+final class BlockCompactor {
+    /** Compaction recompresses sections on the event loop, so it handles one chunk per interval. */
+    private static final Duration INTERVAL = Duration.ofMillis(5);
+
+    /** A chunk that finds the queue full is considered again at its next change. */
+    private static final int MAX_QUEUED_CHUNKS = 1024;
+
+    private final StoreContext context;
+    private final ResourceLoader loader;
+    private final Checkpointer checkpointer;
+    private final Pacer pacer;
+    private final Metrics.Counter compactions;
+
+    /** The first element is being compacted, or is about to be. */
+    private final LinkedHashSet<ResourceId> queuedChunks = new LinkedHashSet<>();
+
+    BlockCompactor(StoreContext context, ResourceLoader loader, Checkpointer checkpointer) {
+        this.context = context;
+        this.loader = loader;
+        this.checkpointer = checkpointer;
+        pacer = new Pacer(context.getLoop(), INTERVAL, this::loadNextChunk);
+        compactions = context.getMetrics().getCounter("store_block_compactions_total", "Rewrites of a chunk's terrain");
+    }
+
+    void checkChunk(Chunk chunk) {
+        if (needsCompaction(chunk)
+                && queuedChunks.size() < MAX_QUEUED_CHUNKS
+                && queuedChunks.add(chunk.getId())
+                && queuedChunks.size() == 1) {
+            pacer.requestRun();
+        }
+    }
+
+    private boolean needsCompaction(Chunk chunk) {
+        return chunk.getBlockChangeCount() >= context.settings().compactionBlockCount();
+    }
+
+    private void loadNextChunk() {
+        ResourceId chunkId = queuedChunks.getFirst();
+        Partition partition = context.partitions().findOpen(context.world().getPartition(chunkId));
+        if (partition == null) {
+            finishChunk();
+            return;
+        }
+        loader.loadForViewer(partition, chunkId, true, (entry, _) -> {
+            if (!partition.isClosed() && entry.resource instanceof Chunk chunk && needsCompaction(chunk)) {
+                compactChunk(entry, chunk);
+            }
+            finishChunk();
+        });
+    }
+
+    private void compactChunk(CacheEntry entry, Chunk chunk) {
+        checkpointer.prepareChange(entry);
+        chunk.setTerrain(Terrain.wrap(requireNonNull(entry.terrain)));
+        chunk.compactBlocks();
+        entry.terrain = chunk.getTerrain().getEncoding();
+        entry.dirtyParts |= CacheEntry.TERRAIN;
+        chunk.setTerrain(null);
+        compactions.increment();
+    }
+
+    private void finishChunk() {
+        queuedChunks.removeFirst();
+        if (!queuedChunks.isEmpty()) {
+            pacer.requestRun();
+        }
+    }
+}

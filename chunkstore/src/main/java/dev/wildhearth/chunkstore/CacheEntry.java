@@ -1,0 +1,69 @@
+package dev.wildhearth.chunkstore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import org.jspecify.annotations.Nullable;
+
+/** A resource in the {@link ResourceCache}. A part that is not loaded has no unflushed change. */
+final class CacheEntry {
+    /** Bits of {@link #dirtyParts}. */
+    static final int STATE = 1;
+
+    static final int CUSTOM_DATA = 2;
+    static final int TERRAIN = 4;
+    static final int MACHINES = 8;
+
+    private static final int OVERHEAD_BYTES = 160;
+    private static final byte[] ABSENT = new byte[0];
+
+    final Partition partition;
+    final ResourceId id;
+
+    /** The state and custom data, once loaded. A chunk's terrain is held apart, and stays encoded. */
+    @Nullable
+    Resource resource;
+
+    byte @Nullable [] terrain;
+
+    /** The parts that changed since they were last encoded for a checkpoint. */
+    int dirtyParts;
+
+    /** The checkpoint that needs the present contents, and must encode them before they change. */
+    @Nullable
+    Checkpoint pendingCheckpoint;
+
+    /** Loads, queued deltas and unflushed changes each pin the entry, which prevents its eviction. */
+    int pinCount;
+
+    long accountedBytes;
+    boolean isAwaitedByFeed;
+
+    /** Whether the entry stays once unpinned. Unedited chunks that were only viewed are left to the page cache. */
+    boolean isRetained;
+
+    CacheEntry(Partition partition, ResourceId id) {
+        this.partition = partition;
+        this.id = id;
+    }
+
+    Resource getResource() {
+        return requireNonNull(resource);
+    }
+
+    long estimateHeapBytes() {
+        return OVERHEAD_BYTES
+                + (resource == null ? 0 : resource.estimateHeapBytes())
+                + (terrain == null ? 0 : terrain.length);
+    }
+
+    ResourceImage encodeImage(boolean includesTerrain, boolean includesCustomData) {
+        return new ResourceImage(
+                id,
+                getResource().getVersion() == 0 ? ABSENT : ResourceImage.encodeState(getResource()),
+                includesTerrain ? requireNonNull(terrain) : ABSENT,
+                includesCustomData ? ResourceImage.encodeCustomData(getResource()) : ABSENT);
+    }
+}

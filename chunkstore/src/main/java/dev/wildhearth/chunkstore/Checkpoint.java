@@ -1,0 +1,89 @@
+package dev.wildhearth.chunkstore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceImage;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The changes that bring a partition's rows to {@link #position}. Creating one encodes no resource: each is encoded
+ * later, or just before it changes again, so the feed never waits for a whole checkpoint.
+ */
+final class Checkpoint {
+    final Partition partition;
+    final long position;
+    final List<RowChange> changes = new ArrayList<>();
+
+    /** Each holds one pin until the checkpoint is durable. */
+    final List<CacheEntry> entries;
+
+    /** The memory that this checkpoint pins. */
+    final long heapBytes;
+
+    /** If present, receives a database snapshot in which the partition is at exactly {@link #position}. */
+    final @Nullable Consumer<RowStore.Snapshot> snapshotConsumer;
+
+    private int nextEntryIndex;
+    private long encodedBytes;
+
+    Checkpoint(
+            StoreContext context,
+            Partition partition,
+            long heapBytes,
+            @Nullable Consumer<RowStore.Snapshot> snapshotConsumer) {
+        this.partition = partition;
+        this.heapBytes = heapBytes;
+        this.snapshotConsumer = snapshotConsumer;
+        position = partition.getPosition();
+        partition.checkpointPosition = position;
+        entries = List.copyOf(partition.dirtyEntries);
+        partition.dirtyEntries.clear();
+        entries.forEach(entry -> entry.pendingCheckpoint = this);
+        AuditTrail.Summary audit = partition.auditTrail.drainChanges(
+                changes, context.settings(), context.getLoop().getWallClockMillis());
+        changes.add(new PartitionHeader(position, audit).toChange(partition.index));
+    }
+
+    boolean isEncoded() {
+        return nextEntryIndex == entries.size();
+    }
+
+    /** Returns the number of bytes encoded. */
+    long encodeNextEntry() {
+        long startBytes = encodedBytes;
+        CacheEntry entry = entries.get(nextEntryIndex++);
+        if (equals(entry.pendingCheckpoint)) {
+            encodeEntry(entry);
+        }
+        return encodedBytes - startBytes;
+    }
+
+    void encodeEntry(CacheEntry entry) {
+        Resource resource = entry.getResource();
+        addRow(Table.STATE, entry, ResourceImage.encodeState(resource));
+        if ((entry.dirtyParts & CacheEntry.CUSTOM_DATA) != 0) {
+            addRow(Table.CUSTOM_DATA, entry, ResourceImage.encodeCustomData(resource));
+        }
+        if ((entry.dirtyParts & CacheEntry.TERRAIN) != 0) {
+            addRow(Table.EDITED_TERRAIN, entry, requireNonNull(entry.terrain));
+        }
+        if ((entry.dirtyParts & CacheEntry.MACHINES) != 0) {
+            addRow(Table.MACHINES, entry, PartitionMachines.encodeRow((Chunk) resource));
+        }
+        entry.dirtyParts = 0;
+        entry.pendingCheckpoint = null;
+    }
+
+    private void addRow(Table table, CacheEntry entry, byte[] value) {
+        changes.add(new RowChange.Put(table, partition.index, entry.id.value(), value));
+        encodedBytes += value.length;
+    }
+}

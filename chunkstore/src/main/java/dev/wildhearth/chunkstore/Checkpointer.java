@@ -1,0 +1,212 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.runtime.Disk;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.Pacer;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Writes changed resources back to the database, one {@link Checkpoint} for each partition and flush interval. */
+final class Checkpointer implements PartitionTable.Listener {
+    /** Partitions are flushed in this many groups, spread over the flush interval. */
+    private static final int GROUP_COUNT = 12;
+
+    private static final Duration SLICE_INTERVAL = Duration.ofMillis(2);
+    private static final int SLICE_ENTRY_COUNT = 512;
+    private static final int SLICE_BYTES = 512 << 10;
+    private static final String PROBE_FILE = "write-probe";
+
+    private final StoreContext context;
+    private final ResourceCache cache;
+    private final Pacer slicePacer;
+    private final Metrics.Counter writtenBytes;
+    private final ArrayDeque<Checkpoint> encodingQueue = new ArrayDeque<>();
+    private final ArrayDeque<Checkpoint> writeQueue = new ArrayDeque<>();
+
+    /** By partition: the memory pinned by changes that belong to no checkpoint yet. */
+    private final long[] dirtyBytes;
+
+    private Consumer<Partition> flushListener = _ -> {};
+    private long totalDirtyBytes;
+    private long checkpointBytes;
+    private int nextGroup;
+    private boolean isWriting;
+
+    Checkpointer(StoreContext context, ResourceCache cache) {
+        this.context = context;
+        this.cache = cache;
+        dirtyBytes = new long[context.world().partitionCount()];
+        slicePacer = new Pacer(context.getLoop(), SLICE_INTERVAL, this::encodeSlice);
+        writtenBytes = context.getMetrics().getCounter("store_written_bytes_total", "Bytes of flushed rows");
+        Duration flushInterval = Duration.ofMillis(context.settings().flushIntervalMillis());
+        context.getLoop().scheduleRepeating(flushInterval.dividedBy(GROUP_COUNT), this::flushNextGroup);
+        context.partitions().addListener(this);
+    }
+
+    /** {@code listener} runs after each checkpoint, also one that was abandoned because its partition closed. */
+    void setFlushListener(Consumer<Partition> listener) {
+        flushListener = listener;
+    }
+
+    /** Must precede every change to {@code entry}. The caller then adds any part besides the state to its dirty parts. */
+    void prepareChange(CacheEntry entry) {
+        if (entry.pendingCheckpoint != null) {
+            entry.pendingCheckpoint.encodeEntry(entry);
+        }
+        if (entry.dirtyParts == 0) {
+            entry.dirtyParts = CacheEntry.STATE;
+            entry.isRetained = true;
+            entry.pinCount++;
+            entry.partition.dirtyEntries.add(entry);
+            addDirtyBytes(entry.partition, entry.estimateHeapBytes());
+        }
+    }
+
+    void addDirtyBytes(Partition partition, long byteCount) {
+        dirtyBytes[partition.index] += byteCount;
+        totalDirtyBytes += byteCount;
+        if (needsEarlyFlush()) {
+            slicePacer.requestRun();
+        }
+    }
+
+    /** Returns the memory that cannot be freed until a flush completes. */
+    long getUnflushedBytes() {
+        return totalDirtyBytes + checkpointBytes;
+    }
+
+    /** Flushes {@code partition} at its present position. {@code snapshotConsumer} is not called after a reset. */
+    void startCheckpoint(Partition partition, @Nullable Consumer<RowStore.Snapshot> snapshotConsumer) {
+        var checkpoint = new Checkpoint(context, partition, dirtyBytes[partition.index], snapshotConsumer);
+        checkpointBytes += checkpoint.heapBytes;
+        clearDirtyBytes(partition);
+        encodingQueue.add(checkpoint);
+        slicePacer.requestRun();
+    }
+
+    @Override
+    public void onClosed(Partition partition) {
+        clearDirtyBytes(partition);
+        partition.dirtyEntries.clear();
+    }
+
+    private void clearDirtyBytes(Partition partition) {
+        totalDirtyBytes -= dirtyBytes[partition.index];
+        dirtyBytes[partition.index] = 0;
+    }
+
+    private boolean needsEarlyFlush() {
+        return totalDirtyBytes > context.settings().cacheBytes() / 2;
+    }
+
+    private void flushNextGroup() {
+        nextGroup = (nextGroup + 1) % GROUP_COUNT;
+        List<Partition> partitions = context.partitions().getAll();
+        if (nextGroup == 0) {
+            List<AuditTrail> trails =
+                    partitions.stream().map(partition -> partition.auditTrail).toList();
+            AuditTrail.enforceRetention(
+                    trails, context.settings(), context.getLoop().getWallClockMillis());
+        }
+        for (Partition partition : partitions) {
+            // Waiting for the previous checkpoint bounds the queues while the disk is slow or full.
+            if (partition.index % GROUP_COUNT == nextGroup
+                    && partition.flushedPosition == partition.checkpointPosition
+                    && (partition.getPosition() > partition.flushedPosition
+                            || partition.auditTrail.hasUnflushedChanges())) {
+                startCheckpoint(partition, null);
+            }
+        }
+    }
+
+    private void encodeSlice() {
+        if (needsEarlyFlush()) {
+            flushNextGroup();
+        }
+        long byteCount = 0;
+        for (int step = 0; step < SLICE_ENTRY_COUNT && byteCount < SLICE_BYTES && !encodingQueue.isEmpty(); step++) {
+            if (encodingQueue.element().isEncoded()) {
+                writeQueue.add(encodingQueue.remove());
+            } else {
+                byteCount += encodingQueue.element().encodeNextEntry();
+            }
+        }
+        if (!encodingQueue.isEmpty()) {
+            slicePacer.requestRun();
+        }
+        if (encodingQueue.isEmpty() || checkpointBytes > context.settings().cacheBytes() / 8) {
+            startWrite();
+        }
+    }
+
+    /** Writes the queued checkpoints together, but only one of each partition, because a snapshot may follow it. */
+    private void startWrite() {
+        if (isWriting || writeQueue.isEmpty()) {
+            return;
+        }
+        isWriting = true;
+        var checkpoints = new ArrayList<Checkpoint>();
+        var partitions = new IntOpenHashSet();
+        while (!writeQueue.isEmpty() && partitions.add(writeQueue.element().partition.index)) {
+            checkpoints.add(writeQueue.remove());
+        }
+        // The rows of a closed partition may already have been deleted or replaced.
+        List<Checkpoint> openCheckpoints = checkpoints.stream()
+                .filter(checkpoint -> !checkpoint.partition.isClosed())
+                .toList();
+        context.storage().submitWrite(rows -> writeCheckpoints(rows, openCheckpoints), deliveries -> {
+            isWriting = false;
+            checkpoints.forEach(checkpoint -> finishCheckpoint(checkpoint, deliveries.isPresent()));
+            deliveries.orElse(List.of()).forEach(Runnable::run);
+            startWrite();
+        });
+    }
+
+    /** Runs on the writing thread. Returns the tasks that pass snapshots to their consumers. */
+    private List<Runnable> writeCheckpoints(RowStore rows, List<Checkpoint> checkpoints) throws IOException {
+        probeDisk();
+        List<RowChange> changes = checkpoints.stream()
+                .flatMap(checkpoint -> checkpoint.changes.stream())
+                .toList();
+        rows.writeChanges(changes);
+        writtenBytes.add(changes.stream()
+                .mapToLong(change -> change instanceof RowChange.Put put ? put.value().length : 0)
+                .sum());
+        var deliveries = new ArrayList<Runnable>();
+        for (Checkpoint checkpoint : checkpoints) {
+            Consumer<RowStore.Snapshot> consumer = checkpoint.snapshotConsumer;
+            if (consumer != null) {
+                RowStore.Snapshot snapshot = rows.createSnapshot();
+                deliveries.add(() -> consumer.accept(snapshot));
+            }
+        }
+        return deliveries;
+    }
+
+    /** The database bypasses {@link Disk}, so this write is what subjects a flush to that disk's delays and errors. */
+    private void probeDisk() throws IOException {
+        try (Disk.File file = context.node().disk().openFile(PROBE_FILE)) {
+            file.truncate(0);
+            file.write(0, ByteBuffer.allocate(1));
+            file.sync();
+        }
+    }
+
+    private void finishCheckpoint(Checkpoint checkpoint, boolean isDurable) {
+        checkpoint.entries.forEach(cache::unpinEntry);
+        checkpointBytes -= checkpoint.heapBytes;
+        if (isDurable) {
+            checkpoint.partition.flushedPosition = checkpoint.position;
+        }
+        flushListener.accept(checkpoint.partition);
+    }
+}

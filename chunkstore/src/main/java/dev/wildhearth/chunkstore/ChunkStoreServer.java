@@ -1,0 +1,162 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.CorruptionException;
+import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.cluster.log.RecordFeed;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A chunk store: it applies the commit log's records to its partitions, and serves them to workers, gateways, peers and
+ * administrators. The commit log is its write-ahead log, so it may stop at any time without flushing.
+ */
+public final class ChunkStoreServer implements Server {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStoreServer.class);
+    private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
+    private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(10);
+
+    private final StoreContext context;
+    private final ResourceCache cache;
+    private final ResourceLoader loader;
+    private final Checkpointer checkpointer;
+    private final ViewService views;
+    private final FeedFollower follower;
+    private final PartitionManager manager;
+
+    private boolean wasServing;
+    private boolean isStopping;
+
+    /**
+     * Reads the partitions' headers from {@code rows}, which blocks, and starts serving.
+     *
+     * @throws IllegalStateException if {@code rows} holds another world or format
+     */
+    public ChunkStoreServer(
+            NodeContext node,
+            WorldSettings world,
+            ChunkStoreSettings settings,
+            RowStore rows,
+            PartitionView partitionView,
+            Function<RecordFeed.Listener, RecordFeed> feedFactory)
+            throws IOException {
+        List<Partition> storedPartitions = readPartitions(rows, world);
+        context = new StoreContext(
+                node,
+                world,
+                settings,
+                partitionView,
+                new Storage(node, world, rows),
+                new PartitionTable(world.partitionCount()));
+        cache = new ResourceCache(settings.cacheBytes());
+        loader = new ResourceLoader(context, cache);
+        checkpointer = new Checkpointer(context, cache);
+        views = new ViewService(context, cache, loader);
+        var snapshots = new SnapshotRegistry(context, checkpointer);
+        var compactor = new BlockCompactor(context, loader, checkpointer);
+        var applier =
+                new RecordApplier(node.metrics(), checkpointer, compactor, views, new ReadService(context, loader));
+        follower = new FeedFollower(context, cache, loader, checkpointer, applier, snapshots, feedFactory);
+        var generation = new GenerationScheduler(context);
+        var peerClient = new PeerClient(context);
+        manager = new PartitionManager(context, follower, peerClient, generation);
+        storedPartitions.forEach(manager::openPartition);
+
+        var admin = new AdminService(context, snapshots, generation);
+        SequentialSession.listen(
+                node, StoreAdminProtocol.PROTOCOL, (_, request, responder) -> admin.handleRequest(request, responder));
+        SequentialSession.listen(node, PeerProtocol.PROTOCOL, new PeerService(context, snapshots)::handleRequest);
+        node.loop()
+                .scheduleRepeating(REMOVAL_CHECK_INTERVAL, new PartitionRemover(context, peerClient)::checkPartitions);
+        node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
+        node.loop().execute(this::reportStatus);
+    }
+
+    /** Starts a store on the RocksDB database in {@code directory}, with default settings. */
+    public static ChunkStoreServer open(
+            NodeContext node,
+            WorldSettings world,
+            Path directory,
+            PartitionView partitionView,
+            Function<RecordFeed.Listener, RecordFeed> feedFactory)
+            throws IOException {
+        var settings = ChunkStoreSettings.detectDefaults(Files.createDirectories(directory));
+        var rows = new RocksRowStore(directory, settings.databaseMemoryBytes());
+        return new ChunkStoreServer(node, world, settings, rows, partitionView, feedFactory);
+    }
+
+    @Override
+    public State getState() {
+        if (isStopping) {
+            return State.STOPPING;
+        }
+        return context.isAssignmentKnown() && manager.countUnservedPartitions() == 0 ? State.SERVING : State.RECOVERING;
+    }
+
+    @Override
+    public void stop(Runnable onStopped) {
+        isStopping = true;
+        manager.stop();
+        context.storage().close(onStopped);
+    }
+
+    private static List<Partition> readPartitions(RowStore rows, WorldSettings world) throws IOException {
+        try {
+            StoreIdentity.verifyIdentity(rows, world);
+            var partitions = new ArrayList<Partition>();
+            for (int index = 0; index < world.partitionCount(); index++) {
+                Partition.readFrom(rows, index).ifPresent(partitions::add);
+            }
+            return partitions;
+        } catch (CorruptionException e) {
+            LOGGER.error("The database is corrupt at start-up; replacing it with copies from peers", e);
+            rows.resetDatabase();
+            return List.of();
+        }
+    }
+
+    private void reportStatus() {
+        List<Partition> partitions = context.partitions().getAll();
+        partitions.forEach(follower::reportFlush);
+        boolean isServing = getState() == State.SERVING;
+        if (isServing && !wasServing) {
+            context.storage().submitCommand(RowStore::deleteQuarantine, () -> {});
+        }
+        wasServing = isServing;
+        setGauge("store_cache_bytes", "Estimated heap of cached resources", cache.getByteCount());
+        setGauge("store_unflushed_bytes", "Estimated heap of unflushed changes", checkpointer.getUnflushedBytes());
+        setGauge("store_subscriptions", "Active subscriptions of gateways", views.getSubscriptionCount());
+        setGauge(
+                "store_unserved_partitions",
+                "Assigned partitions that are not served; all until the assignment is known",
+                context.isAssignmentKnown()
+                        ? manager.countUnservedPartitions()
+                        : context.world().partitionCount());
+        setGauge(
+                "store_distinct_chunks_read_estimate",
+                "Estimate (1.6% standard error) of distinct chunks read from the database since the start",
+                loader.estimateDistinctChunkCount());
+        setGauge(
+                "store_generated_chunks",
+                "Chunks whose generated terrain is stored",
+                partitions.stream()
+                        .mapToLong(partition -> partition.generation.chunkCount())
+                        .sum());
+    }
+
+    private void setGauge(String name, String help, long value) {
+        context.getMetrics().getGauge(name, help).set(value);
+    }
+}

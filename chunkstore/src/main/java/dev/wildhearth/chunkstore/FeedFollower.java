@@ -1,0 +1,221 @@
+package dev.wildhearth.chunkstore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.log.RecordFeed;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.world.ResourceDelta;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Processes each partition's feed events in order. A record waits until its resources are in the cache; their loads
+ * start as it arrives, so the misses of queued records overlap.
+ */
+final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener {
+    /** A copy is caught up once it reaches a position that was the end of the log at most this long ago. */
+    private static final long CATCH_UP_NANOS = Duration.ofMillis(250).toNanos();
+
+    /** The assumed memory of a queued delta and the resource that it pins. */
+    private static final int QUEUED_DELTA_BYTES = 1024;
+
+    /** A record or a marker. */
+    private static final class Event {
+        final AuditRecord record;
+        final boolean isMarker;
+        final List<RecordApplier.Step> steps = new ArrayList<>();
+
+        /** The highest watermark that arrived before the next event. */
+        long watermark;
+
+        int loadedStepCount;
+
+        Event(AuditRecord record, boolean isMarker) {
+            this.record = record;
+            this.isMarker = isMarker;
+        }
+
+        boolean isLoaded() {
+            while (loadedStepCount < steps.size() && steps.get(loadedStepCount).entry().resource != null) {
+                loadedStepCount++;
+            }
+            return loadedStepCount == steps.size();
+        }
+
+        long estimateHeapBytes() {
+            return 2L * record.deltas().length + (long) QUEUED_DELTA_BYTES * steps.size();
+        }
+    }
+
+    private static final class Cursor {
+        final Partition partition;
+        final ArrayDeque<Event> events = new ArrayDeque<>();
+        long catchUpPosition = -1;
+        long catchUpStartNanos;
+
+        Cursor(Partition partition) {
+            this.partition = partition;
+        }
+    }
+
+    private final StoreContext context;
+    private final ResourceCache cache;
+    private final ResourceLoader loader;
+    private final Checkpointer checkpointer;
+    private final RecordApplier applier;
+    private final SnapshotRegistry snapshots;
+    private final @Nullable Cursor[] cursors;
+    private final RecordFeed feed;
+
+    private long queuedBytes;
+    private boolean isPaused;
+
+    FeedFollower(
+            StoreContext context,
+            ResourceCache cache,
+            ResourceLoader loader,
+            Checkpointer checkpointer,
+            RecordApplier applier,
+            SnapshotRegistry snapshots,
+            Function<RecordFeed.Listener, RecordFeed> feedFactory) {
+        this.context = context;
+        this.cache = cache;
+        this.loader = loader;
+        this.checkpointer = checkpointer;
+        this.applier = applier;
+        this.snapshots = snapshots;
+        cursors = new Cursor[context.world().partitionCount()];
+        feed = feedFactory.apply(this);
+        checkpointer.setFlushListener(this::reportFlush);
+        context.partitions().addListener(this);
+    }
+
+    void followPartition(Partition partition) {
+        cursors[partition.index] = new Cursor(partition);
+        feed.followPartition(partition.index, partition.getPosition());
+        reportFlush(partition);
+    }
+
+    void reportLost(int partition) {
+        feed.reportLost(partition);
+    }
+
+    void reportFlush(Partition partition) {
+        if (!partition.isClosed()) {
+            feed.reportFlushed(partition.index, partition.flushedPosition);
+        }
+        updateFlowControl();
+    }
+
+    @Override
+    public void onClosed(Partition partition) {
+        getCursor(partition.index).events.forEach(this::releaseEvent);
+        cursors[partition.index] = null;
+        feed.unfollowPartition(partition.index);
+        updateFlowControl();
+    }
+
+    @Override
+    public void onRecord(int partition, long position, long wallClockMillis, byte[] deltas) {
+        Cursor cursor = getCursor(partition);
+        var event = new Event(new AuditRecord(position, wallClockMillis, deltas), false);
+        var reader = new ByteReader(deltas);
+        while (reader.hasRemaining()) {
+            ResourceDelta delta = ResourceDelta.CODEC.read(reader);
+            CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId());
+            event.steps.add(new RecordApplier.Step(delta, entry, reader.getOffset()));
+            if (entry.resource == null && !entry.isAwaitedByFeed) {
+                entry.isAwaitedByFeed = true;
+                loader.loadState(cursor.partition, entry.id, (_, _) -> processEvents(cursor));
+            }
+        }
+        enqueueEvent(cursor, event);
+    }
+
+    @Override
+    public void onMarker(int partition, long position) {
+        enqueueEvent(getCursor(partition), new Event(new AuditRecord(position, 0, new byte[0]), true));
+    }
+
+    @Override
+    public void onWatermark(int partition, long position) {
+        Cursor cursor = getCursor(partition);
+        if (cursor.events.isEmpty()) {
+            applier.advancePosition(cursor.partition, position);
+            checkCatchUp(cursor);
+        } else {
+            cursor.events.getLast().watermark = position;
+        }
+    }
+
+    @Override
+    public void onTruncated(int partition) {
+        context.partitions().closePartition(getCursor(partition).partition);
+    }
+
+    private Cursor getCursor(int partition) {
+        return requireNonNull(cursors[partition], "the feed delivered an event of a partition that is not followed");
+    }
+
+    private void enqueueEvent(Cursor cursor, Event event) {
+        cursor.events.add(event);
+        queuedBytes += event.estimateHeapBytes();
+        processEvents(cursor);
+    }
+
+    private void processEvents(Cursor cursor) {
+        Partition partition = cursor.partition;
+        if (partition.isClosed()) {
+            return;
+        }
+        while (!cursor.events.isEmpty() && cursor.events.element().isLoaded()) {
+            Event event = cursor.events.remove();
+            if (event.isMarker) {
+                snapshots.captureMarker(partition, event.record.position());
+            } else {
+                applier.applyRecord(partition, event.record, event.steps);
+            }
+            releaseEvent(event);
+            applier.advancePosition(partition, Math.max(event.record.position(), event.watermark));
+        }
+        checkCatchUp(cursor);
+        updateFlowControl();
+    }
+
+    private void releaseEvent(Event event) {
+        for (RecordApplier.Step step : event.steps) {
+            cache.unpinEntry(step.entry());
+        }
+        queuedBytes -= event.estimateHeapBytes();
+    }
+
+    private void checkCatchUp(Cursor cursor) {
+        Partition partition = cursor.partition;
+        if (partition.isCaughtUp || partition.getPosition() < cursor.catchUpPosition) {
+            return;
+        }
+        long nowNanos = context.getLoop().getMonotonicNanos();
+        boolean isRecent = cursor.catchUpPosition >= 0 && nowNanos - cursor.catchUpStartNanos <= CATCH_UP_NANOS;
+        cursor.catchUpPosition = feed.getLogPosition();
+        cursor.catchUpStartNanos = nowNanos;
+        if (isRecent
+                || (!isPaused && cursor.catchUpPosition >= 0 && partition.getPosition() >= cursor.catchUpPosition)) {
+            context.partitions().markCaughtUp(partition);
+        }
+    }
+
+    /** Pauses the feed while memory that cannot be evicted fills the cache. The commit log retains the records. */
+    private void updateFlowControl() {
+        long cacheBytes = context.settings().cacheBytes();
+        boolean shouldPause = queuedBytes > cacheBytes / 4 || checkpointer.getUnflushedBytes() > cacheBytes * 3 / 4;
+        if (shouldPause != isPaused) {
+            isPaused = shouldPause;
+            feed.setPaused(isPaused);
+        }
+    }
+}

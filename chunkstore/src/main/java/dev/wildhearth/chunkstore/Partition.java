@@ -1,0 +1,118 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Table;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeSet;
+
+/** This store's complete copy of one partition. A copy that is lost or replaced is closed and never reused. */
+final class Partition {
+    /** A task that waits for a position. */
+    record Waiter(long position, long sequenceNumber, Runnable task) {}
+
+    final int index;
+    final AuditTrail auditTrail;
+    final PartitionMachines machines = new PartitionMachines();
+
+    /** The cache entries that changed after {@link #checkpointPosition}. */
+    final List<CacheEntry> dirtyEntries = new ArrayList<>();
+
+    /** Invariant: {@code flushedPosition <= checkpointPosition <= position}. */
+    long flushedPosition;
+
+    long checkpointPosition;
+    GenerationState generation;
+
+    /** Whether the copy has reached the end of the log since it was opened. */
+    boolean isCaughtUp;
+
+    boolean isAssigned;
+
+    private final TreeSet<Waiter> waiters =
+            new TreeSet<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequenceNumber));
+
+    /** The cache and the database together reflect exactly the log up to this position. */
+    private long position;
+
+    private long waiterCount;
+    private boolean isClosed;
+
+    Partition(int index, PartitionHeader header, GenerationState generation) {
+        this.index = index;
+        this.generation = generation;
+        auditTrail = new AuditTrail(index, header.audit());
+        position = header.position();
+        flushedPosition = position;
+        checkpointPosition = position;
+    }
+
+    /** Reads a partition, unless the database has no complete copy of it. */
+    static Optional<Partition> readFrom(RowReader rows, int index) throws IOException {
+        byte[] header = rows.readValue(Table.HEADER, index, 0);
+        if (header.length == 0) {
+            return Optional.empty();
+        }
+        byte[] generation = rows.readValue(Table.GENERATION, index, 0);
+        var partition = new Partition(
+                index,
+                PartitionHeader.CODEC.decode(header),
+                generation.length == 0 ? GenerationState.NONE : GenerationState.CODEC.decode(generation));
+        rows.scanRows(Table.MACHINES, index, 0, Integer.MAX_VALUE).forEach(partition.machines::restoreRow);
+        return Optional.of(partition);
+    }
+
+    /** Deletes a partition's rows. The header goes first, so that a crash leaves no partial copy. */
+    static void deleteFrom(RowStore rows, int index) throws IOException {
+        for (Table table : EnumSet.complementOf(EnumSet.of(Table.IDENTITY))) {
+            rows.deleteRows(table, index);
+        }
+    }
+
+    long getPosition() {
+        return position;
+    }
+
+    boolean isServed() {
+        return isCaughtUp && isAssigned && !isClosed;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    void advancePosition(long newPosition) {
+        position = Math.max(position, newPosition);
+        runWaiters(position);
+    }
+
+    /** Runs {@code task}, possibly at once, when {@code minPosition} is applied or the copy is no longer served. */
+    Waiter awaitPosition(long minPosition, Runnable task) {
+        var waiter = new Waiter(minPosition, waiterCount++, task);
+        if (minPosition <= position) {
+            task.run();
+        } else {
+            waiters.add(waiter);
+        }
+        return waiter;
+    }
+
+    void cancelWaiter(Waiter waiter) {
+        waiters.remove(waiter);
+    }
+
+    void runWaiters(long maxPosition) {
+        while (!waiters.isEmpty() && waiters.first().position() <= maxPosition) {
+            waiters.removeFirst().task().run();
+        }
+    }
+
+    void close() {
+        isClosed = true;
+    }
+}

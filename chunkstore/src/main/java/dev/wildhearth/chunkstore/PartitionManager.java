@@ -1,0 +1,189 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Pacer;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Obtains a copy of every partition that is assigned to this store. An empty partition is a correct copy of a new world
+ * at position 0, so a missing one first tries to replay the log, and is copied from a peer if the log is truncated. A
+ * restored world does not start empty, and is always copied.
+ */
+final class PartitionManager implements PartitionTable.Listener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionManager.class);
+    private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(100);
+
+    private final StoreContext context;
+    private final FeedFollower follower;
+    private final PeerClient client;
+    private final GenerationScheduler generation;
+    private final Pacer reconcilePacer;
+
+    /** The partitions for which replay has been tried, or cannot succeed. */
+    private final BitSet replayedPartitions = new BitSet();
+
+    /** The partitions whose leftover rows are being deleted before a replay. */
+    private final BitSet clearingPartitions = new BitSet();
+
+    private @Nullable PartitionCopy activeCopy;
+    private int lastCopyIndex = -1;
+    private boolean isStopped;
+
+    PartitionManager(StoreContext context, FeedFollower follower, PeerClient client, GenerationScheduler generation) {
+        this.context = context;
+        this.follower = follower;
+        this.client = client;
+        this.generation = generation;
+        reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
+        context.partitions().addListener(this);
+        context.partitionView().addListener(this::reconcilePartitions);
+        context.storage().setResetListener(this::discardPartitions);
+        reconcilePacer.requestRun();
+    }
+
+    void openPartition(Partition partition) {
+        replayedPartitions.set(partition.index);
+        partition.isAssigned = isAssigned(partition.index);
+        context.partitions().addPartition(partition);
+        follower.followPartition(partition);
+    }
+
+    int countUnservedPartitions() {
+        int unservedCount = 0;
+        for (int index = 0; index < context.world().partitionCount(); index++) {
+            if (context.partitions().findServed(index) == null && isAssigned(index)) {
+                unservedCount++;
+            }
+        }
+        return unservedCount;
+    }
+
+    /** Stops serving, so that clients move to other copies at once. The stored copies stay valid. */
+    void stop() {
+        isStopped = true;
+        discardPartitions();
+    }
+
+    @Override
+    public void onClosed(Partition partition) {
+
+        if (!isStopped) {
+            follower.reportLost(partition.index);
+            reconcilePacer.requestRun();
+        }
+    }
+
+    @Override
+    public void onServingChanged(Partition partition) {
+        // The log does not hold the generation plan, so a replayed copy learns it from its peers.
+        if (partition.isServed() && partition.generation.equals(GenerationState.NONE)) {
+            context.getPeers(partition.index).forEach(peer -> fetchPlan(partition, peer));
+        }
+    }
+
+    private void discardPartitions() {
+        cancelCopy();
+        List.copyOf(context.partitions().getAll()).forEach(context.partitions()::closePartition);
+        replayedPartitions.clear();
+        clearingPartitions.clear();
+        reconcilePacer.requestRun();
+    }
+
+    private void reconcilePartitions() {
+        if (isStopped) {
+            return;
+        }
+        if (activeCopy != null && !isAssigned(activeCopy.index)) {
+            int index = activeCopy.index;
+            cancelCopy();
+            context.storage().submitCommand(rows -> deleteIncompleteCopy(rows, index), () -> {});
+        }
+        int partitionCount = context.world().partitionCount();
+        // Starting after the last attempt keeps a partition that has no source from blocking the others.
+        int firstIndex = lastCopyIndex + 1;
+        int copyIndex = -1;
+        for (int offset = 0; offset < partitionCount; offset++) {
+            int index = (firstIndex + offset) % partitionCount;
+            Partition partition = context.partitions().findOpen(index);
+            if (partition != null) {
+                context.partitions().setAssigned(partition, isAssigned(index));
+            } else if (isAssigned(index) && !clearingPartitions.get(index)) {
+                follower.reportLost(index);
+                if (context.world().generation() == 0 && !replayedPartitions.get(index)) {
+                    startReplay(index);
+                } else if (copyIndex < 0) {
+                    copyIndex = index;
+                }
+            }
+        }
+        if (activeCopy == null && copyIndex >= 0) {
+            lastCopyIndex = copyIndex;
+            activeCopy = new PartitionCopy(context, client, copyIndex, this::finishCopy);
+            activeCopy.start();
+        }
+    }
+
+    private void startReplay(int index) {
+        clearingPartitions.set(index);
+        var header = PartitionHeader.createInitial(context.world());
+        context.storage().submitCommand(rows -> Partition.deleteFrom(rows, index), () -> {});
+        context.storage().submitCommand(rows -> rows.writeChanges(List.of(header.toChange(index))), () -> {
+            if (!isStopped) {
+                clearingPartitions.clear(index);
+                var partition = new Partition(index, header, GenerationState.NONE);
+
+                openPartition(partition);
+            }
+        });
+    }
+
+    private void finishCopy(Optional<Partition> copy) {
+        activeCopy = null;
+        if (copy.isEmpty()) {
+            reconcilePacer.requestRun();
+            return;
+        }
+        LOGGER.info(
+                "Copied a partition from a peer: partition={} position={}",
+                copy.get().index,
+                copy.get().getPosition());
+        openPartition(copy.get());
+        reconcilePartitions();
+    }
+
+    private void cancelCopy() {
+        if (activeCopy != null) {
+            activeCopy.cancel();
+            activeCopy = null;
+        }
+    }
+
+    private void fetchPlan(Partition partition, NodeId peer) {
+        client.sendRequest(peer, new PeerProtocol.Describe(partition.index), response -> {
+            if (response instanceof PeerProtocol.Description description
+                    && !partition.isClosed()
+                    && partition.generation.equals(GenerationState.NONE)) {
+                generation.setPlan(partition, description.plan());
+            }
+        });
+    }
+
+    private boolean isAssigned(int index) {
+        return context.isAssigned(index, context.node().nodeId());
+    }
+
+    private static void deleteIncompleteCopy(RowStore rows, int index) throws IOException {
+        if (rows.readValue(Table.HEADER, index, 0).length == 0) {
+            Partition.deleteFrom(rows, index);
+        }
+    }
+}

@@ -1,0 +1,80 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Reads pages of one partition from a snapshot. It blocks. */
+record PartitionScanner(RowReader rows, int partition) {
+    static final int PAGE_BYTES = 1 << 20;
+
+    private static final int STATE_PAGE_BYTES = 128 << 10;
+    private static final byte[] ABSENT = new byte[0];
+
+    PartitionHeader readHeader() throws IOException {
+        return PartitionHeader.CODEC.decode(rows.readValue(Table.HEADER, partition, 0));
+    }
+
+    StoreAdminProtocol.CensusPage countItems(long startKey) throws IOException {
+        var counter = new ItemCounter();
+        List<Row> states = rows.scanRows(Table.STATE, partition, startKey, STATE_PAGE_BYTES);
+        for (Row state : states) {
+            counter.addResource(
+                    new ResourceImage(new ResourceId(state.key()), state.value(), ABSENT, ABSENT).toResource());
+        }
+        return new StoreAdminProtocol.CensusPage(counter.toSubtotal(), findNextKey(states));
+    }
+
+    StoreAdminProtocol.ExportPage exportResources(long startKey) throws IOException {
+        var images = new ArrayList<ResourceImage>();
+        List<Row> states = rows.scanRows(Table.STATE, partition, startKey, STATE_PAGE_BYTES);
+        long byteCount = 0;
+        while (images.size() < states.size() && byteCount < PAGE_BYTES) {
+            Row state = states.get(images.size());
+            images.add(new ResourceImage(
+                    new ResourceId(state.key()),
+                    state.value(),
+                    rows.readValue(Table.EDITED_TERRAIN, partition, state.key()),
+                    rows.readValue(Table.CUSTOM_DATA, partition, state.key())));
+            byteCount += images.getLast().getByteCount();
+        }
+        return new StoreAdminProtocol.ExportPage(images, findNextKey(states.subList(0, images.size())));
+    }
+
+    /** Requires rows that include the query's end position. */
+    StoreAdminProtocol.AuditPage readAuditTrail(AuditQuery query) throws IOException {
+        var records = new ArrayList<AuditRecord>();
+        List<Row> blocks = query.afterPosition() >= query.endPosition()
+                ? List.of()
+                : rows.scanRows(Table.AUDIT, partition, Math.max(0, query.afterPosition() + 1), PAGE_BYTES);
+        for (Row block : blocks) {
+            var reader = new ByteReader(block.value());
+            while (reader.hasRemaining()) {
+                query.filterRecord(AuditRecord.CODEC.read(reader)).ifPresent(records::add);
+            }
+        }
+        Optional<AuditQuery> nextQuery = findNextKey(blocks)
+                .filter(nextPosition -> nextPosition <= query.endPosition())
+                .map(nextPosition -> query.withPositions(nextPosition - 1, query.endPosition()));
+        // The header is read last, so that it reports every deletion that the scan could have met.
+        return new StoreAdminProtocol.AuditPage(records, readHeader().audit().trimmedPosition(), nextQuery);
+    }
+
+    /** Returns the start of the page after {@code page}, unless the scan is complete. */
+    static Optional<Long> findNextKey(List<Row> page) {
+        return page.isEmpty() || page.getLast().key() == Long.MAX_VALUE
+                ? Optional.empty()
+                : Optional.of(page.getLast().key() + 1);
+    }
+}

@@ -1,0 +1,87 @@
+package dev.wildhearth.chunkstore;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The open partitions, and the source of their events. */
+final class PartitionTable {
+    /** Receives the events of all partitions. */
+    interface Listener {
+        /** {@link Partition#isServed} has changed. */
+        default void onServingChanged(Partition partition) {}
+
+        default void onClosed(Partition partition) {}
+    }
+
+    private final @Nullable Partition[] partitions;
+    private final List<Partition> openPartitions = new ArrayList<>();
+    private final List<Listener> listeners = new ArrayList<>();
+
+    PartitionTable(int partitionCount) {
+        partitions = new Partition[partitionCount];
+    }
+
+    void addListener(Listener listener) {
+        listeners.add(listener);
+    }
+
+    @Nullable
+    Partition findOpen(int index) {
+        return index >= 0 && index < partitions.length ? partitions[index] : null;
+    }
+
+    @Nullable
+    Partition findServed(int index) {
+        Partition partition = findOpen(index);
+        return partition != null && partition.isServed() ? partition : null;
+    }
+
+    /** Returns a live view of the open partitions. */
+    List<Partition> getAll() {
+        return Collections.unmodifiableList(openPartitions);
+    }
+
+    /** Returns the lowest position of a served partition, or 0 if there is none. */
+    long computeMinPosition() {
+        long minPosition = Long.MAX_VALUE;
+        for (Partition partition : openPartitions) {
+            if (partition.isServed()) {
+                minPosition = Math.min(minPosition, partition.getPosition());
+            }
+        }
+        return minPosition == Long.MAX_VALUE ? 0 : minPosition;
+    }
+
+    void addPartition(Partition partition) {
+        partitions[partition.index] = partition;
+        openPartitions.add(partition);
+    }
+
+    void markCaughtUp(Partition partition) {
+        applyChange(partition, () -> partition.isCaughtUp = true);
+    }
+
+    void setAssigned(Partition partition, boolean isAssigned) {
+        applyChange(partition, () -> partition.isAssigned = isAssigned);
+    }
+
+    void closePartition(Partition partition) {
+        partitions[partition.index] = null;
+        openPartitions.remove(partition);
+        applyChange(partition, partition::close);
+        listeners.forEach(listener -> listener.onClosed(partition));
+    }
+
+    private void applyChange(Partition partition, Runnable change) {
+        boolean wasServed = partition.isServed();
+        change.run();
+        if (partition.isServed() != wasServed) {
+            listeners.forEach(listener -> listener.onServingChanged(partition));
+        }
+        if (!partition.isServed()) {
+            partition.runWaiters(Long.MAX_VALUE);
+        }
+    }
+}

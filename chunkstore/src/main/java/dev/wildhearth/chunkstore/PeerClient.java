@@ -1,0 +1,42 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.cluster.store.StoreCaller;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/** Sends {@link PeerProtocol} requests, and reports any failure as {@link PeerProtocol.Unavailable}. */
+final class PeerClient {
+    private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+
+    private final StoreContext context;
+    private final Map<NodeId, StoreCaller<PeerProtocol.Request, PeerProtocol.Response>> callers = new TreeMap<>();
+    private final Map<NodeId, Long> lastFailureNanos = new TreeMap<>();
+
+    PeerClient(StoreContext context) {
+        this.context = context;
+    }
+
+    /** Returns the partition's other stores. Those that failed recently come last, and the rest share the load. */
+    List<NodeId> rankPeers(int partition) {
+        var peers = new ArrayList<>(context.getPeers(partition));
+        Collections.rotate(peers, partition);
+        peers.sort(Comparator.comparing(peer -> lastFailureNanos.getOrDefault(peer, 0L)));
+        return peers;
+    }
+
+    void sendRequest(NodeId peer, PeerProtocol.Request request, Consumer<PeerProtocol.Response> callback) {
+        callers.computeIfAbsent(
+                        peer, _ -> new StoreCaller<>(context.node(), peer, PeerProtocol.PROTOCOL, RESPONSE_TIMEOUT))
+                .sendRequest(request, callback, _ -> {
+                    lastFailureNanos.put(peer, context.getLoop().getMonotonicNanos());
+                    callback.accept(new PeerProtocol.Unavailable());
+                });
+    }
+}

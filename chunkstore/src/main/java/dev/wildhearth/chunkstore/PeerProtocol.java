@@ -1,0 +1,49 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.codec.Tag;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import java.util.List;
+
+/** Requests between chunk stores. Each gets one response, in order. */
+final class PeerProtocol {
+    static final Protocol<Request, Response> PROTOCOL =
+            Protocol.of("store-peer", 1, Request.class, Response.class, Role.CHUNKSTORE);
+
+    private PeerProtocol() {}
+
+    sealed interface Request {
+        int partition();
+    }
+
+    /** Answered by {@link Description}. */
+    @Tag(1)
+    record Describe(int partition) implements Request {}
+
+    /** Takes a snapshot of the partition. Answered by {@link CopyStarted}. */
+    @Tag(2)
+    record StartCopy(int partition) implements Request {}
+
+    /** Reads a page of the snapshot at {@code position}. Answered by {@link Rows}. */
+    @Tag(3)
+    record ReadRows(int partition, long position, Table table, long startKey) implements Request {}
+
+    sealed interface Response {}
+
+    /** Describes a served copy, and whether the peer's partition map assigns the partition to the requester. */
+    @Tag(1)
+    record Description(long flushedPosition, boolean isRequesterAssigned, GenerationPlan plan) implements Response {}
+
+    @Tag(2)
+    record CopyStarted(PartitionHeader header, GenerationPlan plan) implements Response {}
+
+    @Tag(3)
+    record Rows(List<Row> rows) implements Response {}
+
+    /** The peer does not serve the partition, no longer has the snapshot, or cannot be reached. */
+    @Tag(4)
+    record Unavailable() implements Response {}
+}

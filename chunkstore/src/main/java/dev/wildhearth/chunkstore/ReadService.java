@@ -1,0 +1,73 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.cluster.store.ReadProtocol;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.AreaId;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Accepts {@link ReadProtocol} connections, and tells them which areas' machines have changed. */
+final class ReadService implements PartitionTable.Listener {
+    private static final Duration NOTIFICATION_INTERVAL = Duration.ofMillis(20);
+
+    private final StoreContext context;
+    private final Pacer notificationPacer;
+    private final Set<Connection<ReadProtocol.Response>> watchers = new LinkedHashSet<>();
+    private final Map<Partition, LongOpenHashSet> changedAreas = new LinkedHashMap<>();
+
+    ReadService(StoreContext context, ResourceLoader loader) {
+        this.context = context;
+        notificationPacer = new Pacer(context.getLoop(), NOTIFICATION_INTERVAL, this::sendChanges);
+        context.partitions().addListener(this);
+        context.node()
+                .network()
+                .listen(ReadProtocol.PROTOCOL, connection -> new ReadSession(context, loader, this, connection));
+    }
+
+    void addWatcher(Connection<ReadProtocol.Response> connection) {
+        watchers.add(connection);
+        for (Partition partition : context.partitions().getAll()) {
+            if (partition.isServed()) {
+                connection.send(listAreas(partition));
+            }
+        }
+    }
+
+    void removeWatcher(Connection<ReadProtocol.Response> connection) {
+        watchers.remove(connection);
+    }
+
+    void publishAreaChange(Partition partition, AreaId areaId) {
+        if (partition.isServed()) {
+            changedAreas.computeIfAbsent(partition, _ -> new LongOpenHashSet()).add(areaId.mortonCode());
+            notificationPacer.requestRun();
+        }
+    }
+
+    @Override
+    public void onServingChanged(Partition partition) {
+        if (partition.isServed()) {
+            sendToWatchers(listAreas(partition));
+        }
+    }
+
+    private void sendChanges() {
+        changedAreas.forEach((partition, areas) -> sendToWatchers(
+                new ReadProtocol.AreasChanged(partition.index, partition.getPosition(), false, areas.toLongArray())));
+        changedAreas.clear();
+    }
+
+    private void sendToWatchers(ReadProtocol.AreasChanged message) {
+        watchers.forEach(watcher -> watcher.send(message));
+    }
+
+    private static ReadProtocol.AreasChanged listAreas(Partition partition) {
+        return new ReadProtocol.AreasChanged(
+                partition.index, partition.getPosition(), true, partition.machines.listAreas());
+    }
+}

@@ -1,0 +1,75 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** The resources in memory. Unpinned entries are evicted in least-recently-used order. */
+final class ResourceCache {
+    /** Bounds the work of one eviction while most entries are pinned. */
+    private static final int MAX_SKIPPED_ENTRIES = 16;
+
+    private final long capacityBytes;
+    private final Long2ObjectLinkedOpenHashMap<CacheEntry> entries = new Long2ObjectLinkedOpenHashMap<>();
+    private long byteCount;
+
+    ResourceCache(long capacityBytes) {
+        this.capacityBytes = capacityBytes;
+    }
+
+    /** Returns the resource if it is loaded. */
+    @Nullable
+    Resource findResource(Partition partition, ResourceId id) {
+        CacheEntry entry = entries.get(id.value());
+        return entry != null && entry.partition.equals(partition) ? entry.resource : null;
+    }
+
+    /** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */
+    CacheEntry pinEntry(Partition partition, ResourceId id) {
+        CacheEntry entry = entries.getAndMoveToLast(id.value());
+        if (entry == null || entry.partition.isClosed()) {
+            byteCount -= entry == null ? 0 : entry.accountedBytes;
+            entry = new CacheEntry(partition, id);
+            entries.put(id.value(), entry);
+        }
+        entry.pinCount++;
+        return entry;
+    }
+
+    /** Releases one pin, and accounts for any change of the entry's size. */
+    void unpinEntry(CacheEntry entry) {
+        entry.pinCount--;
+        if (entry.partition.isClosed()) {
+            return;
+        }
+        long entryBytes = entry.estimateHeapBytes();
+        byteCount += entryBytes - entry.accountedBytes;
+        entry.accountedBytes = entryBytes;
+        if (entry.pinCount == 0 && !entry.isRetained) {
+            removeEntry(entry);
+        }
+        evictEntries();
+    }
+
+    long getByteCount() {
+        return byteCount;
+    }
+
+    private void evictEntries() {
+        int skippedCount = 0;
+        while (byteCount > capacityBytes && skippedCount < MAX_SKIPPED_ENTRIES) {
+            CacheEntry oldest = entries.getAndMoveToLast(entries.firstLongKey());
+            if (oldest.pinCount == 0 || oldest.partition.isClosed()) {
+                removeEntry(oldest);
+            } else {
+                skippedCount++;
+            }
+        }
+    }
+
+    private void removeEntry(CacheEntry entry) {
+        entries.remove(entry.id.value());
+        byteCount -= entry.accountedBytes;
+    }
+}

@@ -1,0 +1,106 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A read of the parts that a cache entry lacks. A blocking thread fills in the results without touching the entry. */
+final class ResourceLoad {
+    private static final byte[] ABSENT = new byte[0];
+
+    private final int partition;
+    private final ResourceId id;
+    private final boolean needsState;
+    private final boolean needsTerrain;
+    private final int paddedChunkBytes;
+    private boolean isWritten;
+    private byte[] state = ABSENT;
+    private byte[] customData = ABSENT;
+
+    @Nullable
+    Resource resource;
+
+    byte[] terrain = ABSENT;
+    byte[] padding = ABSENT;
+    boolean hasStoredRow;
+    boolean isTerrainComputed;
+
+    ResourceLoad(CacheEntry entry, boolean includesTerrain, int paddedChunkBytes) {
+        this.paddedChunkBytes = paddedChunkBytes;
+        partition = entry.partition.index;
+        id = entry.id;
+        needsState = entry.resource == null;
+        needsTerrain = includesTerrain && entry.terrain == null;
+        isWritten = entry.resource != null && entry.resource.getVersion() > 0;
+    }
+
+    /** Runs {@code loads} with one database call for each table. */
+    static List<ResourceLoad> runLoads(List<ResourceLoad> loads, RowReader rows, ChunkGenerator generator)
+            throws IOException {
+        readTable(rows, Table.STATE, loads, load -> load.needsState, (load, value) -> {
+            load.state = value;
+            load.isWritten = true;
+        });
+        readTable(
+                rows,
+                Table.CUSTOM_DATA,
+                loads,
+                load -> load.state.length > 0,
+                (load, value) -> load.customData = value);
+        BiConsumer<ResourceLoad, byte[]> setTerrain = (load, value) -> load.terrain = value;
+        readTable(rows, Table.EDITED_TERRAIN, loads, load -> load.needsTerrain && load.isWritten, setTerrain);
+        readTable(rows, Table.GENERATED_TERRAIN, loads, ResourceLoad::lacksTerrain, setTerrain);
+        readTable(rows, Table.PADDING, loads, load -> load.paddedChunkBytes > 0, (load, value) -> load.padding = value);
+        loads.forEach(load -> load.computeResults(generator));
+        return loads;
+    }
+
+    private void computeResults(ChunkGenerator generator) {
+        if (needsState) {
+            resource = new ResourceImage(id, state, ABSENT, customData).toResource();
+        }
+        if (lacksTerrain()) {
+            terrain = generator.generateTerrain(id);
+            isTerrainComputed = true;
+        }
+        if (paddedChunkBytes > 0 && padding.length == 0) {
+            byte[] generatedTerrain = isTerrainComputed ? terrain : generator.generateTerrain(id);
+            padding = generator.generatePadding(id, paddedChunkBytes, generatedTerrain);
+        }
+    }
+
+    private boolean lacksTerrain() {
+        return needsTerrain && terrain.length == 0;
+    }
+
+    private static void readTable(
+            RowReader rows,
+            Table table,
+            List<ResourceLoad> loads,
+            Predicate<ResourceLoad> filter,
+            BiConsumer<ResourceLoad, byte[]> onRow)
+            throws IOException {
+        var selectedLoads = new ArrayList<>(loads);
+        selectedLoads.removeIf(filter.negate());
+        int[] partitions = new int[selectedLoads.size()];
+        long[] keys = new long[selectedLoads.size()];
+        Arrays.setAll(partitions, index -> selectedLoads.get(index).partition);
+        Arrays.setAll(keys, index -> selectedLoads.get(index).id.value());
+        List<byte[]> values = rows.readValues(table, partitions, keys);
+        for (int index = 0; index < keys.length; index++) {
+            if (values.get(index).length > 0) {
+                selectedLoads.get(index).hasStoredRow = true;
+                onRow.accept(selectedLoads.get(index), values.get(index));
+            }
+        }
+    }
+}

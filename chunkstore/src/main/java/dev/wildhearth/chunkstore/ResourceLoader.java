@@ -1,0 +1,160 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Fills cache entries from the database, in batches. Each class of work has its own threads, so that terrain for viewers
+ * delays neither workers nor the feed.
+ *
+ * <p>A load may race with another load, a delta or a compaction. It then finds the part present and discards its own
+ * result: the entry is pinned throughout, so a part that is still absent has not changed on disk.
+ */
+final class ResourceLoader {
+    /** Receives a pinned entry. It has the requested parts unless its partition is closed. */
+    interface Callback {
+        void onLoaded(CacheEntry entry, byte[] padding);
+    }
+
+    private record Request(CacheEntry entry, boolean includesTerrain, int paddedChunkBytes, Callback callback) {}
+
+    private static final int STATE_THREAD_COUNT = 2;
+    private static final int MAX_TERRAIN_THREAD_COUNT = 4;
+    private static final int STATE_BATCH_SIZE = 256;
+    private static final int WORKER_BATCH_SIZE = 8;
+    private static final int VIEW_BATCH_SIZE = 32;
+    private static final byte[] NO_PADDING = new byte[0];
+
+    private final StoreContext context;
+    private final ResourceCache cache;
+    private final ChunkGenerator generator;
+    private final BatchQueue stateQueue;
+    private final BatchQueue workerQueue;
+    private final BatchQueue viewQueue;
+    private final DistinctCounter distinctChunks = new DistinctCounter();
+    private final Metrics.Counter diskChunkReads;
+    private final Metrics.Counter computedTerrains;
+
+    ResourceLoader(StoreContext context, ResourceCache cache) {
+        this.context = context;
+        this.cache = cache;
+        generator = new ChunkGenerator(context.world());
+        int threadCount = Math.clamp(context.settings().threadCount(), STATE_THREAD_COUNT, MAX_TERRAIN_THREAD_COUNT);
+        stateQueue = new BatchQueue("store-state", STATE_THREAD_COUNT, STATE_BATCH_SIZE);
+        workerQueue = new BatchQueue("store-read", threadCount, WORKER_BATCH_SIZE);
+        viewQueue = new BatchQueue("store-view", threadCount, VIEW_BATCH_SIZE);
+        diskChunkReads =
+                context.getMetrics().getCounter("store_disk_chunk_reads_total", "Chunks read from the database");
+        computedTerrains = context.getMetrics()
+                .getCounter(
+                        "store_computed_terrains_total", "Reads that ran the generator for a chunk that is not stored");
+    }
+
+    /** Loads state and custom data. Like the other loads, it calls {@code callback} at once on a cache hit. */
+    void loadState(Partition partition, ResourceId id, Callback callback) {
+        stateQueue.submitRequest(new Request(cache.pinEntry(partition, id), false, 0, callback));
+    }
+
+    void loadForWorker(Partition partition, ResourceId id, boolean includesTerrain, Callback callback) {
+        CacheEntry entry = cache.pinEntry(partition, id);
+        entry.isRetained = true;
+        int paddedChunkBytes = partition.generation.plan().getChunkBytes(id);
+        BatchQueue queue = includesTerrain || paddedChunkBytes > 0 ? workerQueue : stateQueue;
+        queue.submitRequest(new Request(entry, includesTerrain, paddedChunkBytes, callback));
+    }
+
+    void loadForViewer(Partition partition, ResourceId id, boolean includesTerrain, Callback callback) {
+        BatchQueue queue = id.isChunk() ? viewQueue : stateQueue;
+        queue.submitRequest(new Request(cache.pinEntry(partition, id), includesTerrain, 0, callback));
+    }
+
+    long estimateDistinctChunkCount() {
+        return distinctChunks.estimateCount();
+    }
+
+    private void installResult(CacheEntry entry, ResourceLoad load) {
+        if (entry.resource == null) {
+            entry.resource = load.resource;
+        }
+        if (entry.terrain == null && load.terrain.length > 0) {
+            entry.terrain = load.terrain;
+        }
+        entry.isRetained |= load.isTerrainComputed || entry.getResource().getVersion() > 0;
+        if (load.isTerrainComputed) {
+            computedTerrains.increment();
+        }
+        if (load.hasStoredRow && entry.id.isChunk()) {
+            diskChunkReads.increment();
+            distinctChunks.addValue(entry.id.value());
+        }
+    }
+
+    private void completeRequest(Request request, byte[] padding) {
+        request.callback().onLoaded(request.entry(), padding);
+        cache.unpinEntry(request.entry());
+    }
+
+    private final class BatchQueue {
+        private final ArrayDeque<Request> requests = new ArrayDeque<>();
+        private final BlockingExecutor executor;
+        private final Pacer pacer = new Pacer(context.getLoop(), Duration.ZERO, this::startBatches);
+        private final int batchSize;
+        private int idleThreadCount;
+
+        BatchQueue(String name, int threadCount, int batchSize) {
+            this.batchSize = batchSize;
+            idleThreadCount = threadCount;
+            executor = context.getLoop().createBlockingExecutor(name, threadCount);
+        }
+
+        void submitRequest(Request request) {
+            CacheEntry entry = request.entry();
+            boolean isCached = entry.resource != null && (entry.terrain != null || !request.includesTerrain());
+            if (isCached && request.paddedChunkBytes() == 0) {
+                completeRequest(request, NO_PADDING);
+            } else {
+                requests.add(request);
+                pacer.requestRun();
+            }
+        }
+
+        private void startBatches() {
+            while (idleThreadCount > 0 && !requests.isEmpty()) {
+                var batch = new ArrayList<Request>();
+                var loads = new ArrayList<ResourceLoad>();
+                while (batch.size() < batchSize && !requests.isEmpty()) {
+                    Request request = requests.remove();
+                    batch.add(request);
+                    loads.add(new ResourceLoad(request.entry(), request.includesTerrain(), request.paddedChunkBytes()));
+                }
+                idleThreadCount--;
+                context.storage()
+                        .submitRead(
+                                executor,
+                                rows -> ResourceLoad.runLoads(loads, rows, generator),
+                                results -> finishBatch(batch, results));
+            }
+        }
+
+        private void finishBatch(List<Request> batch, Optional<List<ResourceLoad>> results) {
+            idleThreadCount++;
+            startBatches();
+            for (int index = 0; index < batch.size(); index++) {
+                byte[] padding = NO_PADDING;
+                if (results.isPresent()) {
+                    ResourceLoad load = results.get().get(index);
+                    installResult(batch.get(index).entry(), load);
+                    padding = load.padding;
+                }
+                completeRequest(batch.get(index), padding);
+            }
+        }
+    }
+}

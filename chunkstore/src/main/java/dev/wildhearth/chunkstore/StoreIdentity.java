@@ -1,0 +1,46 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.util.List;
+
+/** Binds a database to one storage format and one world. */
+final class StoreIdentity {
+    private static final int FORMAT_VERSION = 1;
+    private static final Codec<WorldSettings> WORLD_CODEC = Codecs.derive(WorldSettings.class);
+
+    private StoreIdentity() {}
+
+    /** Throws {@link IllegalStateException} unless the database is new or holds {@code world} in this format. */
+    static void verifyIdentity(RowReader rows, WorldSettings world) throws IOException {
+        var reader = new ByteReader(rows.readValue(Table.IDENTITY, 0, 0));
+        if (!reader.hasRemaining()) {
+            return;
+        }
+        int formatVersion = reader.readInt();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new IllegalStateException("unsupported chunk store format: formatVersion=%d supportedVersion=%d"
+                    .formatted(formatVersion, FORMAT_VERSION));
+        }
+        WorldSettings storedWorld = WORLD_CODEC.read(reader);
+        if (!storedWorld.equals(world)) {
+            throw new IllegalStateException(
+                    "data directory holds another world: stored=%s configured=%s".formatted(storedWorld, world));
+        }
+    }
+
+    static void writeIdentity(RowStore rows, WorldSettings world) throws IOException {
+        var writer = new ByteWriter();
+        writer.writeInt(FORMAT_VERSION);
+        WORLD_CODEC.write(writer, world);
+        rows.writeChanges(List.of(new RowChange.Put(Table.IDENTITY, 0, 0, writer.toByteArray())));
+    }
+}

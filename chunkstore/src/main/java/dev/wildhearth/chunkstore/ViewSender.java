@@ -1,0 +1,124 @@
+package dev.wildhearth.chunkstore;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.ViewProtocol;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.Pacer;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+
+/** The ordered stream of events to one gateway. */
+final class ViewSender {
+    private static final Duration SEND_INTERVAL = Duration.ofMillis(2);
+    private static final int MAX_MESSAGE_BYTES = 128 << 10;
+
+    private final PartitionTable partitions;
+    private final Connection<ViewProtocol.Update> connection;
+    private final Pacer sendPacer;
+    private final List<ViewProtocol.Event> events = new ArrayList<>();
+
+    /** The deltas that follow {@link #events}. */
+    private final ByteWriter deltas = new ByteWriter();
+
+    /** The partitions in which the gateway may have subscriptions. All are served. */
+    private final BitSet subscribedPartitions = new BitSet();
+
+    private final long[] sentWatermarks;
+    private long unsentBytes;
+    private long lastDeltaPosition;
+    private long unacknowledgedBytes;
+
+    ViewSender(StoreContext context, Connection<ViewProtocol.Update> connection) {
+        this.connection = connection;
+        partitions = context.partitions();
+        sentWatermarks = new long[context.world().partitionCount()];
+        sendPacer = new Pacer(context.getLoop(), SEND_INTERVAL, this::sendChanges);
+    }
+
+    void addPartition(int partition) {
+        subscribedPartitions.set(partition);
+    }
+
+    /** Returns whether the gateway may have had subscriptions in {@code partition}. */
+    boolean removePartition(int partition) {
+        boolean wasSubscribed = subscribedPartitions.get(partition);
+        subscribedPartitions.clear(partition);
+        return wasSubscribed;
+    }
+
+    void queueDelta(AuditRecord record, int offset, int length) {
+        // A message never ends inside a record, so the gateway does not see part of a partition's share of a batch.
+        if (unsentBytes >= MAX_MESSAGE_BYTES && record.position() != lastDeltaPosition) {
+            sendChanges();
+        }
+        lastDeltaPosition = record.position();
+        deltas.writeLong(record.position());
+        deltas.writeRaw(record.deltas(), offset, length);
+        unsentBytes += length;
+        sendPacer.requestRun();
+    }
+
+    void queueEvent(ViewProtocol.Event event) {
+        finishDeltas();
+        events.add(event);
+        if (event instanceof ViewProtocol.Snapshot snapshot) {
+            unsentBytes += snapshot.image().getByteCount();
+            unacknowledgedBytes += snapshot.image().getByteCount();
+        }
+        if (unsentBytes >= MAX_MESSAGE_BYTES) {
+            sendChanges();
+        } else {
+            sendPacer.requestRun();
+        }
+    }
+
+    boolean canSendSnapshot() {
+        return unacknowledgedBytes < ViewProtocol.SNAPSHOT_WINDOW_BYTES;
+    }
+
+    void acknowledgeSnapshots(long byteCount) {
+        unacknowledgedBytes -= byteCount;
+    }
+
+    void sendChanges() {
+        finishDeltas();
+        long[] watermarks = collectWatermarks();
+        if (!events.isEmpty() || watermarks.length > 0) {
+            connection.send(new ViewProtocol.Update(List.copyOf(events), watermarks, partitions.computeMinPosition()));
+            events.clear();
+            unsentBytes = 0;
+        }
+    }
+
+    void sendHeartbeat() {
+        connection.send(new ViewProtocol.Update(List.of(), new long[0], partitions.computeMinPosition()));
+    }
+
+    private void finishDeltas() {
+        if (deltas.size() > 0) {
+            events.add(new ViewProtocol.Deltas(deltas.toByteArray()));
+            deltas.clear();
+        }
+    }
+
+    private long[] collectWatermarks() {
+        var watermarks = new LongArrayList();
+        for (int index = subscribedPartitions.nextSetBit(0);
+                index >= 0;
+                index = subscribedPartitions.nextSetBit(index + 1)) {
+            long position = requireNonNull(partitions.findOpen(index)).getPosition();
+            if (position != sentWatermarks[index]) {
+                sentWatermarks[index] = position;
+                watermarks.add(index);
+                watermarks.add(position);
+            }
+        }
+        return watermarks.toLongArray();
+    }
+}

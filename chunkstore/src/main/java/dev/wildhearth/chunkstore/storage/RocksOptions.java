@@ -1,0 +1,82 @@
+package dev.wildhearth.chunkstore.storage;
+
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.ColumnFamilyDescriptor;
+import org.rocksdb.ColumnFamilyOptions;
+import org.rocksdb.CompressionType;
+import org.rocksdb.DBOptions;
+import org.rocksdb.LRUCache;
+import org.rocksdb.RocksObject;
+import org.rocksdb.WALRecoveryMode;
+
+/** The configuration of one open database, and the owner of its native objects. */
+final class RocksOptions implements AutoCloseable {
+    private static final long MIN_WRITE_BUFFER_BYTES = 4 << 20;
+    private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
+    private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final int CACHE_SHARD_BITS = 3;
+    private static final int MAX_OPEN_FILES = 2048;
+    private static final int INFO_LOG_BYTES = 4 << 20;
+    private static final int INFO_LOG_COUNT = 3;
+
+    private final List<RocksObject> nativeObjects = new ArrayList<>();
+
+    final DBOptions databaseOptions;
+
+    /** In the order of {@link #getFamilyIndex}. */
+    final List<ColumnFamilyDescriptor> families;
+
+    /** Half of {@code memoryBytes} goes to the block cache and at most half to four write buffers. */
+    RocksOptions(long memoryBytes) {
+        long writeBufferBytes = Math.clamp(memoryBytes / 8, MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
+        var cache = registerObject(new LRUCache(memoryBytes / 2, CACHE_SHARD_BITS, false, 0.5));
+        databaseOptions = registerObject(new DBOptions())
+                .setCreateIfMissing(true)
+                .setCreateMissingColumnFamilies(true)
+                // A damaged write-ahead log yields an older consistent state, which the commit log brings up to date.
+                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                .setMaxTotalWalSize(3 * writeBufferBytes)
+                .setMaxOpenFiles(MAX_OPEN_FILES)
+                .setBytesPerSync(1 << 20)
+                .setMaxLogFileSize(INFO_LOG_BYTES)
+                .setKeepLogFileNum(INFO_LOG_COUNT);
+        var filteredFormat = createFormat(cache).setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
+        families = List.of(
+                createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes),
+                createFamily("audit", createFormat(cache), CompressionType.LZ4_COMPRESSION, writeBufferBytes),
+                createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES));
+    }
+
+    static int getFamilyIndex(Table table) {
+        return table.isGenerated() ? 2 : table == Table.AUDIT ? 1 : 0;
+    }
+
+    @Override
+    public void close() {
+        nativeObjects.reversed().forEach(RocksObject::close);
+    }
+
+    private static BlockBasedTableConfig createFormat(LRUCache cache) {
+        return new BlockBasedTableConfig().setBlockCache(cache).setCacheIndexAndFilterBlocks(true);
+    }
+
+    private ColumnFamilyDescriptor createFamily(
+            String name, BlockBasedTableConfig format, CompressionType compression, long writeBufferBytes) {
+        return new ColumnFamilyDescriptor(
+                name.getBytes(StandardCharsets.UTF_8),
+                registerObject(new ColumnFamilyOptions())
+                        .setTableFormatConfig(format)
+                        .setCompressionType(compression)
+                        .setWriteBufferSize(writeBufferBytes)
+                        .setTargetFileSizeBase(writeBufferBytes));
+    }
+
+    private <T extends RocksObject> T registerObject(T nativeObject) {
+        nativeObjects.add(nativeObject);
+        return nativeObject;
+    }
+}

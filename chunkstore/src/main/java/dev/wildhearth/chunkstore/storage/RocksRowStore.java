@@ -1,0 +1,215 @@
+package dev.wildhearth.chunkstore.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.NativeLibraryLoader;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A {@link RowStore} on RocksDB. It manages the database's life cycle and classifies its errors. */
+public final class RocksRowStore implements RowStore {
+    private static final Logger LOGGER = LoggerFactory.getLogger(RocksRowStore.class);
+
+    private interface Query<T> {
+        T runOn(RocksDatabase database) throws RocksDBException, IOException;
+    }
+
+    private interface Command {
+        void runOn(RocksDatabase database) throws RocksDBException, IOException;
+    }
+
+    private final Path databaseDirectory;
+    private final Path quarantineDirectory;
+    private final long memoryBytes;
+
+    /** Held exclusively to close or replace {@link #database}, since a closed native handle must not be used. */
+    private final ReadWriteLock lock = new ReentrantReadWriteLock();
+
+    private @Nullable RocksDatabase database;
+
+    /** Opens or creates the database under {@code directory}, and resets it if it is corrupt. */
+    public RocksRowStore(Path directory, long memoryBytes) throws IOException {
+        this.memoryBytes = memoryBytes;
+        databaseDirectory = Files.createDirectories(directory.toAbsolutePath().resolve("rocksdb"));
+        quarantineDirectory = databaseDirectory.resolveSibling("rocksdb-corrupt");
+        // By default the library is unpacked under a new temporary name, which every killed process would leak.
+        NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
+        RocksDB.loadLibrary();
+        try {
+            database = openDatabase();
+        } catch (CorruptionException e) {
+            LOGGER.error("Replacing a corrupt database: directory={}", databaseDirectory, e);
+            database = replaceDatabase();
+        }
+    }
+
+    @Override
+    public List<byte[]> readValues(Table table, int[] partitions, long[] keys) throws IOException {
+        return runQuery(open -> open.readValues(null, table, partitions, keys));
+    }
+
+    @Override
+    public List<Row> scanRows(Table table, int partition, long startKey, int maxBytes) throws IOException {
+        return runQuery(open -> open.scanRows(null, table, partition, startKey, maxBytes));
+    }
+
+    @Override
+    public void writeChanges(List<RowChange> changes) throws IOException {
+        runCommand(open -> open.writeChanges(changes));
+    }
+
+    @Override
+    public void ingestRows(Table table, int partition, List<Row> rows) throws IOException {
+        if (!rows.isEmpty()) {
+            runCommand(open -> open.ingestRows(table, partition, rows));
+        }
+    }
+
+    @Override
+    public void deleteRows(Table table, int partition) throws IOException {
+        runCommand(open -> open.deleteRows(table, partition));
+    }
+
+    @Override
+    public Snapshot createSnapshot() throws IOException {
+        return new RocksSnapshot(runQuery(RocksDatabase::createSnapshot));
+    }
+
+    @Override
+    public long getFreeDiskBytes() throws IOException {
+        return Files.getFileStore(databaseDirectory).getUsableSpace();
+    }
+
+    @Override
+    public void resetDatabase() throws IOException {
+        lock.writeLock().lock();
+        try {
+            close();
+            database = replaceDatabase();
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    @Override
+    public void deleteQuarantine() throws IOException {
+        deleteDirectory(quarantineDirectory);
+    }
+
+    @Override
+    public void close() {
+        lock.writeLock().lock();
+        try {
+            if (database != null) {
+                database.close();
+                database = null;
+            }
+        } finally {
+            lock.writeLock().unlock();
+        }
+    }
+
+    private RocksDatabase openDatabase() throws IOException {
+        try {
+            return new RocksDatabase(databaseDirectory, memoryBytes);
+        } catch (RocksDBException e) {
+            throw translateException(e);
+        }
+    }
+
+    /** An existing quarantine is kept: its successor never became complete, so it holds nothing irreplaceable. */
+    private RocksDatabase replaceDatabase() throws IOException {
+        if (Files.exists(quarantineDirectory)) {
+            deleteDirectory(databaseDirectory);
+        } else {
+            Files.move(databaseDirectory, quarantineDirectory);
+        }
+        return openDatabase();
+    }
+
+    private void runCommand(Command command) throws IOException {
+        runQuery(open -> {
+            command.runOn(open);
+            return true;
+        });
+    }
+
+    private <T> T runQuery(Query<T> query) throws IOException {
+        lock.readLock().lock();
+        try {
+            if (database == null) {
+                throw new IOException("database is closed: directory=" + databaseDirectory);
+            }
+            return query.runOn(database);
+        } catch (RocksDBException e) {
+            throw translateException(e);
+        } finally {
+            lock.readLock().unlock();
+        }
+    }
+
+    private static IOException translateException(RocksDBException exception) {
+        String message = String.valueOf(exception.getMessage());
+        Status status = exception.getStatus();
+        // The Java binding has no status subcode for a missing file.
+        boolean isCorrupt = (status != null && status.getCode() == Status.Code.Corruption)
+                || message.contains("No such file or directory");
+        return isCorrupt ? new CorruptionException(message, exception) : new IOException(message, exception);
+    }
+
+    private static void deleteDirectory(Path directory) throws IOException {
+        if (Files.exists(directory)) {
+            try (Stream<Path> paths = Files.walk(directory)) {
+                for (Path path : paths.toList().reversed()) {
+                    Files.delete(path);
+                }
+            }
+        }
+    }
+
+    private final class RocksSnapshot implements Snapshot {
+        private final org.rocksdb.Snapshot snapshot;
+
+        RocksSnapshot(org.rocksdb.Snapshot snapshot) {
+            this.snapshot = snapshot;
+        }
+
+        @Override
+        public List<byte[]> readValues(Table table, int[] partitions, long[] keys) throws IOException {
+            return runQuery(open -> open.readValues(requireSnapshot(open), table, partitions, keys));
+        }
+
+        @Override
+        public List<Row> scanRows(Table table, int partition, long startKey, int maxBytes) throws IOException {
+            return runQuery(open -> open.scanRows(requireSnapshot(open), table, partition, startKey, maxBytes));
+        }
+
+        @Override
+        public void close() {
+            lock.readLock().lock();
+            try {
+                if (database != null) {
+                    database.releaseSnapshot(snapshot);
+                }
+            } finally {
+                lock.readLock().unlock();
+            }
+        }
+
+        private org.rocksdb.Snapshot requireSnapshot(RocksDatabase open) throws IOException {
+            if (!open.hasSnapshot(snapshot)) {
+                throw new IOException("snapshot was released: directory=" + databaseDirectory);
+            }
+            return snapshot;
+        }
+    }
+}

@@ -1,0 +1,33 @@
+package dev.wildhearth.chunkstore.storage;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.List;
+
+/** A chunk store's database. All methods block. One thread writes, and a write that failed may be repeated. */
+public interface RowStore extends RowReader, Closeable {
+    /** The rows at one instant, except those of generated tables. It must not be closed during a read. */
+    interface Snapshot extends RowReader, AutoCloseable {
+        @Override
+        void close();
+    }
+
+    /** Applies {@code changes} in order, atomically and durably. */
+    void writeChanges(List<RowChange> changes) throws IOException;
+
+    /** Durably adds ascending {@code rows} to a generated table, writing each byte once. */
+    void ingestRows(Table table, int partition, List<Row> rows) throws IOException;
+
+    /** Durably deletes a partition's rows of one table. This is atomic unless the table is generated. */
+    void deleteRows(Table table, int partition) throws IOException;
+
+    Snapshot createSnapshot() throws IOException;
+
+    long getFreeDiskBytes() throws IOException;
+
+    /** Replaces a corrupt database by an empty one, and quarantines its files. Older snapshots become unusable. */
+    void resetDatabase() throws IOException;
+
+    /** Deletes the quarantined files, if any. */
+    void deleteQuarantine() throws IOException;
+}
