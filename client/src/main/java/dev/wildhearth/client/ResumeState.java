@@ -52,6 +52,9 @@ final class ResumeState {
                 openContainers.remove(update.getPosition());
             }
         }
+        if (frame.hasCorrectedPosition()) {
+            position = frame.getCorrectedPosition();
+        }
         if (!frame.getCursor().isEmpty()) {
             cursor = frame.getCursor();
         }
