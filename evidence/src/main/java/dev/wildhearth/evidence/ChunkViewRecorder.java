@@ -53,27 +53,24 @@ final class ChunkViewRecorder {
         }
     }
 
-    /** Records each loaded chunk, and each missing one within {@code radiusChunks} of {@code position}. */
+    /** Records each chunk of the square view around {@code position}. Chunks outside it receive no deltas. */
     void recordFinalView(Position position, int radiusChunks, int worldSideChunks) {
-        states.long2LongEntrySet().fastForEach(entry -> {
-            long state = entry.getLongValue();
-            if ((state & LOADED_BIT) != 0
-                    && history.claimObservation(Digests.combineHash(entry.getLongKey(), ~state))) {
-                history.appendRecord(
-                        new HistoryRecord.FinalChunkView(playerId, entry.getLongKey(), Optional.of(state >> 1)));
-            }
-        });
         int centerX = position.getX() / BlockPosition.CHUNK_SIDE;
         int centerZ = position.getZ() / BlockPosition.CHUNK_SIDE;
         for (int chunkX = Math.max(0, centerX - radiusChunks); chunkX <= centerX + radiusChunks; chunkX++) {
             for (int chunkZ = Math.max(0, centerZ - radiusChunks); chunkZ <= centerZ + radiusChunks; chunkZ++) {
-                long chunkId = ResourceIds.ofChunk(chunkX, chunkZ);
-                boolean isInView = Math.max(chunkX, chunkZ) < worldSideChunks
-                        && Math.hypot(chunkX - centerX, chunkZ - centerZ) <= radiusChunks;
-                if (isInView && (states.get(chunkId) & LOADED_BIT) == 0) {
-                    history.appendRecord(new HistoryRecord.FinalChunkView(playerId, chunkId, Optional.empty()));
+                if (Math.max(chunkX, chunkZ) < worldSideChunks) {
+                    recordFinalChunk(ResourceIds.ofChunk(chunkX, chunkZ));
                 }
             }
+        }
+    }
+
+    private void recordFinalChunk(long chunkId) {
+        long state = states.get(chunkId);
+        if (history.claimObservation(Digests.combineHash(chunkId, ~state))) {
+            Optional<Long> version = (state & LOADED_BIT) == 0 ? Optional.empty() : Optional.of(state >> 1);
+            history.appendRecord(new HistoryRecord.FinalChunkView(playerId, chunkId, version));
         }
     }
 

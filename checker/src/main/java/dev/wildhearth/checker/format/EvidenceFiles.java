@@ -21,6 +21,17 @@ public final class EvidenceFiles {
 
     private EvidenceFiles() {}
 
+    /** Returns the entry called {@code name}, which exactly one of {@code directories} must have. */
+    public static Path findOnlyFile(List<Path> directories, String name) {
+        List<Path> files = findFiles(directories, name);
+        if (files.size() != 1) {
+            throw new EvidenceException(
+                    Path.of(name),
+                    new IOException("expected one match: matches=" + files + " directories=" + directories));
+        }
+        return files.getFirst();
+    }
+
     /** Returns the entries of {@code directories} whose names end with {@code suffix}, in a stable order. */
     public static List<Path> findFiles(List<Path> directories, String suffix) {
         var files = new TreeSet<Path>();

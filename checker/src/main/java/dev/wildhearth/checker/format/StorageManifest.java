@@ -16,7 +16,7 @@ public record StorageManifest(
     /** The file of the first replica holds the partition's {@code deltaCount} deltas. */
     public record Partition(int partition, long deltaCount, List<Replica> replicas) {}
 
-    /** The replica's audit trail lacks the positions up to {@code trimmedPosition}. */
+    /** The replica's audit trail lacks the positions up to {@code trimmedPosition}; 0 if it covers the whole run. */
     public record Replica(String store, int partition, long trimmedPosition) {
         public Path resolveFile(Path stateDirectory) {
             return stateDirectory.resolve("partition-" + partition + "." + store);

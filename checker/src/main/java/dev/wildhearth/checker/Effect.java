@@ -1,0 +1,31 @@
+package dev.wildhearth.checker;
+
+import dev.wildhearth.checker.format.EditStatus;
+import dev.wildhearth.checker.format.StorageRecord.Commit;
+import dev.wildhearth.codec.Tag;
+import java.util.List;
+import java.util.Optional;
+
+/** What one delta did to its resource, with the previous values that are needed to judge the edit. */
+record Effect(Commit commit, long resourceId, long token, List<Change> changes) {
+    /** One difference. Each {@code index} is that of a location in the resource. */
+    sealed interface Change {}
+
+    @Tag(1)
+    record BlockChange(int index, int previousType, int type) implements Change {}
+
+    @Tag(2)
+    record ItemChange(int index, Item item, int previousCount, int count) implements Change {}
+
+    @Tag(3)
+    record ContainerChange(int index, boolean exists) implements Change {}
+
+    @Tag(4)
+    record MachineChange(int index, Optional<MachineDefinition> machine) implements Change {}
+
+    @Tag(5)
+    record DataChange(String key, byte[] previousValue, byte[] value) implements Change {}
+
+    @Tag(6)
+    record OutcomeChange(EditStatus status) implements Change {}
+}

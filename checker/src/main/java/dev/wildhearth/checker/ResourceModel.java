@@ -1,0 +1,189 @@
+package dev.wildhearth.checker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.checker.Effect.Change;
+import dev.wildhearth.checker.Effect.ItemChange;
+import dev.wildhearth.checker.format.Digests;
+import dev.wildhearth.checker.format.EditStatus;
+import dev.wildhearth.checker.format.Location;
+import dev.wildhearth.checker.format.ResourceIds;
+import dev.wildhearth.checker.format.StorageRecord.Delta;
+import dev.wildhearth.checker.format.StorageRecord.ResourceState;
+import dev.wildhearth.checker.format.Write;
+import dev.wildhearth.checker.format.Write.BlockWrite;
+import dev.wildhearth.checker.format.Write.ContainerWrite;
+import dev.wildhearth.checker.format.Write.DataWrite;
+import dev.wildhearth.checker.format.Write.MachineWrite;
+import dev.wildhearth.checker.format.Write.OutcomeWrite;
+import dev.wildhearth.checker.format.Write.SlotWrite;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One resource as the audit trail builds it, with the history that observations are checked against. */
+final class ResourceModel {
+    /** Custom data with this key prefix is part of a player's view of its own record. */
+    private static final String VISIBLE_DATA_PREFIX = "client/";
+
+    private final long resourceId;
+    private final ResourceContents contents;
+    private final Int2ObjectMap<ContainerHistory> containerHistories = new Int2ObjectOpenHashMap<>(0);
+    /** Absent for a player. */
+    private final @Nullable BlockHistory blocks;
+
+    private long version;
+    private long highestToken;
+    private long lastSequenceNumber;
+
+    /** Starts from {@code initial}, and passes the changes that build its contents to {@code changeConsumer}. */
+    ResourceModel(ResourceState initial, GeneratedWorld world, Consumer<Change> changeConsumer) {
+        resourceId = initial.resourceId();
+        contents = new ResourceContents(resourceId);
+        if (ResourceIds.isChunk(resourceId)) {
+            blocks = new BlockHistory(
+                    initial.terrain().length > 0 ? initial.terrain() : world.generateTerrain(resourceId));
+        } else {
+            blocks = null;
+            contents.replaceContainer(new ContainerWrite(Location.INVENTORY_INDEX, true));
+        }
+        initial.contents().forEach(write -> applyWrite(write, false, changeConsumer));
+        version = initial.version();
+        lastSequenceNumber = initial.lastSequenceNumber();
+        if (blocks != null) {
+            blocks.completeVersion(initial.blockVersion());
+        }
+    }
+
+    long getVersion() {
+        return version;
+    }
+
+    BlockHistory getBlocks() {
+        return requireNonNull(blocks, () -> "resource has no blocks: resource=" + ResourceIds.formatId(resourceId));
+    }
+
+    ContainerHistory getContainerHistory(int index) {
+        return containerHistories.computeIfAbsent(index, (int _) -> new ContainerHistory());
+    }
+
+    /** Applies {@code delta}, reports how it fails to continue this resource's history, and returns its effect. */
+    Effect applyDelta(Delta delta, Findings findings) {
+        if (delta.version() != version + 1) {
+            findings.addViolation(
+                    Invariant.SINGLE_HISTORY,
+                    "version is not the next: previousVersion=" + version + formatDelta(delta));
+        }
+        if (delta.token() < highestToken) {
+            findings.addViolation(
+                    Invariant.FENCING, "stale token was applied: highestToken=" + highestToken + formatDelta(delta));
+        }
+        version = delta.version();
+        highestToken = Math.max(highestToken, delta.token());
+        var changes = new ArrayList<Change>(delta.writes().size());
+        for (Write write : delta.writes()) {
+            if (write instanceof OutcomeWrite outcome && !isNextOutcome(outcome, delta)) {
+                findings.addViolation(
+                        Invariant.EXACTLY_ONCE,
+                        "outcome is not that of the player's next edit: lastSequenceNumber=" + lastSequenceNumber
+                                + " outcome=" + outcome + formatDelta(delta));
+            } else if (write instanceof SlotWrite slot && !contents.hasContainer(slot.index())) {
+                findings.addViolation(
+                        Invariant.SINGLE_HISTORY, "slot has no container: slot=" + slot + formatDelta(delta));
+            }
+            applyWrite(write, delta.commit().playerId() != 0, changes::add);
+        }
+        if (blocks != null) {
+            blocks.completeVersion(version);
+        }
+        return new Effect(delta.commit(), resourceId, delta.token(), changes);
+    }
+
+    /** Describes how a replica's export differs from this model. */
+    Optional<String> findDifference(ResourceState actual) {
+        return findDifference("version", version, actual.version())
+                .or(() -> findDifference("lastSequenceNumber", lastSequenceNumber, actual.lastSequenceNumber()))
+                .or(() ->
+                        findDifference("blockVersion", blocks == null ? 0 : blocks.getVersion(), actual.blockVersion()))
+                .or(() -> findDifference("blockDigest", blocks == null ? 0 : blocks.getDigest(), actual.blockDigest()))
+                .or(() -> contents.findDifference(ResourceContents.ofWrites(resourceId, actual.contents())));
+    }
+
+    private static Optional<String> findDifference(String field, long expected, long actual) {
+        return expected == actual
+                ? Optional.empty()
+                : Optional.of("field=%s expected=%d actual=%d".formatted(field, expected, actual));
+    }
+
+    /** Returns the fields that identify {@code delta}, each after a space. */
+    static String formatDelta(Delta delta) {
+        return " resource=%s version=%d token=%d commit=%s"
+                .formatted(ResourceIds.formatId(delta.resourceId()), delta.version(), delta.token(), delta.commit());
+    }
+
+    private boolean isNextOutcome(OutcomeWrite outcome, Delta delta) {
+        return outcome.sequenceNumber() == lastSequenceNumber + 1
+                && outcome.sequenceNumber() == delta.commit().sequenceNumber()
+                && resourceId == ResourceIds.ofPlayer(delta.commit().playerId());
+    }
+
+    private void applyWrite(Write write, boolean isPlayerEdit, Consumer<Change> changeConsumer) {
+        switch (write) {
+            case BlockWrite(int index, int blockType) ->
+                changeConsumer.accept(
+                        new Effect.BlockChange(index, getBlocks().replaceBlock(index, blockType), blockType));
+            case SlotWrite slot -> applySlotChange(contents.replaceSlot(slot), slot, isPlayerEdit, changeConsumer);
+            case ContainerWrite container -> {
+                if (container.exists() != contents.hasContainer(container.index())) {
+                    changeConsumer.accept(new Effect.ContainerChange(container.index(), container.exists()));
+                }
+                for (SlotWrite slot : contents.replaceContainer(container)) {
+                    applySlotChange(
+                            slot, new SlotWrite(slot.index(), slot.slotIndex(), 0, 0, 0), isPlayerEdit, changeConsumer);
+                }
+            }
+            case MachineWrite machine ->
+                changeConsumer.accept(new Effect.MachineChange(machine.index(), contents.setMachine(machine)));
+            case DataWrite entry -> {
+                byte[] previousValue = contents.replaceData(entry);
+                changeConsumer.accept(new Effect.DataChange(entry.key(), previousValue, entry.value()));
+                if (blocks == null && entry.key().startsWith(VISIBLE_DATA_PREFIX)) {
+                    int difference = Digests.digestDataEntry(entry.key(), entry.value())
+                            - Digests.digestDataEntry(entry.key(), previousValue);
+                    getContainerHistory(Location.INVENTORY_INDEX).addDifference(version, difference, isPlayerEdit);
+                }
+            }
+            case OutcomeWrite(long sequenceNumber, EditStatus status) -> {
+                lastSequenceNumber = sequenceNumber;
+                changeConsumer.accept(new Effect.OutcomeChange(status));
+            }
+        }
+    }
+
+    private void applySlotChange(
+            @Nullable SlotWrite previous, SlotWrite slot, boolean isPlayerEdit, Consumer<Change> changeConsumer) {
+        var item = new Item(slot.itemType(), slot.uniqueId());
+        int difference = digestSlot(slot);
+        int previousCount = 0;
+        if (previous != null) {
+            difference -= digestSlot(previous);
+            var previousItem = new Item(previous.itemType(), previous.uniqueId());
+            if (previousItem.equals(item)) {
+                previousCount = previous.count();
+            } else {
+                changeConsumer.accept(new ItemChange(slot.index(), previousItem, previous.count(), 0));
+            }
+        }
+        if (slot.count() != previousCount) {
+            changeConsumer.accept(new ItemChange(slot.index(), item, previousCount, slot.count()));
+        }
+        getContainerHistory(slot.index()).addDifference(version, difference, isPlayerEdit);
+    }
+
+    private static int digestSlot(SlotWrite slot) {
+        return Digests.digestSlot(slot.slotIndex(), slot.itemType(), slot.count(), slot.uniqueId());
+    }
+}
