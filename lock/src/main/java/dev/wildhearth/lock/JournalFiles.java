@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.zip.CRC32C;
 
 /**
- * The lease journal's segment files, used by one thread. A segment is a sequence of blocks: length, CRC32C, entries. Its
+ * The lease journal's segment files. A segment is a sequence of blocks: length, CRC32C, entries. Its
  * name has the format version. Each process start and each failed write begins a new segment, so a torn block hides no
  * later entry. The oldest segments are deleted to keep the size limit, which one block may exceed.
  */
@@ -45,7 +45,7 @@ final class JournalFiles {
         segmentBytes = maxBytes / FULL_SEGMENT_COUNT;
     }
 
-    void appendBlock(List<LeaseJournalEntry> entries) throws IOException {
+    synchronized void appendBlock(List<LeaseJournalEntry> entries) throws IOException {
         byte[] payload = BLOCK_CODEC.encode(entries);
         int blockBytes = HEADER_BYTES + payload.length;
         long offset = writeOffset + blockBytes > segmentBytes ? 0 : writeOffset;
@@ -61,11 +61,12 @@ final class JournalFiles {
                             .putInt(computeChecksum(payload))
                             .put(payload)
                             .flip());
+            file.sync();
         }
         writeOffset = offset + blockBytes;
     }
 
-    JournalPage readPage(ReadJournal request) throws IOException {
+    synchronized JournalPage readPage(ReadJournal request) throws IOException {
         var entries = new ArrayList<LeaseJournalEntry>();
         int pageBytes = 0;
         for (long number : listSegments().tailSet(request.segmentNumber())) {

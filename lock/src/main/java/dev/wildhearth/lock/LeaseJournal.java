@@ -1,54 +1,45 @@
 package dev.wildhearth.lock;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.cluster.lock.LeaseEvent;
 import dev.wildhearth.cluster.lock.LeaseJournalEntry;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Records applied events and answered renewals for an independent checker. Files are written off the event loop. A slow
- * or full disk drops entries, which leaves a visible gap in the event numbers, and never delays the lock service.
+ * or full disk drops entries, which leaves a visible gap in the event numbers, and delays no request.
  */
 final class LeaseJournal implements LockState.Observer {
-    private static final Logger LOGGER = LoggerFactory.getLogger(LeaseJournal.class);
-    private static final Duration WRITE_INTERVAL = Duration.ofMillis(50);
+    private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_BLOCK_ENTRIES = 8192;
-    private static final int MAX_UNWRITTEN_ENTRIES = 1 << 20;
 
     private final EventLoop loop;
     private final JournalFiles files;
+    private final JournalWriteQueue writeQueue;
     private final Pacer writePacer;
-    private final Metrics.Counter droppedEntries;
 
     /** Absent if the journal is off. */
     private final @Nullable BlockingExecutor executor;
 
-    private List<LeaseJournalEntry> bufferedEntries = new ArrayList<>();
-    private int submittedEntryCount;
-    private boolean isDropping;
+    private List<LeaseJournalEntry> openBlock = new ArrayList<>();
 
     /** A {@code maxBytes} of 0 turns the journal off. */
     LeaseJournal(NodeContext context, long maxBytes) {
         loop = context.loop();
         files = new JournalFiles(context.disk(), maxBytes);
+        writeQueue = new JournalWriteQueue(files, context.metrics());
         executor = maxBytes == 0 ? null : loop.createBlockingExecutor("lease-journal", 1);
-        droppedEntries = context.metrics()
-                .getCounter("lock_journal_dropped_entries_total", "Lease journal entries that were not written");
-        writePacer = new Pacer(loop, WRITE_INTERVAL, this::writeBlock);
+        writePacer = new Pacer(loop, WRITE_INTERVAL, () -> flushEntries(() -> {}));
     }
 
     @Override
@@ -70,7 +61,7 @@ final class LeaseJournal implements LockState.Observer {
             onResponse.accept(new LockAdminProtocol.Refused("the lease journal is off: journalBytes=0"));
             return;
         }
-        writeBlock();
+        flushEntries(() -> {});
         executor.submit(
                 () -> files.readPage(request),
                 onResponse,
@@ -82,51 +73,25 @@ final class LeaseJournal implements LockState.Observer {
             onFlushed.run();
             return;
         }
-        writeBlock();
-        executor.submit(() -> onFlushed, Runnable::run);
+        Runnable writeBlocks = closeBlock();
+        executor.submit(Executors.callable(writeBlocks, onFlushed), Runnable::run);
+    }
+
+    /** Returns a blocking task, for any thread, that writes every entry recorded so far. */
+    Runnable closeBlock() {
+        if (!openBlock.isEmpty()) {
+            writeQueue.addBlock(openBlock);
+            openBlock = new ArrayList<>();
+        }
+        return writeQueue::writeBlocks;
     }
 
     private void addEntry(LeaseJournalEntry entry) {
-        bufferedEntries.add(entry);
-        if (bufferedEntries.size() == MAX_BLOCK_ENTRIES) {
-            writeBlock();
+        openBlock.add(entry);
+        if (openBlock.size() == MAX_BLOCK_ENTRIES) {
+            flushEntries(() -> {});
         } else {
             writePacer.requestRun();
-        }
-    }
-
-    private void writeBlock() {
-        List<LeaseJournalEntry> entries = bufferedEntries;
-        if (entries.isEmpty()) {
-            return;
-        }
-        bufferedEntries = new ArrayList<>();
-        if (submittedEntryCount >= MAX_UNWRITTEN_ENTRIES) {
-            dropEntries(entries.size(), "unwrittenEntryCount=" + submittedEntryCount);
-            return;
-        }
-        submittedEntryCount += entries.size();
-        requireNonNull(executor)
-                .submit(
-                        () -> {
-                            files.appendBlock(entries);
-                            return entries.size();
-                        },
-                        entryCount -> {
-                            submittedEntryCount -= entryCount;
-                            isDropping = false;
-                        },
-                        failure -> {
-                            submittedEntryCount -= entries.size();
-                            dropEntries(entries.size(), "failure=" + failure);
-                        });
-    }
-
-    private void dropEntries(int entryCount, String cause) {
-        droppedEntries.add(entryCount);
-        if (!isDropping) {
-            isDropping = true;
-            LOGGER.warn("dropping lease journal entries: {}", cause);
         }
     }
 }

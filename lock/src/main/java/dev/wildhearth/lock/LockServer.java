@@ -31,7 +31,8 @@ public final class LockServer implements Server {
         var journal = new LeaseJournal(node, settings.journalBytes());
         var metrics = new LockMetrics(node.metrics());
         state.addObserver(journal);
-        Replica replica = replicaFactory.startReplica(state, new LeadershipListener());
+        Replica replica =
+                replicaFactory.startReplica(new JournaledStateMachine(state, journal), new LeadershipListener());
         context = new ReplicaContext(node, settings, state, replica, journal, metrics);
 
         sessionEndpoint =

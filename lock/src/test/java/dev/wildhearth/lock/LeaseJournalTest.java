@@ -9,7 +9,9 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LeaseJournalTest {
@@ -57,6 +60,30 @@ class LeaseJournalTest {
         restartedFiles.appendBlock(createEntries(10, 20));
 
         assertThat(readEntries(restartedFiles)).isEqualTo(createEntries(0, 20));
+    }
+
+    @Test
+    void hasEveryEventAfterPowerLossOfAllReplicas() {
+        var cluster = new LockCluster(1, 3, 1);
+        int leaseCount = 1000;
+        for (int playerId = 1; playerId <= leaseCount; playerId++) {
+            cluster.acquireLease(cluster.workers.getFirst(), ResourceId.ofPlayer(playerId));
+            if (playerId % 37 == 0) {
+                cluster.replicas.forEach(SimulatedNode::losePower);
+                cluster.replicas.forEach(cluster::startReplica);
+            }
+        }
+
+        List<Long> eventNumbers = cluster.replicas.stream()
+                .flatMap(replica -> cluster.readJournal(replica).stream())
+                .filter(LeaseJournalEntry.Applied.class::isInstance)
+                .map(entry -> ((LeaseJournalEntry.Applied) entry).eventNumber())
+                .distinct()
+                .sorted()
+                .toList();
+
+        assertThat(eventNumbers)
+                .isEqualTo(LongStream.rangeClosed(1, leaseCount + 1).boxed().toList());
     }
 
     @Test

@@ -1,0 +1,59 @@
+package dev.wildhearth.lock;
+
+import dev.wildhearth.cluster.lock.LeaseJournalEntry;
+import dev.wildhearth.runtime.Metrics;
+import java.io.IOException;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The lease journal's unwritten blocks. Any thread may add a block without blocking, or write the queued ones. */
+final class JournalWriteQueue {
+    private static final Logger LOGGER = LoggerFactory.getLogger(JournalWriteQueue.class);
+    private static final int MAX_QUEUED_ENTRIES = 1 << 20;
+
+    private final JournalFiles files;
+    private final Metrics.Counter droppedEntries;
+    private final Queue<List<LeaseJournalEntry>> blocks = new ConcurrentLinkedQueue<>();
+    private final AtomicInteger queuedEntryCount = new AtomicInteger();
+    private final AtomicBoolean hasDroppedEntries = new AtomicBoolean();
+
+    JournalWriteQueue(JournalFiles files, Metrics metrics) {
+        this.files = files;
+        droppedEntries =
+                metrics.getCounter("lock_journal_dropped_entries_total", "Lease journal entries that were not written");
+    }
+
+    void addBlock(List<LeaseJournalEntry> block) {
+        if (queuedEntryCount.get() >= MAX_QUEUED_ENTRIES) {
+            dropBlock(block, "queuedEntryCount=" + queuedEntryCount);
+        } else {
+            queuedEntryCount.addAndGet(block.size());
+            blocks.add(block);
+        }
+    }
+
+    /** Returns once each block added before this call is durable or dropped. */
+    synchronized void writeBlocks() {
+        for (int remainingCount = blocks.size(); remainingCount > 0; remainingCount--) {
+            List<LeaseJournalEntry> block = blocks.remove();
+            queuedEntryCount.addAndGet(-block.size());
+            try {
+                files.appendBlock(block);
+            } catch (IOException failure) {
+                dropBlock(block, "failure=" + failure);
+            }
+        }
+    }
+
+    private void dropBlock(List<LeaseJournalEntry> block, String cause) {
+        droppedEntries.add(block.size());
+        if (!hasDroppedEntries.getAndSet(true)) {
+            LOGGER.warn("dropping lease journal entries, see lock_journal_dropped_entries_total: {}", cause);
+        }
+    }
+}
