@@ -1,7 +1,9 @@
 package dev.wildhearth.cli.node;
 
+import dev.wildhearth.chunkstore.ChunkStoreSettings;
 import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.consensus.ConsensusSettings;
+import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.launcher.JvmSettings;
 import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.protocol.auth.TokenIssuer;
@@ -9,6 +11,9 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.fault.TestingSettings;
 import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Map;
 
 /** Every section of the cluster file. All are bound together, so that any command reports an error in any of them. */
@@ -17,8 +22,9 @@ public record ClusterSettings(
         ConsensusSettings consensus,
         LockSettings lock,
         CommitLogSettings commitlog,
+        ChunkStoreSettings chunkstore,
         WorkerSettings worker,
-
+        GatewaySettings gateway,
         TokenSettings tokens,
         JvmSettings jvm,
         TestingSettings testing) {
@@ -36,17 +42,27 @@ public record ClusterSettings(
         }
     }
 
-    private static final ClusterSettings DEFAULTS = new ClusterSettings(
-            WorldSettings.DEFAULTS,
-            ConsensusSettings.DEFAULTS,
-            LockSettings.DEFAULTS,
-            CommitLogSettings.DEFAULTS,
-            WorkerSettings.DEFAULTS,
-            new TokenSettings(Map.of()),
-            JvmSettings.DEFAULTS,
-            TestingSettings.DEFAULTS);
+    /** Some defaults depend on this JVM, and on the size of the file system of the existing {@code dataDirectory}. */
+    public static ClusterSettings bindSections(ClusterConfig config, Path dataDirectory) throws IOException {
+        return config.getAllSettings(new ClusterSettings(
+                WorldSettings.DEFAULTS,
+                ConsensusSettings.DEFAULTS,
+                LockSettings.DEFAULTS,
+                CommitLogSettings.DEFAULTS,
+                ChunkStoreSettings.detectDefaults(dataDirectory),
+                WorkerSettings.DEFAULTS,
+                GatewaySettings.DEFAULTS,
+                new TokenSettings(Map.of()),
+                JvmSettings.DEFAULTS,
+                TestingSettings.DEFAULTS));
+    }
 
+    /** Binds the sections for a command that runs no node. */
     public static ClusterSettings bindSections(ClusterConfig config) {
-        return config.getAllSettings(DEFAULTS);
+        try {
+            return bindSections(config, Path.of("."));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 }

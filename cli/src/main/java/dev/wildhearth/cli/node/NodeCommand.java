@@ -11,11 +11,9 @@ import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.NodeConfig;
-import dev.wildhearth.runtime.disk.ProcessLock;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.concurrent.Callable;
@@ -61,14 +59,15 @@ public final class NodeCommand implements Callable<Integer> {
             printCommand(node.id());
             return 0;
         }
-        ProcessLock dataLock = directory.lockDataDirectory(node.id());
+        // The lock is held until the process exits, because any thread may still be writing.
+        var _ = directory.lockDataDirectory(node.id());
         Logging.startNodeLogging(directory.getLogFile(node.id()), !isQuiet);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltAfterFailure(failure));
         var runtime = new NodeRuntime(directory, node.id(), NodeCommand::haltAfterFailure);
         Server server = runtime.submitTask(new ServerFactory(directory, settings, runtime.getContext())::createServer)
                 .join();
         runtime.bindPorts(server);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server, dataLock), "shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server), "shutdown"));
         LOGGER.info(
                 "started: id={} pid={} address={}",
                 node.id(),
@@ -95,8 +94,7 @@ public final class NodeCommand implements Callable<Integer> {
         }
     }
 
-    /** Keeps {@code dataLock} reachable, and so held, for as long as any thread could write. */
-    private static void stopServer(NodeRuntime runtime, Server server, ProcessLock dataLock) {
+    private static void stopServer(NodeRuntime runtime, Server server) {
         LOGGER.info("stopping");
         var isHandedOver = new CompletableFuture<Boolean>();
         EventLoop loop = runtime.getContext().loop();
@@ -109,7 +107,6 @@ public final class NodeCommand implements Callable<Integer> {
                         .join());
         Logging.stopLogging();
         Runtime.getRuntime().halt(0);
-        Reference.reachabilityFence(dataLock);
     }
 
     /** Skips the handover, because the node's state can no longer be trusted. */

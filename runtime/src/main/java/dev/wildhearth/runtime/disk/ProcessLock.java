@@ -9,10 +9,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 
 /** An exclusive lock on a file that holds its owner's pid. The kernel releases it when the owner exits. */
 public final class ProcessLock implements Closeable {
@@ -21,7 +21,7 @@ public final class ProcessLock implements Closeable {
     private static final long PID_VALID_OFFSET = 1;
 
     /** Closing any descriptor of a file releases this process's POSIX locks on it, so these are never reopened. */
-    private static final Set<Path> OWNED_FILES = new HashSet<>();
+    private static final Map<Path, FileChannel> OWNED_FILES = new HashMap<>();
 
     private final Path file;
     private final FileChannel channel;
@@ -32,7 +32,7 @@ public final class ProcessLock implements Closeable {
     }
 
     public static synchronized Optional<ProcessLock> tryAcquire(Path file) {
-        if (OWNED_FILES.contains(file)) {
+        if (OWNED_FILES.containsKey(file)) {
             return Optional.empty();
         }
         DurableFiles.createDirectories(DurableFiles.getParent(file));
@@ -45,7 +45,7 @@ public final class ProcessLock implements Closeable {
             channel.truncate(channel.write(
                     StandardCharsets.UTF_8.encode(ProcessHandle.current().pid() + "\n")));
             channel.lock(PID_VALID_OFFSET, 1, false);
-            OWNED_FILES.add(file);
+            OWNED_FILES.put(file, channel);
             return Optional.of(new ProcessLock(file, channel));
         } catch (IOException e) {
             throw new UncheckedIOException("cannot lock %s: %s".formatted(file, e), e);
@@ -53,7 +53,7 @@ public final class ProcessLock implements Closeable {
     }
 
     public static synchronized OptionalLong findOwnerPid(Path file) {
-        if (OWNED_FILES.contains(file)) {
+        if (OWNED_FILES.containsKey(file)) {
             return OptionalLong.of(ProcessHandle.current().pid());
         }
         try (var channel = FileChannel.open(file)) {

@@ -164,7 +164,9 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
         var frame = (FrameDecoder.Frame) message;
-        if (!isClosed && frame.type() != FrameType.PING) {
+        if (peer == null) {
+            fail("frame before authentication");
+        } else if (!isClosed && frame.type() != FrameType.PING) {
             group.getLoop().runCallback(() -> listener.onFrame(frame));
         }
     }

@@ -1,0 +1,115 @@
+package dev.wildhearth.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.HostConfig;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.tls.CertificateAuthority;
+import dev.wildhearth.runtime.tls.Credential;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClusterDirectoryTest {
+    private static final ClusterSpec SPEC = new ClusterSpec(3, 3, 2, 2, 3, 7000, false, Map.of());
+    private static final NodeId REPLICA_ID = NodeId.parse("lock-0");
+
+    @TempDir
+    private Path root;
+
+    private ClusterDirectory directory;
+
+    @BeforeEach
+    void initializeCluster() {
+        directory = ClusterInitializer.initializeCluster(root.resolve("cluster"), SPEC);
+    }
+
+    @Test
+    void refusesSecondInitializationAndEvenReplicaCount() {
+        assertThatThrownBy(() -> ClusterInitializer.initializeCluster(directory.root(), SPEC))
+                .hasMessageContaining("already holds a cluster");
+        var evenSpec = new ClusterSpec(4, 3, 2, 2, 3, 7000, false, Map.of());
+        assertThatThrownBy(() -> ClusterInitializer.initializeCluster(root.resolve("other"), evenSpec))
+                .hasMessageContaining("count=4");
+        assertThat(root.resolve("other")).doesNotExist();
+    }
+
+    @Test
+    void bootstrapsReplicaOnlyOnce() {
+        Path dataDirectory = directory.getDataDirectory(REPLICA_ID);
+        directory.lockDataDirectory(REPLICA_ID).close();
+        assertThat(dataDirectory).isNotEmptyDirectory();
+
+        DurableFiles.deleteRecursively(dataDirectory);
+        directory.lockDataDirectory(REPLICA_ID).close();
+        assertThat(dataDirectory).isEmptyDirectory();
+    }
+
+    @Test
+    void exportsOnlyKeysOfHostAndInitialStateOnce() throws IOException {
+        HostConfig host = directory.loadConfig().getHost("local-2");
+        var firstExport = new ClusterDirectory(root.resolve("first"));
+        var secondExport = new ClusterDirectory(root.resolve("second"));
+        HostExporter.exportHost(directory, host, List.of(), firstExport);
+        HostExporter.exportHost(directory, host, List.of(), secondExport);
+
+        NodeId replicaId = NodeId.parse("lock-2");
+        assertThat(DurableFiles.listDirectory(firstExport.root().resolve("keys")))
+                .map(file -> file.getFileName().toString())
+                .containsExactly(
+                        "ca.crt", "chunkstore-2.pem", "commitlog-2.pem", "lock-2.pem", "token-public-keys.json");
+        assertThat(Files.getPosixFilePermissions(firstExport.getCredentialFile(replicaId)))
+                .isEqualTo(PosixFilePermissions.fromString("rw-------"));
+        assertThat(firstExport.getBootstrapDirectory(replicaId)).isNotEmptyDirectory();
+        assertThat(secondExport.getBootstrapDirectory(replicaId)).doesNotExist();
+    }
+
+    @Test
+    void neverReusesIdAndKeepsMinimumCounts() {
+        var editor = new NodeListEditor(directory);
+        editor.removeNode(NodeId.parse("worker-1"));
+
+        assertThat(editor.addNode(Role.WORKER, directory.loadConfig().getHost("local-1")))
+                .hasToString("worker-2");
+        assertThatThrownBy(() -> editor.removeNode(REPLICA_ID)).hasMessageContaining("role=lock count=2");
+        assertThat(directory.loadConfig().getNodes(Role.LOCK)).hasSize(3);
+    }
+
+    @Test
+    void retiresAuthorityOnlyAfterRenewal() {
+        var keys = new ClusterKeys(directory);
+        Path externalFile = directory.getPlayerCredentialFile(NodeId.parse("gateway-0"));
+        Credential externalCredential = CertificateAuthority.generate().issueCredential("studio", List.of("localhost"));
+        externalCredential.save(externalFile);
+        keys.addAuthority();
+        assertThatThrownBy(() -> keys.retireAuthorities(directory.loadConfig())).hasMessageContaining("keys renew");
+
+        keys.renewCredentials(directory.loadConfig());
+        keys.retireAuthorities(directory.loadConfig());
+
+        assertThat(Credential.loadCertificates(directory.getTrustedCertificatesFile()))
+                .isEqualTo(Credential.loadCertificates(directory.getAuthorityFile()));
+        assertThat(Credential.loadCertificates(externalFile)).isEqualTo(externalCredential.chain());
+    }
+
+    @Test
+    void appliesJvmSettings() {
+        directory.saveConfig(
+                directory.loadConfig().withField("jvm", "{cpu_list: 0-1, options: {lock-0: [-Xmx3g], all: [-Xmx2g]}}"));
+        try (var cluster = new Cluster(directory)) {
+            assertThat(cluster.prepareNode(REPLICA_ID))
+                    .startsWith("taskset", "-c", "0-1")
+                    .containsSubsequence("-Xmx2g", "-Xmx3g");
+        }
+    }
+}

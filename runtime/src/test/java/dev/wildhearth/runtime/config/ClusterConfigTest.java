@@ -1,0 +1,106 @@
+package dev.wildhearth.runtime.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ClusterConfigTest {
+    enum Mode {
+        FAST,
+        LEASE_ONLY
+    }
+
+    record CacheSettings(long maxBytes, Duration idleTimeout) {}
+
+    record Settings(int threadCount, Mode mode, CacheSettings cache) {
+        Settings {
+            if (threadCount < 1) {
+                throw new IllegalArgumentException("thread_count must be positive: thread_count=" + threadCount);
+            }
+        }
+    }
+
+    record Sections(Settings worker) {}
+
+    private static final Settings DEFAULTS = new Settings(2, Mode.FAST, new CacheSettings(100, Duration.ofSeconds(1)));
+    private static final String VALID_FILE = """
+            format_version: 1
+            base_port: 7000
+            hosts:
+            - {name: first, address: 127.0.0.1, zone: a, nodes: [lock-0, worker-0..2]}
+            - {name: second, address: "::1", zone: b, nodes: [gateway-1]}
+            worker: {mode: lease_only, cache: {idle_timeout: 1.5s}}
+            """;
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void readsFileWithByteOrderMarkAndCarriageReturns() throws IOException {
+        ClusterConfig config = loadText("\uFEFF" + VALID_FILE.replace("\n", "\r\n"));
+
+        assertThat(config.getNodes(Role.WORKER)).map(NodeId::index).containsExactly(0, 1, 2);
+        assertThat(config.getNode(NodeId.parse("gateway-1")).getPlayerUri()).hasToString("wss://[::1]:7021/play");
+        assertThat(config.getSettings("worker", DEFAULTS))
+                .isEqualTo(new Settings(2, Mode.LEASE_ONLY, new CacheSettings(100, Duration.ofMillis(1500))));
+    }
+
+    @Test
+    void readsWhatItWrites() throws IOException {
+        var settings = new Settings(9, Mode.LEASE_ONLY, new CacheSettings(1L << 40, Duration.ofNanos(1500)));
+        ClusterConfig config = loadText(VALID_FILE).withSection("worker", settings);
+
+        ClusterConfig reloadedConfig = loadText(config.toYaml());
+
+        assertThat(reloadedConfig.getHosts()).isEqualTo(config.getHosts());
+        assertThat(reloadedConfig.getSettings("worker", DEFAULTS)).isEqualTo(settings);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            format_version: 1 | format_version: 2    | field format_version             | value=2
+            7000              | 65530                | field base_port                  | value=65530
+            gateway-1         | worker-2             | field hosts[1].nodes             | value=worker-2
+            gateway-1         | gatewy-1             | field hosts[1]                   | id=gatewy-1
+            zone: b           | region: b            | field hosts[1]                   | region=b
+            worker:           | workers:             | field workers                    | lease_only
+            mode: lease_only  | mode: slow           | field worker.mode                | value=slow
+            mode: lease_only  | threads: 3           | field worker.threads             | value=3
+            mode: lease_only  | thread_count: 1.5    | field worker.thread_count        | value=1.5
+            mode: lease_only  | thread_count: 0      | field worker                     | thread_count=0
+            mode: lease_only  | mode: a, mode: b     | duplicate key mode               | line 6
+            1.5s              | 15                   | field worker.cache.idle_timeout  | value=15
+            """)
+    void namesFileFieldAndValue(String validText, String invalidText, String expectedField, String expectedValue) {
+        assertThatThrownBy(() ->
+                        loadText(VALID_FILE.replace(validText, invalidText)).getAllSettings(new Sections(DEFAULTS)))
+                .isInstanceOf(ConfigurationException.class)
+                .hasMessageContainingAll("cluster.yaml", expectedField, expectedValue);
+    }
+
+    @Test
+    void keepsPreviousVersionWhileFileIsInvalid() throws IOException {
+        Path file = Files.writeString(directory.resolve("cluster.yaml"), VALID_FILE);
+        var config = new ReloadingValue<>(List.of(file), () -> ClusterConfig.load(file));
+
+        Files.writeString(file, "hosts: [");
+        assertThat(config.get().getNodes(Role.WORKER)).hasSize(3);
+        Files.writeString(file, VALID_FILE.replace("0..2", "0..4"));
+        assertThat(config.get().getNodes(Role.WORKER)).hasSize(5);
+    }
+
+    private ClusterConfig loadText(String text) throws IOException {
+        return ClusterConfig.load(Files.writeString(directory.resolve("cluster.yaml"), text));
+    }
+}
