@@ -69,7 +69,7 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
 
     private Server createChunkStore() throws IOException {
         var rows = new RocksRowStore(
-                directory.getDataDirectory(context.nodeId()).resolve("database"),
+                directory.getDataDirectory(context.nodeId()),
                 settings.chunkstore().databaseMemoryBytes());
         return new ChunkStoreServer(
                 context,
