@@ -9,7 +9,9 @@ import dev.wildhearth.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +104,37 @@ class ReplicationTest {
         group.waitForLeader().getDisk().setSyncDelay(Duration.ofSeconds(2));
 
         assertThat(group.measureDuration(() -> group.commitCommands(10))).isLessThan(Duration.ofMillis(100));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void commitsOnlyAfterSecondDiskHasSynced(boolean isLeaderDiskFast) {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode fastNode =
+                isLeaderDiskFast ? group.waitForLeader() : group.getFollowers().getFirst();
+        Duration syncDelay = Duration.ofSeconds(2);
+
+        group.getNodes().stream()
+                .filter(node -> !node.equals(fastNode))
+                .forEach(node -> node.getDisk().setSyncDelay(syncDelay));
+
+        assertThat(group.measureDuration(() -> group.commitCommands(1))).isGreaterThan(syncDelay);
+    }
+
+    @Test
+    void electsOnlyAfterCandidateAndThenVoterHaveSynced() {
+        var group = SimulatedGroup.startServing(3);
+        List<SimulatedNode> followers = group.getFollowers();
+        Duration syncDelay = Duration.ofSeconds(1);
+        followers.forEach(node -> node.getDisk().setSyncDelay(syncDelay));
+        BooleanSupplier isElected = () -> followers.stream()
+                .anyMatch(node ->
+                        group.getService(node).getReplica().getLeaderHint().equals(Optional.of(node.getId())));
+
+        group.waitForLeader().crash();
+
+        assertThat(group.measureDuration(() -> group.simulation.waitUntil(isElected, SimulatedGroup.TIMEOUT)))
+                .isGreaterThan(syncDelay.multipliedBy(2));
     }
 
     @Test

@@ -8,7 +8,7 @@ import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**
- * The checksummed unit of segment and snapshot files: an 8-byte marker, a CRC-32C of the rest, a 4-byte length and the
+ * The checksummed unit of segment and snapshot files: an 8-byte marker, a CRC-32C of all else, a 4-byte length and the
  * payload. The marker encodes the file's number and the frame's offset, so the frames left in a recycled file, or
  * written to the wrong location, are invalid.
  */
@@ -68,6 +68,8 @@ final class Frames {
 
     private static int computeChecksum(ByteBuffer bytes, int index, int frameBytes) {
         var checksum = new CRC32C();
+        // Covering the marker keeps a torn write of only a new marker from reviving the old frame behind it.
+        checksum.update(bytes.slice(index, CHECKSUM_OFFSET));
         checksum.update(bytes.slice(index + LENGTH_OFFSET, frameBytes - LENGTH_OFFSET));
         return (int) checksum.getValue();
     }

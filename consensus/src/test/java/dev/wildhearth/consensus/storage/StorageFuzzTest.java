@@ -13,6 +13,7 @@ import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -127,6 +128,22 @@ class StorageFuzzTest {
         workload.reopenStore();
 
         assertThat(workload.lastIndex).isIn(workload.wasCorrupt() ? List.of(0L) : List.of(59L, 60L));
+    }
+
+    @Test
+    void rejectsEveryTornOverwriteOfRecycledFrame() {
+        var codec = Codecs.derive(String.class);
+        ByteBuffer bytes = Frames.encodeFrame(new ByteWriter(), 1, 0, codec, "old");
+        ByteBuffer newFrame = Frames.encodeFrame(new ByteWriter(), 2, 0, codec, "new");
+
+        for (int index = 0; index < newFrame.limit(); index++) {
+            assertThat(Frames.isValidFrame(bytes, 0, 2, 0))
+                    .as("writtenBytes=%d", index)
+                    .isFalse();
+            bytes.put(index, newFrame.get(index));
+        }
+
+        assertThat(Frames.isValidFrame(bytes, 0, 2, 0)).isTrue();
     }
 
     @Test
