@@ -1,0 +1,50 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Assigns columns of areas to the live workers in turn. */
+final class FakePlacement implements PlacementView {
+    private final List<NodeId> liveWorkers;
+    private final List<Runnable> listeners = new ArrayList<>();
+
+    FakePlacement(List<NodeId> workers) {
+        liveWorkers = new ArrayList<>(workers);
+    }
+
+    void removeWorker(NodeId workerId) {
+        liveWorkers.remove(workerId);
+        listeners.forEach(Runnable::run);
+    }
+
+    @Override
+    public Optional<NodeId> findOwner(AreaId areaId) {
+        int column = areaId.getFirstChunk().getChunkX() / AreaId.SIDE_CHUNKS;
+        return liveWorkers.isEmpty() ? Optional.empty() : Optional.of(liveWorkers.get(column % liveWorkers.size()));
+    }
+
+    @Override
+    public boolean isHot(AreaId areaId) {
+        return false;
+    }
+
+    @Override
+    public List<NodeId> getLiveWorkers() {
+        return liveWorkers;
+    }
+
+    @Override
+    public boolean hasSessionEnded(SessionId sessionId) {
+        return false;
+    }
+
+    @Override
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+}

@@ -1,0 +1,78 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** Serves a {@link FakeLog}. It can lag as far as the contract of {@link ViewSource} allows. */
+final class FakeViewSource implements ViewSource {
+    /** Nothing after this position is delivered, except in a snapshot whose {@code minPosition} requires it. */
+    long maxPosition = Long.MAX_VALUE;
+
+    /** Like {@code maxPosition}, for chunks only. */
+    long maxChunkPosition = Long.MAX_VALUE;
+
+    private final FakeLog log;
+    private final Listener listener;
+    private final Map<ResourceId, Long> requestedPositions = new LinkedHashMap<>();
+    private final Map<ResourceId, Long> watermarks = new LinkedHashMap<>();
+
+    FakeViewSource(EventLoop loop, FakeLog log, Listener listener) {
+        this.log = log;
+        this.listener = listener;
+        loop.scheduleRepeating(Duration.ofMillis(5), this::deliverEvents);
+    }
+
+    int getSubscriptionCount() {
+        return watermarks.size() + requestedPositions.size();
+    }
+
+    /** Replaces every subscription's undelivered deltas by a snapshot, as a change of store does. */
+    void changeStore() {
+        watermarks.forEach(this::subscribe);
+    }
+
+    @Override
+    public void subscribe(ResourceId resourceId, long minPosition) {
+        requestedPositions.merge(resourceId, Math.max(minPosition, watermarks.getOrDefault(resourceId, 0L)), Math::max);
+    }
+
+    @Override
+    public void unsubscribe(ResourceId resourceId) {
+        requestedPositions.remove(resourceId);
+        watermarks.remove(resourceId);
+    }
+
+    @Override
+    public long getWatermark(ResourceId resourceId) {
+        return watermarks.get(resourceId);
+    }
+
+    private long getVisiblePosition(ResourceId resourceId) {
+        return Math.min(
+                log.getPosition(), resourceId.isChunk() ? Math.min(maxPosition, maxChunkPosition) : maxPosition);
+    }
+
+    private void deliverEvents() {
+        while (!requestedPositions.isEmpty()) {
+            ResourceId resourceId = requestedPositions.keySet().iterator().next();
+            long position = Math.max(requestedPositions.remove(resourceId), getVisiblePosition(resourceId));
+            watermarks.put(resourceId, position);
+            listener.onSnapshot(log.createImage(resourceId, position), position);
+        }
+        long lowestWatermark = watermarks.values().stream().min(Long::compare).orElse(log.getPosition());
+        for (long position = lowestWatermark + 1; position <= log.getPosition(); position++) {
+            ResourceDelta delta = log.getDelta(position);
+            if (watermarks.getOrDefault(delta.resourceId(), position) < position
+                    && position <= getVisiblePosition(delta.resourceId())) {
+                listener.onDelta(delta, position);
+            }
+        }
+        watermarks.replaceAll((resourceId, watermark) -> Math.max(watermark, getVisiblePosition(resourceId)));
+        listener.onWatermarkAdvanced();
+    }
+}

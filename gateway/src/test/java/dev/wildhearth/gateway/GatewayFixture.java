@@ -1,0 +1,84 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.protocol.auth.InvalidTokenException;
+import dev.wildhearth.protocol.auth.PlayerIdentity;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/** Two simulated gateways with fake workers and stores. A token is a player id and permissions, separated by spaces. */
+final class GatewayFixture {
+    static final WorldSettings WORLD = new WorldSettings(1, 1, 192, 16, 0, 77);
+
+    /** Its area belongs to worker 0. */
+    static final BlockPosition SPAWN = Movement.computeSpawnPosition(WORLD);
+
+    final Simulation simulation;
+    final FakeLog log = new FakeLog();
+    final List<FakeWorker> workers = new ArrayList<>();
+    final FakePlacement placement;
+    final List<Gateway> gateways = new ArrayList<>();
+    final List<FakeViewSource> viewSources = new ArrayList<>();
+    private long lastClientId;
+
+    GatewayFixture() {
+        this(1);
+    }
+
+    GatewayFixture(long seed) {
+        simulation = new Simulation(seed);
+        for (int index = 0; index < 3; index++) {
+            workers.add(new FakeWorker(simulation, new NodeId(Role.WORKER, index), log));
+        }
+        placement =
+                new FakePlacement(workers.stream().map(worker -> worker.nodeId).toList());
+        for (int index = 0; index < 2; index++) {
+            NodeContext context =
+                    simulation.addNode(new NodeId(Role.GATEWAY, index)).start();
+            Function<ViewSource.Listener, ViewSource> sourceFactory = listener -> {
+                viewSources.add(new FakeViewSource(context.loop(), log, listener));
+                return viewSources.getLast();
+            };
+            gateways.add(new Gateway(
+                    context, GatewaySettings.DEFAULTS, WORLD, placement, sourceFactory, GatewayFixture::parseToken));
+        }
+    }
+
+    static BlockPosition offsetSpawn(int offsetX) {
+        return new BlockPosition(SPAWN.x() + offsetX, SPAWN.y(), SPAWN.z());
+    }
+
+    TestClient createClient(String token) {
+        return new TestClient(this, token, ++lastClientId);
+    }
+
+    /** Returns a client of gateway 0 whose view is complete. */
+    TestClient logIn(String token) {
+        return createClient(token).logIn(0);
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        simulation.waitUntil(condition, Duration.ofSeconds(20));
+    }
+
+    void runMillis(long durationMillis) {
+        simulation.runFor(Duration.ofMillis(durationMillis));
+    }
+
+    private static PlayerIdentity parseToken(String token) throws InvalidTokenException {
+        if (!token.matches("[1-9]\\d{0,5}( \\w+)*")) {
+            throw new InvalidTokenException("invalid token: unknown format");
+        }
+        List<String> words = List.of(token.split(" "));
+        return new PlayerIdentity(Long.parseLong(words.getFirst()), words.subList(1, words.size()));
+    }
+}

@@ -1,0 +1,110 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
+import static dev.wildhearth.gateway.GatewayFixture.offsetSpawn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wildhearth.gateway.view.WireValues;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Edit;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LimitTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+
+    @Test
+    void refusesInvalidHello() {
+        assertThat(fixture.createClient("forged").startLogin(0).waitForDisconnect())
+                .isEqualTo(Disconnect.Code.UNAUTHENTICATED);
+
+        TestClient client = fixture.createClient("1");
+        client.hello.setProtocolVersion(2);
+        assertThat(client.startLogin(0).waitForDisconnect()).isEqualTo(Disconnect.Code.UNSUPPORTED_VERSION);
+
+        client.openConnection(0).sendEdit(1, SPAWN);
+        assertThat(client.waitForDisconnect()).isEqualTo(Disconnect.Code.MALFORMED_REQUEST);
+        assertThat(fixture.log.getPosition()).isZero();
+    }
+
+    @Test
+    void refusesMalformedRequests() {
+        assertRefused(Disconnect.Code.MALFORMED_REQUEST, client -> client.sendBytes(new byte[] {-1}));
+        assertRefused(Disconnect.Code.MALFORMED_REQUEST, client -> client.moveTo(offsetSpawn(5000)));
+        assertRefused(Disconnect.Code.MALFORMED_REQUEST, client -> client.sendEdit(0, SPAWN));
+        assertRefused(
+                Disconnect.Code.MALFORMED_REQUEST,
+                client -> client.sendFrame(ClientFrame.newBuilder().setHello(client.hello)));
+    }
+
+    @Test
+    void refusesRequestsOverLimits() {
+        var largeEdit = Edit.newBuilder().setSequenceNumber(1).setPayload(ByteString.copyFrom(new byte[8193]));
+        assertRefused(
+                Disconnect.Code.LIMIT_EXCEEDED,
+                client -> client.sendFrame(ClientFrame.newBuilder().addEdits(largeEdit)));
+        assertRefused(Disconnect.Code.LIMIT_EXCEEDED, client -> client.sendBytes(new byte[(128 << 10) + 1]));
+        assertRefused(Disconnect.Code.LIMIT_EXCEEDED, client -> client.sendEdit(129, SPAWN));
+        assertRefused(
+                Disconnect.Code.LIMIT_EXCEEDED,
+                client -> IntStream.range(0, 3000).forEach(_ -> client.moveTo(SPAWN)));
+    }
+
+    @Test
+    void limitsEditRateExceptForAdministrators() {
+        assertThat(sendThreeWindows(fixture.logIn("1"))).contains("256 SAVED", "384 RETRY");
+        assertThat(sendThreeWindows(fixture.logIn("2 admin"))).allMatch(reply -> reply.endsWith("SAVED"));
+    }
+
+    @Test
+    void limitsSpeedOfMovesAndResumes() {
+        TestClient client = fixture.logIn("1");
+        client.moveTo(offsetSpawn(960));
+        fixture.waitUntil(() -> fixture.log.getPlayer(1).getPosition().isPresent());
+        assertThat(client.received.getCorrectedPosition()).isEqualTo(WireValues.toPosition(offsetSpawn(60)));
+        assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(60));
+
+        client.closeConnection();
+        fixture.runMillis(3000);
+
+        assertThat(client.logIn(0).received.getWelcome().getPosition())
+                .isEqualTo(WireValues.toPosition(offsetSpawn(120)));
+    }
+
+    @Test
+    void closesSilentConnectionsOnly() {
+        TestClient withoutHello = fixture.createClient("1").openConnection(0);
+        TestClient silent = fixture.logIn("2");
+        TestClient pinging = fixture.logIn("3");
+
+        fixture.runMillis(12_000);
+        assertThat(withoutHello.isClosed).isTrue();
+        assertThat(silent.isClosed).isFalse();
+        pinging.sendFrame(ClientFrame.newBuilder().setPing(true));
+        fixture.runMillis(20_000);
+
+        assertThat(silent.isClosed).isTrue();
+        assertThat(pinging.isClosed).isFalse();
+        assertThat(pinging.received.getPong()).isTrue();
+    }
+
+    private void assertRefused(Disconnect.Code expectedCode, Consumer<TestClient> request) {
+        TestClient client = fixture.logIn("1");
+        request.accept(client);
+        assertThat(client.waitForDisconnect()).isEqualTo(expectedCode);
+    }
+
+    private static List<String> sendThreeWindows(TestClient client) {
+        for (int number = 1; number <= 3 * EditWindow.SIZE; number++) {
+            client.sendEdit(number, SPAWN);
+            if (number % EditWindow.SIZE == 0) {
+                client.waitForReplies(number);
+            }
+        }
+        return client.waitForReplies(3 * EditWindow.SIZE);
+    }
+}

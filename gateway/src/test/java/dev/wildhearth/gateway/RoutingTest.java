@@ -1,0 +1,146 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
+import static dev.wildhearth.gateway.GatewayFixture.offsetSpawn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.world.BlockPosition;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class RoutingTest {
+    private static final BlockPosition SECOND_WORKER_POSITION = offsetSpawn(128);
+
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final TestClient client = fixture.logIn("1");
+    private final FakeWorker firstWorker = fixture.workers.get(0);
+    private final FakeWorker secondWorker = fixture.workers.get(1);
+
+    @Test
+    void holdsEditForAnotherWorkerUntilEarlierOnesAreAnswered() {
+        firstWorker.node.pause();
+        client.sendEdit(1, SPAWN);
+        client.sendEdit(2, SECOND_WORKER_POSITION);
+        fixture.runMillis(1000);
+        assertThat(secondWorker.receivedEdits).isEmpty();
+
+        firstWorker.node.resume();
+
+        assertThat(client.waitForReplies(2)).containsExactly("1 SAVED", "2 SAVED");
+        assertThat(secondWorker.receivedEdits).hasSize(1);
+    }
+
+    @Test
+    void hidesRetriesAndBacksOff() {
+        firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
+        client.sendEdit(1, SPAWN);
+        fixture.runMillis(1000);
+        assertThat(firstWorker.receivedEdits).hasSizeBetween(6, 16);
+
+        firstWorker.interceptor = _ -> null;
+
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+    }
+
+    @Test
+    void followsRedirectAndResendsSuccessors() {
+        firstWorker.interceptor = edit -> edit.sequenceNumber() == 2
+                ? new PlayerReply.Redirect(edit.requestId(), SECOND_WORKER_POSITION.getChunkId())
+                : null;
+        LongStream.rangeClosed(1, 3).forEach(number -> client.sendEdit(number, SPAWN));
+
+        assertThat(client.waitForReplies(3)).containsExactly("1 SAVED", "2 SAVED", "3 SAVED");
+        assertThat(secondWorker.receivedEdits)
+                .singleElement()
+                .matches(edit -> edit.sequenceNumber() == 2 && edit.isRedirected());
+    }
+
+    @Test
+    void resendsAtOnceWhenPausedWorkerLosesItsSession() {
+        firstWorker.node.pause();
+        client.sendEdit(1, SPAWN);
+        fixture.runMillis(1500);
+
+        fixture.placement.removeWorker(firstWorker.nodeId);
+        fixture.runMillis(50);
+
+        assertThat(client.received.getEditRepliesCount()).isEqualTo(1);
+    }
+
+    @Test
+    void resendsAfterWorkerRestart() {
+        firstWorker.node.crash();
+        client.sendEdit(1, SPAWN);
+        fixture.runMillis(500);
+        firstWorker.start();
+
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+        assertThat(secondWorker.receivedEdits).isEmpty();
+    }
+
+    @Test
+    void substitutesUnreachableWorkerUntilItReturns() {
+        fixture.simulation.getNetwork().isolateNode(firstWorker.nodeId);
+        client.sendEdit(1, SPAWN);
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+
+        fixture.simulation.getNetwork().heal();
+        fixture.runMillis(6000);
+        client.sendEdit(2, SPAWN);
+        client.waitForReplies(2);
+
+        assertThat(firstWorker.receivedEdits.getLast().sequenceNumber()).isEqualTo(2);
+    }
+
+    @Test
+    void substitutesWorkerThatOnlyAsksForRetries() {
+        firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
+        client.sendEdit(1, SPAWN);
+
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+    }
+
+    @Test
+    void substitutesNoWorkerWhenMostOfThemStall() {
+        TestClient otherClient = fixture.logIn("2");
+        fixture.workers.forEach(worker -> worker.interceptor = edit -> new PlayerReply.Retry(edit.requestId()));
+        client.sendEdit(1, SPAWN);
+        otherClient.sendEdit(1, SECOND_WORKER_POSITION);
+
+        fixture.runMillis(10_000);
+
+        assertThat(secondWorker.receivedEdits).isNotEmpty().allMatch(edit -> edit.playerId() == 2);
+        assertThat(fixture.workers.get(2).receivedEdits).isEmpty();
+    }
+
+    @Test
+    void answersDuplicatesWithFirstOutcomeAlsoAfterReconnect() {
+        client.sendFrame(ClientFrame.newBuilder()
+                .addEdits(Edit.newBuilder().setSequenceNumber(1).setActionId(FakeWorker.REJECTED_ACTION)));
+        client.sendEdit(2, SPAWN);
+        client.sendEdit(2, SPAWN);
+        client.waitForReplies(2);
+        client.sendEdit(1, SPAWN);
+        assertThat(client.waitForReplies(3)).containsExactly("1 REJECTED", "2 SAVED", "1 REJECTED");
+
+        client.closeConnection();
+        client.logIn(1);
+        LongStream.rangeClosed(1, 3).forEach(number -> client.sendEdit(number, SPAWN));
+
+        assertThat(client.waitForReplies(3)).containsExactly("1 REJECTED", "2 SAVED", "3 SAVED");
+        assertThat(client.received.getEditReplies(0).getReason()).isEqualTo("not allowed");
+        assertThat(firstWorker.receivedEdits).hasSize(3);
+    }
+
+    @Test
+    void asksForResendAfterGap() {
+        client.sendEdit(2, SPAWN);
+        client.sendEdit(1, SPAWN);
+        client.sendEdit(2, SPAWN);
+
+        assertThat(client.waitForReplies(3)).containsExactly("2 RETRY", "1 SAVED", "2 SAVED");
+    }
+}

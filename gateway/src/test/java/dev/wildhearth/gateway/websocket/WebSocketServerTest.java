@@ -1,0 +1,206 @@
+package dev.wildhearth.gateway.websocket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.gateway.GatewaySettings;
+import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.tls.CertificateAuthority;
+import dev.wildhearth.runtime.tls.Credential;
+import dev.wildhearth.runtime.tls.TlsContexts;
+import dev.wildhearth.runtime.transport.NettyEventLoop;
+import io.netty.handler.ssl.ClientAuth;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.WebSocket;
+import java.net.http.WebSocketHandshakeException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the front end on loopback sockets, against the JDK's WebSocket client and a handler that echoes frames. */
+@Timeout(60)
+class WebSocketServerTest {
+    private final List<Throwable> loopFailures = new ArrayList<>();
+    private final NettyEventLoop loop = new NettyEventLoop("gateway", loopFailures::add);
+    private final BlockingQueue<PlayerConnection> openedConnections = new LinkedBlockingQueue<>();
+    private final BlockingQueue<PlayerConnection> closedConnections = new LinkedBlockingQueue<>();
+    private final BlockingQueue<byte[]> receivedFrames = new LinkedBlockingQueue<>();
+    private WebSocketServer server;
+    private HttpClient httpClient;
+
+    @BeforeEach
+    void startServer(@TempDir Path directory) throws IOException {
+        var authority = CertificateAuthority.generate();
+        var tls = new TlsContexts(directory.resolve("gateway.pem"), directory.resolve("authority.pem"));
+        authority.issueCredential("gateway-0", List.of("127.0.0.1")).save(tls.credentialFile());
+        Credential.saveCertificates(
+                tls.trustedCertificatesFile(), List.of(authority.credential().getCertificate()));
+        server = WebSocketServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                tls.createServerContexts(ClientAuth.NONE),
+                loop,
+                GatewaySettings.DEFAULTS,
+                this::createEchoHandler);
+        httpClient = HttpClient.newBuilder().sslContext(tls.createJdkContext()).build();
+    }
+
+    @AfterEach
+    void stopServer() {
+        httpClient.shutdownNow();
+        server.close();
+        loop.close();
+        assertThat(loopFailures).isEmpty();
+    }
+
+    @Test
+    void deliversFramesInOrderAcrossReadWindows() throws Exception {
+        WebSocket socket = openSocket("/play");
+        socket.request(Long.MAX_VALUE);
+        var random = new Random(1);
+        var expectedFrames = new ArrayList<byte[]>();
+        for (int index = 0; index < 200; index++) {
+            byte[] frame = new byte[index % 20 == 0 ? PlayerConnection.MAX_CLIENT_FRAME_BYTES : random.nextInt(300)];
+            random.nextBytes(frame);
+            expectedFrames.add(frame);
+            socket.sendBinary(ByteBuffer.wrap(frame), true).get();
+        }
+
+        for (byte[] expectedFrame : expectedFrames) {
+            assertThat(receivedFrames.take()).isEqualTo(expectedFrame);
+        }
+        socket.abort();
+        assertThat(closedConnections.take()).isSameAs(openedConnections.take());
+    }
+
+    @Test
+    void reportsBacklogOfClientThatDoesNotRead() throws Exception {
+        WebSocket socket = openSocket("/play");
+        PlayerConnection connection = openedConnections.take();
+        loop.execute(() -> IntStream.range(0, 512).forEach(_ -> connection.send(List.of(new byte[64 << 10]))));
+        Thread.sleep(200);
+        assertThat(CompletableFuture.supplyAsync(connection::getQueuedBytes, loop::execute)
+                        .get())
+                .isGreaterThan(1 << 20);
+
+        socket.request(Long.MAX_VALUE);
+
+        while (connection.getQueuedBytes() > 0 || receivedFrames.size() < 512) {
+            Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void sendsLastFrameBeforeClosing() throws Exception {
+        openSocket("/play").request(Long.MAX_VALUE);
+        PlayerConnection connection = openedConnections.take();
+
+        loop.execute(() -> {
+            connection.send(List.of(new byte[] {1}, new byte[] {2}));
+            connection.close();
+        });
+
+        assertThat(receivedFrames.take()).containsExactly(1, 2);
+        assertThat(closedConnections.take()).isSameAs(connection);
+    }
+
+    @Test
+    void refusesOversizedMessage() throws Exception {
+        WebSocket socket = openSocket("/play");
+        socket.sendBinary(ByteBuffer.allocate(PlayerConnection.MAX_CLIENT_FRAME_BYTES + 1), true)
+                .get();
+
+        assertRefused(socket, Disconnect.Code.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void refusesOversizedFragmentedMessage() throws Exception {
+        WebSocket socket = openSocket("/play");
+        socket.sendBinary(ByteBuffer.allocate(PlayerConnection.MAX_CLIENT_FRAME_BYTES), false)
+                .get();
+        socket.sendBinary(ByteBuffer.allocate(1), true).get();
+
+        assertRefused(socket, Disconnect.Code.LIMIT_EXCEEDED);
+    }
+
+    @Test
+    void refusesTextMessage() throws Exception {
+        assertRefused(openSocket("/play").sendText("hello", true).get(), Disconnect.Code.MALFORMED_REQUEST);
+    }
+
+    @Test
+    void refusesOtherPaths() {
+        assertThatThrownBy(() -> openSocket("/other"))
+                .cause()
+                .isInstanceOfSatisfying(
+                        WebSocketHandshakeException.class,
+                        failure ->
+                                assertThat(failure.getResponse().statusCode()).isEqualTo(404));
+    }
+
+    private void assertRefused(WebSocket socket, Disconnect.Code expectedCode) throws Exception {
+        socket.request(Long.MAX_VALUE);
+        assertThat(ServerFrame.parseFrom(receivedFrames.take()).getDisconnect().getCode())
+                .isEqualTo(expectedCode);
+        assertThat(closedConnections.take()).isSameAs(openedConnections.take());
+    }
+
+    private WebSocket openSocket(String path) throws Exception {
+        var listener = new WebSocket.Listener() {
+            private final ByteArrayOutputStream message = new ByteArrayOutputStream();
+
+            @Override
+            public void onOpen(WebSocket socket) {}
+
+            @Override
+            public CompletionStage<?> onBinary(WebSocket socket, ByteBuffer data, boolean isLast) {
+                byte[] bytes = new byte[data.remaining()];
+                data.get(bytes);
+                message.writeBytes(bytes);
+                if (isLast) {
+                    receivedFrames.add(message.toByteArray());
+                    message.reset();
+                }
+                return null;
+            }
+        };
+        return httpClient
+                .newWebSocketBuilder()
+                .buildAsync(URI.create("wss://127.0.0.1:" + server.getPort() + path), listener)
+                .get();
+    }
+
+    private ConnectionHandler<byte[]> createEchoHandler(PlayerConnection connection) {
+        openedConnections.add(connection);
+        return new ConnectionHandler<>() {
+            @Override
+            public void onMessage(byte[] frame) {
+                connection.send(List.of(frame));
+            }
+
+            @Override
+            public void onClose() {
+                closedConnections.add(connection);
+            }
+        };
+    }
+}
