@@ -1,0 +1,157 @@
+package dev.wildhearth.client.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.Outcome;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.runtime.tls.CertificateAuthority;
+import dev.wildhearth.runtime.tls.Credential;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ClientRuntimeTest {
+    private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
+    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS
+            .withInitialGatewayIndex(0)
+            .withEditTimeout(TIMEOUT)
+            .withLoginTimeout(TIMEOUT);
+
+    /** Welcomes every client and saves every edit. */
+    private final class GatewayHandler extends SimpleChannelInboundHandler<BinaryWebSocketFrame> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame message)
+                throws InvalidProtocolBufferException {
+            ClientFrame request = ClientFrame.parseFrom(message.content().nioBuffer());
+            var response = ServerFrame.newBuilder();
+            if (request.hasHello()) {
+                receivedTokenCount.incrementAndGet();
+                response.setWelcome(Welcome.newBuilder().setMaxOutstandingEdits(1));
+            }
+            request.getEditsList()
+                    .forEach(edit -> response.addEditReplies(EditReply.newBuilder()
+                            .setSequenceNumber(edit.getSequenceNumber())
+                            .setOutcome(Outcome.SAVED)));
+            var _ = context.writeAndFlush(new BinaryWebSocketFrame(
+                    Unpooled.wrappedBuffer(response.build().toByteArray())));
+        }
+    }
+
+    private final CertificateAuthority authority = CertificateAuthority.generate();
+    private final EventLoopGroup serverGroup = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+    private final AtomicInteger receivedTokenCount = new AtomicInteger();
+    private Path authorityFile;
+
+    @BeforeEach
+    void saveAuthority(@TempDir Path directory) {
+        authorityFile = directory.resolve("authority.pem");
+        Credential.saveCertificates(authorityFile, authority.credential().chain());
+    }
+
+    @AfterEach
+    void stopGateways() {
+        serverGroup.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly(TIMEOUT.toMillis());
+    }
+
+    @Test
+    void savesEditAfterFirstGatewayRefusesConnection() throws IOException {
+        try (var refusingSocket = new Socket()) {
+            refusingSocket.bind(new InetSocketAddress(LOOPBACK, 0));
+            var gateways = List.of(
+                    (InetSocketAddress) refusingSocket.getLocalSocketAddress(),
+                    startGateway(authority, LOOPBACK.getHostAddress()));
+            try (var runtime = new ClientRuntime(gateways, authorityFile, 1)) {
+                WildhearthClient client = runtime.selectLoop().startClient(() -> "token", SETTINGS);
+
+                assertThat(client.submitAsync(Actions.craftItems("planks", 1)))
+                        .succeedsWithin(TIMEOUT)
+                        .isEqualTo(new EditResult(EditResult.Status.SAVED, 1, "", 0));
+            }
+        }
+    }
+
+    @Test
+    void refusesCertificateForAnotherHost() throws IOException {
+        assertHandshakeFails(startGateway(authority, "gateway.example"));
+    }
+
+    @Test
+    void refusesCertificateOfAnotherAuthority() throws IOException {
+        assertHandshakeFails(startGateway(CertificateAuthority.generate(), LOOPBACK.getHostAddress()));
+    }
+
+    private void assertHandshakeFails(InetSocketAddress gateway) throws IOException {
+        var failureReason = new CompletableFuture<String>();
+        try (var runtime = new ClientRuntime(List.of(gateway), authorityFile, 1)) {
+            runtime.selectLoop().startClient(() -> "token", SETTINGS, new ClientListener() {
+                @Override
+                public void onConnectionFailed(int gatewayIndex, String reason) {
+                    failureReason.complete(reason);
+                }
+            });
+
+            assertThat(failureReason).succeedsWithin(TIMEOUT).asString().contains("SSLHandshakeException");
+            assertThat(receivedTokenCount).hasValue(0);
+        }
+    }
+
+    private InetSocketAddress startGateway(CertificateAuthority issuer, String certifiedAddress) throws IOException {
+        Credential credential = issuer.issueCredential("gateway-1", List.of(certifiedAddress));
+        SslContext sslContext = SslContextBuilder.forServer(credential.privateKey(), credential.chain())
+                .build();
+        var bootstrap = new ServerBootstrap()
+                .group(serverGroup)
+                .channel(NioServerSocketChannel.class)
+                .childHandler(new ChannelInitializer<>() {
+                    @Override
+                    protected void initChannel(Channel channel) {
+                        channel.pipeline()
+                                .addLast(
+                                        sslContext.newHandler(channel.alloc()),
+                                        new HttpServerCodec(),
+                                        new HttpObjectAggregator(8192),
+                                        new WebSocketServerProtocolHandler("/play"),
+                                        new GatewayHandler());
+                    }
+                });
+        return (InetSocketAddress)
+                bootstrap.bind(LOOPBACK, 0).syncUninterruptibly().channel().localAddress();
+    }
+}
