@@ -16,7 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-checker</artifactId>
+      <artifactId>wildhearth-evidence</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -1,0 +1,94 @@
+package dev.wildhearth.evidence;
+
+import dev.wildhearth.checker.format.Digests;
+import dev.wildhearth.checker.format.EvidenceWriter;
+import dev.wildhearth.checker.format.StorageRecord;
+import dev.wildhearth.checker.format.StorageRecord.TrailDigest;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceImage;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/**
+ * Writes one replica's evidence file. One thread supplies the input. Conversion and compression run in order on an
+ * executor, one batch at a time, while the next batch is received.
+ */
+final class ReplicaWriter {
+    private static final int BATCH_BYTES = 2 << 20;
+    private static final int ENTRY_OVERHEAD_BYTES = 64;
+
+    private final EvidenceWriter<StorageRecord> writer;
+    private final Executor executor;
+
+    private List<Runnable> batch = new ArrayList<>();
+    private long batchBytes;
+    private CompletableFuture<Void> runningBatch = CompletableFuture.allOf();
+
+    // Only batches use the remaining fields.
+    private long digestStartPosition;
+    private long trailDigest;
+    private long deltaCount;
+
+    ReplicaWriter(Path file, Executor executor) {
+        writer = new EvidenceWriter<>(file, StorageRecord.class);
+        this.executor = executor;
+    }
+
+    void addAuditRecord(AuditRecord record, boolean withDeltas) {
+        addTask(record.deltas().length, () -> {
+            long startPosition = record.position() - record.position() % TrailDigest.POSITION_COUNT;
+            if (startPosition != digestStartPosition) {
+                writeTrailDigest();
+                digestStartPosition = startPosition;
+            }
+            trailDigest = BlockDigester.hashBytes(
+                    Digests.combineHash(trailDigest, record.position()), ByteBuffer.wrap(record.deltas()));
+            for (ResourceDelta delta : withDeltas ? record.decodeDeltas() : List.<ResourceDelta>of()) {
+                writer.appendRecord(StorageConverter.convertDelta(record.position(), delta));
+                deltaCount++;
+            }
+        });
+    }
+
+    void addImage(ResourceImage image, Function<ResourceImage, StorageRecord> converter) {
+        addTask(
+                image.state().length + image.terrain().length + image.customData().length,
+                () -> writer.appendRecord(converter.apply(image)));
+    }
+
+    /** Completes the file, and returns the number of deltas in it. */
+    CompletableFuture<Long> closeFile() {
+        batch.add(this::writeTrailDigest);
+        List<Runnable> tasks = batch;
+        return runningBatch
+                .thenRunAsync(() -> tasks.forEach(Runnable::run), executor)
+                .whenComplete((_, _) -> writer.close())
+                .thenApply(_ -> deltaCount);
+    }
+
+    private void addTask(int inputBytes, Runnable task) {
+        batch.add(task);
+        batchBytes += inputBytes + ENTRY_OVERHEAD_BYTES;
+        if (batchBytes >= BATCH_BYTES) {
+            List<Runnable> tasks = batch;
+            batch = new ArrayList<>();
+            batchBytes = 0;
+            // Back-pressure: at most two batches exist.
+            runningBatch.join();
+            runningBatch = CompletableFuture.runAsync(() -> tasks.forEach(Runnable::run), executor);
+        }
+    }
+
+    private void writeTrailDigest() {
+        if (trailDigest != 0) {
+            writer.appendRecord(new TrailDigest(digestStartPosition, trailDigest));
+            trailDigest = 0;
+        }
+    }
+}

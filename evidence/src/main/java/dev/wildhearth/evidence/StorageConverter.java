@@ -1,0 +1,152 @@
+package dev.wildhearth.evidence;
+
+import dev.wildhearth.checker.format.EditStatus;
+import dev.wildhearth.checker.format.StorageRecord;
+import dev.wildhearth.checker.format.StorageRecord.ResourceState;
+import dev.wildhearth.checker.format.Write;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Mutation.RecordOutcome;
+import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetContainer;
+import dev.wildhearth.world.Mutation.SetCustomData;
+import dev.wildhearth.world.Mutation.SetMachine;
+import dev.wildhearth.world.Mutation.SetSlot;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.Terrain;
+import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.WorldSettings;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/** Translates stored deltas and resources to the checker's records, without judging them. Thread-safe. */
+final class StorageConverter {
+    /** Longer custom data is replaced by its hash. Trade offers, which the checker reads, are shorter. */
+    private static final int MAX_DATA_BYTES = 4096;
+
+    private static final int MAX_DIGEST_CACHE_ENTRIES = 1 << 20;
+
+    private final TerrainGenerator generator;
+    private final BlockDigester blockDigester;
+
+    StorageConverter(WorldSettings world) {
+        generator = new TerrainGenerator(world);
+        blockDigester = new BlockDigester(
+                Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES));
+    }
+
+    static StorageRecord.Delta convertDelta(long position, ResourceDelta delta) {
+        ResourceDelta.Cause cause = delta.cause();
+        var commit = new StorageRecord.Commit(
+                position, cause.playerId(), cause.sequenceNumber(), cause.ruleId(), cause.deltaCount());
+        return new StorageRecord.Delta(
+                commit,
+                delta.resourceId().value(),
+                delta.version(),
+                delta.token().value(),
+                convertMutations(delta.mutations()));
+    }
+
+    /** Keeps a chunk's blocks, which the checker replays edits on. */
+    static ResourceState convertInitialImage(ResourceImage image) {
+        Resource resource = image.toResource();
+        List<Mutation> contents = listContents(resource);
+        if (resource instanceof Chunk chunk) {
+            IntStream.of(chunk.getBlockChanges()).mapToObj(SetBlock::unpack).forEach(contents::add);
+        }
+        return createState(resource, 0, image.terrain(), contents);
+    }
+
+    /** Reduces a chunk's blocks to their digest. */
+    ResourceState convertFinalImage(ResourceImage image) {
+        Resource resource = image.toResource();
+        int blockDigest = 0;
+        if (resource instanceof Chunk chunk) {
+            Terrain terrain = chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
+            blockDigest =
+                    blockDigester.computeDigest(chunk.getId().value(), terrain.getEncoding(), chunk.getBlockChanges());
+        }
+        return createState(resource, blockDigest, new byte[0], listContents(resource));
+    }
+
+    private static ResourceState createState(
+            Resource resource, int blockDigest, byte[] terrain, List<Mutation> contents) {
+        long blockVersion = resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0;
+        long lastSequenceNumber = resource instanceof PlayerRecord player ? player.getLastSequenceNumber() : 0;
+        return new ResourceState(
+                resource.getId().value(),
+                resource.getVersion(),
+                blockVersion,
+                blockDigest,
+                lastSequenceNumber,
+                terrain,
+                convertMutations(contents));
+    }
+
+    private static List<Mutation> listContents(Resource resource) {
+        var contents = new ArrayList<Mutation>();
+        resource.getContainers().forEach((key, container) -> {
+            contents.add(new SetContainer(key, Optional.of(container.getSpec())));
+            List<ItemStack> slots = container.getSlots();
+            for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
+                if (!slots.get(slotIndex).isEmpty()) {
+                    contents.add(new SetSlot(key, slotIndex, slots.get(slotIndex)));
+                }
+            }
+        });
+        resource.getCustomData().forEach((key, value) -> {
+            // World generation adds padding; no edit writes it.
+            if (!key.equals(GenerationPlan.PADDING_KEY)) {
+                contents.add(new SetCustomData(key, value));
+            }
+        });
+        if (resource instanceof Chunk chunk) {
+            chunk.getMachines().forEach((index, machine) -> contents.add(new SetMachine(index, Optional.of(machine))));
+        }
+        return contents;
+    }
+
+    private static List<Write> convertMutations(List<Mutation> mutations) {
+        var writes = new ArrayList<Write>(mutations.size());
+        for (Mutation mutation : mutations) {
+            switch (mutation) {
+                case SetBlock(int index, int type) -> writes.add(new Write.BlockWrite(index, type));
+                case SetSlot(int key, int slotIndex, ItemStack stack) ->
+                    writes.add(new Write.SlotWrite(key, slotIndex, stack.type(), stack.count(), stack.uniqueId()));
+                case SetContainer set ->
+                    writes.add(new Write.ContainerWrite(
+                            set.containerKey(), set.spec().isPresent()));
+                case SetMachine(int index, Optional<Machine> machine) ->
+                    writes.add(new Write.MachineWrite(
+                            index,
+                            machine.map(Machine::ruleId).orElse(0),
+                            machine.map(Machine::configuration).orElse(new byte[0])));
+                case SetCustomData(String key, byte[] value) ->
+                    writes.add(new Write.DataWrite(key, abbreviateData(value)));
+                case RecordOutcome(long sequenceNumber, Outcome outcome) ->
+                    writes.add(new Write.OutcomeWrite(
+                            sequenceNumber, EditStatus.valueOf(outcome.status().name())));
+                case Mutation.SetConnection _, Mutation.SetPosition _ -> {}
+            }
+        }
+        return writes;
+    }
+
+    private static byte[] abbreviateData(byte[] value) {
+        return value.length <= MAX_DATA_BYTES
+                ? value
+                : ByteBuffer.allocate(Long.BYTES)
+                        .putLong(BlockDigester.hashBytes(0, ByteBuffer.wrap(value)))
+                        .array();
+    }
+}
