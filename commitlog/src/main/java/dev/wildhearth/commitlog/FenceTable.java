@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.consensus.LongTable;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -65,8 +66,18 @@ final class FenceTable {
         return entries.getValue(row, WRITE_POSITION_COLUMN);
     }
 
-    GuardPolicy.Verdict checkGuard(Batch.Guard guard) {
-        long row = entries.findRow(guard.resourceId().value());
+    /** Returns each guard's row or {@link LongTable#NO_ROW}. Rows are valid until an entry is added or evicted. */
+    long[] findRows(List<Batch.Guard> guards) {
+        long[] keys = new long[guards.size()];
+        Arrays.setAll(keys, index -> guards.get(index).resourceId().value());
+        long[] rows = new long[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            rows[index] = entries.findRow(keys[index]);
+        }
+        return rows;
+    }
+
+    GuardPolicy.Verdict checkGuard(long row, Batch.Guard guard) {
         if (row == LongTable.NO_ROW) {
             return GuardPolicy.Verdict.NO_FENCE_ENTRY;
         }
@@ -80,8 +91,10 @@ final class FenceTable {
     }
 
     /** Records a guard of the batch accepted at {@code position}. */
-    void applyGuard(Batch.Guard guard, long position) {
-        long row = entries.insertRow(guard.resourceId().value());
+    void applyGuard(long row, Batch.Guard guard, long position) {
+        if (row == LongTable.NO_ROW) {
+            return;
+        }
         entries.setValue(row, VERSION_COLUMN, guard.expectedVersion() + guard.writeCount());
         if (guard.writeCount() > 0) {
             entries.setValue(row, WRITE_POSITION_COLUMN, position);

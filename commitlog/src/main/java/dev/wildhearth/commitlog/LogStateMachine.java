@@ -208,7 +208,8 @@ final class LogStateMachine implements StateMachine {
         } catch (DecodingException e) {
             return stream.withRefusal("invalid batch: " + e.getMessage());
         }
-        Refusal refusal = findRefusal(stream.sessionId(), batch);
+        long[] rows = fences.findRows(batch.guards());
+        Refusal refusal = findRefusal(stream.sessionId(), batch, rows);
         if (refusal != null) {
             if (refusal.isStaleWrite()) {
                 listener.onStaleWriteRejected();
@@ -216,18 +217,19 @@ final class LogStateMachine implements StateMachine {
             return stream.withRefusal(refusal.reason());
         }
         partitions.appendBatch(batch, command);
-        for (Batch.Guard guard : batch.guards()) {
-            fences.applyGuard(guard, partitions.getPosition());
+        for (int index = 0; index < rows.length; index++) {
+            fences.applyGuard(rows[index], batch.guards().get(index), partitions.getPosition());
         }
         listener.onBatchAccepted(command.length);
         return stream.withAcceptedBatch(partitions.getPosition());
     }
 
-    private @Nullable Refusal findRefusal(SessionId sessionId, Submission batch) {
+    private @Nullable Refusal findRefusal(SessionId sessionId, Submission batch, long[] rows) {
         boolean hasSessionEnded = sessions.hasEnded(sessionId);
-        for (Batch.Guard guard : batch.guards()) {
+        for (int index = 0; index < rows.length; index++) {
+            Batch.Guard guard = batch.guards().get(index);
             GuardPolicy.Verdict verdict =
-                    hasSessionEnded ? GuardPolicy.Verdict.SESSION_ENDED : fences.checkGuard(guard);
+                    hasSessionEnded ? GuardPolicy.Verdict.SESSION_ENDED : fences.checkGuard(rows[index], guard);
             if (!guardPolicy.isAccepted(verdict)) {
                 return new Refusal(
                         "guard failed: verdict=%s resourceId=%s token=%s expectedVersion=%s"

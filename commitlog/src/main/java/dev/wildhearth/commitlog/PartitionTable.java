@@ -27,6 +27,7 @@ final class PartitionTable {
     private static final int SOFT_LIMIT_FACTOR = 2;
     private static final int HARD_LIMIT_FACTOR = 8;
     private static final int SNAPSHOT_PART_BYTES = 1 << 20;
+    private static final int MAX_PAGE_HEADER_BYTES = 32;
     private static final byte[] NO_DELTAS = new byte[0];
 
     record Snapshot(long position, long budgetBytes, List<Partition.Snapshot> partitions) {}
@@ -193,7 +194,9 @@ final class PartitionTable {
     }
 
     private static byte[] encodePages(List<RecordPages.PageSnapshot> pages) {
-        var writer = new ByteWriter();
+        var writer = new ByteWriter(pages.stream()
+                .mapToInt(page -> MAX_PAGE_HEADER_BYTES + page.length())
+                .sum());
         for (RecordPages.PageSnapshot page : pages) {
             writer.writeInt(page.partition());
             writer.writeLong(page.lastPosition());
