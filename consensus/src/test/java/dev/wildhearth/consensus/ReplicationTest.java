@@ -84,6 +84,24 @@ class ReplicationTest {
     }
 
     @Test
+    void retainsLogForFollowerThatStallsWhileRestoringSnapshot() {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode follower = group.getFollowers().getFirst();
+        follower.crash();
+        group.commitCommands(300);
+        group.startNode(follower);
+        group.simulation.waitUntil(() -> group.getService(follower).getRestoreCount() == 1, SimulatedGroup.TIMEOUT);
+
+        follower.pause();
+        group.simulation.runFor(Duration.ofSeconds(2));
+        group.commitCommands(150);
+        follower.resume();
+        group.waitUntilConverged();
+
+        assertThat(group.getService(follower).getRestoreCount()).isEqualTo(1);
+    }
+
+    @Test
     void transfersLeadershipOnStopWithoutDroppingCommands() {
         var group = SimulatedGroup.startServing(3);
         SimulatedNode leader = group.waitForLeader();

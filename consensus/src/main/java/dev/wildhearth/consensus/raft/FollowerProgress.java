@@ -11,6 +11,8 @@ import java.util.concurrent.Callable;
 final class FollowerProgress implements RaftCore.RequestSender {
     private static final long NO_REQUEST = 0;
     private static final long ENCODING_REQUEST = -1;
+    /** A follower answers no heartbeat while it restores a snapshot, which takes seconds for a large state. */
+    private static final int RESTORE_TIMEOUT_TICKS = 100 * RaftContext.TICKS_PER_TIMEOUT;
 
     private final RaftContext raft;
     private final RaftCore core;
@@ -57,11 +59,14 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     /** Returns whether the follower answers heartbeats, has rejoined and follows the log. */
     boolean isHealthy() {
-        return isResponsive() && status == VoterStatus.ACTIVE && matchIndex > 0 && !isCatchingUp;
+        return silentTickCount <= Leader.QUORUM_TIMEOUT_TICKS
+                && status == VoterStatus.ACTIVE
+                && matchIndex > 0
+                && !isCatchingUp;
     }
 
     boolean isCatchingUp() {
-        return isResponsive() && isCatchingUp;
+        return isCatchingUp && silentTickCount <= RESTORE_TIMEOUT_TICKS;
     }
 
     void handleTick() {
@@ -146,9 +151,5 @@ final class FollowerProgress implements RaftCore.RequestSender {
         awaitedSequence = sequence;
         roundBeforeRequest = sentRound;
         sendRequest(body);
-    }
-
-    private boolean isResponsive() {
-        return silentTickCount <= Leader.QUORUM_TIMEOUT_TICKS;
     }
 }
