@@ -1,7 +1,6 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.CorruptionException;
-import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.RecordFeed;
@@ -10,8 +9,6 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +33,6 @@ public final class ChunkStoreServer implements Server {
     private final FeedFollower follower;
     private final PartitionManager manager;
 
-    private boolean wasServing;
     private boolean isStopping;
 
     /**
@@ -80,21 +76,9 @@ public final class ChunkStoreServer implements Server {
         SequentialSession.listen(node, PeerProtocol.PROTOCOL, new PeerService(context, snapshots)::handleRequest);
         node.loop()
                 .scheduleRepeating(REMOVAL_CHECK_INTERVAL, new PartitionRemover(context, peerClient)::checkPartitions);
+        node.loop().scheduleRepeating(REMOVAL_CHECK_INTERVAL, this::deleteQuarantine);
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
-    }
-
-    /** Starts a store on the RocksDB database in {@code directory}, with default settings. */
-    public static ChunkStoreServer open(
-            NodeContext node,
-            WorldSettings world,
-            Path directory,
-            PartitionView partitionView,
-            Function<RecordFeed.Listener, RecordFeed> feedFactory)
-            throws IOException {
-        var settings = ChunkStoreSettings.detectDefaults(Files.createDirectories(directory));
-        var rows = new RocksRowStore(directory, settings.databaseMemoryBytes());
-        return new ChunkStoreServer(node, world, settings, rows, partitionView, feedFactory);
     }
 
     @Override
@@ -127,14 +111,17 @@ public final class ChunkStoreServer implements Server {
         }
     }
 
+    /** A corrupt database may hold the last copy of some data until every partition has been replaced. */
+    private void deleteQuarantine() {
+        if (getState() == State.SERVING) {
+            context.storage().submitCommand(RowStore::deleteQuarantine, () -> {});
+        }
+    }
+
     private void reportStatus() {
         List<Partition> partitions = context.partitions().getAll();
         partitions.forEach(follower::reportFlush);
-        boolean isServing = getState() == State.SERVING;
-        if (isServing && !wasServing) {
-            context.storage().submitCommand(RowStore::deleteQuarantine, () -> {});
-        }
-        wasServing = isServing;
+
         setGauge("store_cache_bytes", "Estimated heap of cached resources", cache.getByteCount());
         setGauge("store_unflushed_bytes", "Estimated heap of unflushed changes", checkpointer.getUnflushedBytes());
         setGauge("store_subscriptions", "Active subscriptions of gateways", views.getSubscriptionCount());

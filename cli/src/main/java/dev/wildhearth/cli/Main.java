@@ -6,6 +6,7 @@ import dev.wildhearth.cli.cluster.ClusterCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
+import dev.wildhearth.cli.world.WorldCommand;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -34,6 +35,7 @@ import picocli.CommandLine.Command;
         subcommands = {
             ClusterCommand.class,
             NodeCommand.class,
+            WorldCommand.class,
             KeysCommand.class,
             TokenCommand.class,
         })

@@ -1,0 +1,147 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.cluster.log.RecordFeed;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** A commit log in memory, and the world that its records produce. */
+final class ModelLog {
+    private record Entry(long position, Map<Integer, byte[]> deltasByPartition) {}
+
+    private final WorldSettings world;
+    private final List<Entry> entries = new ArrayList<>();
+    private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
+    private final Map<ResourceId, TreeMap<Long, Long>> versionsByPosition = new HashMap<>();
+    private long truncatedPosition;
+
+    ModelLog(WorldSettings world) {
+        this.world = world;
+    }
+
+    /** Commits one edit, whose wall-clock time equals its position, and returns that position. */
+    long commitEdit(ResourceId id, Mutation... mutations) {
+        Resource resource = resources.computeIfAbsent(id, Resource::createInitial);
+        var cause = new ResourceDelta.Cause(id.isChunk() ? 0 : id.getPlayerId(), 0, 1, 1);
+        var delta = new ResourceDelta(id, resource.getVersion() + 1, new FencingToken(1), cause, List.of(mutations));
+        resource.apply(delta);
+        entries.add(new Entry(getPosition() + 1, Map.of(world.getPartition(id), ResourceDelta.CODEC.encode(delta))));
+        versionsByPosition.computeIfAbsent(id, _ -> new TreeMap<>()).put(getPosition(), delta.version());
+        return getPosition();
+    }
+
+    long appendMarker() {
+        entries.add(new Entry(getPosition() + 1, Map.of()));
+        return getPosition();
+    }
+
+    void truncateTo(long position) {
+        truncatedPosition = Math.max(truncatedPosition, position);
+    }
+
+    long getPosition() {
+        return entries.size();
+    }
+
+    Resource copyResource(ResourceId id) {
+        return ResourceImage.of(resources.getOrDefault(id, Resource.createInitial(id)))
+                .toResource();
+    }
+
+    Set<ResourceId> getWrittenIds() {
+        return resources.keySet();
+    }
+
+    long getVersionAt(ResourceId id, long position) {
+        Map.Entry<Long, Long> version =
+                versionsByPosition.getOrDefault(id, new TreeMap<>()).floorEntry(position);
+        return version == null ? 0 : version.getValue();
+    }
+
+    /** One store's feed. */
+    final class Feed implements RecordFeed {
+        private static final int ENTRIES_PER_POLL = 100;
+
+        final Map<Integer, Long> flushedPositions = new TreeMap<>();
+        boolean isStalled;
+        boolean isPaused;
+
+        private final Listener listener;
+        private final Map<Integer, Long> positions = new TreeMap<>();
+
+        Feed(EventLoop loop, Listener listener) {
+            this.listener = listener;
+            loop.scheduleRepeating(Duration.ofMillis(2), () -> {
+                if (!isStalled && !isPaused) {
+                    List.copyOf(positions.keySet()).forEach(this::deliverEvents);
+                }
+            });
+        }
+
+        @Override
+        public void followPartition(int partition, long position) {
+            positions.put(partition, position);
+        }
+
+        @Override
+        public void unfollowPartition(int partition) {
+            positions.remove(partition);
+        }
+
+        @Override
+        public long getLogPosition() {
+            return getPosition();
+        }
+
+        @Override
+        public void setPaused(boolean newIsPaused) {
+            isPaused = newIsPaused;
+        }
+
+        @Override
+        public void reportFlushed(int partition, long position) {
+            flushedPositions.put(partition, position);
+        }
+
+        @Override
+        public void reportLost(int partition) {
+            flushedPositions.remove(partition);
+        }
+
+        private void deliverEvents(int partition) {
+            long position = positions.get(partition);
+            if (position < truncatedPosition) {
+                positions.remove(partition);
+                listener.onTruncated(partition);
+                return;
+            }
+            long endPosition = Math.min(getPosition(), position + ENTRIES_PER_POLL);
+            positions.put(partition, endPosition);
+            for (Entry entry : entries.subList((int) position, (int) endPosition)) {
+                if (entry.deltasByPartition().isEmpty()) {
+                    listener.onMarker(partition, entry.position());
+                } else if (entry.deltasByPartition().containsKey(partition)) {
+                    listener.onRecord(
+                            partition,
+                            entry.position(),
+                            entry.position(),
+                            entry.deltasByPartition().get(partition));
+                }
+            }
+            listener.onWatermark(partition, endPosition);
+        }
+    }
+}

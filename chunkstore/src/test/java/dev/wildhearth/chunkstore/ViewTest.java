@@ -1,0 +1,100 @@
+package dev.wildhearth.chunkstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class ViewTest {
+    private static final ResourceId CHUNK_ID = ResourceId.ofChunk(90, 90);
+
+    private final StoreCluster cluster = new StoreCluster(2);
+    private final StoreCluster.Store preferredStore = cluster.stores.getFirst();
+    private final CheckedViewer viewer = cluster.viewer;
+
+    @Test
+    void deltaWaitsForItsOwnSnapshotButNotForOthers() {
+        ResourceId queuedChunkId = ResourceId.ofChunk(91, 91);
+        viewer.subscribe(CHUNK_ID, 0);
+        cluster.waitUntil(viewer::areAllCurrent);
+        subscribeToChunks(1500);
+        viewer.subscribe(queuedChunkId, 0);
+        cluster.waitUntil(() -> viewer.snapshotCount > 10);
+
+        cluster.log.commitEdit(queuedChunkId, new Mutation.SetBlock(1, 2));
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+        cluster.waitUntil(() -> viewer.isCurrent(CHUNK_ID));
+
+        assertThat(viewer.resources).doesNotContainKey(queuedChunkId);
+        for (int index = 0; index < 500; index++) {
+            cluster.log.commitEdit(queuedChunkId, new Mutation.SetBlock(1, index));
+            cluster.simulation.runFor(Duration.ofMillis(1));
+        }
+        cluster.waitUntil(viewer::areAllCurrent);
+        assertThat(viewer.resources.get(queuedChunkId).getVersion()).isEqualTo(501);
+    }
+
+    @Test
+    void changeOfStoreSendsSnapshotsOfChangedResourcesOnly() {
+        subscribeToChunks(200);
+        viewer.subscribe(CHUNK_ID, 0);
+        cluster.commitRandomEdits(200);
+        cluster.waitUntil(viewer::areAllCurrent);
+
+        preferredStore.node.pause();
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+        cluster.simulation.waitUntil(viewer::areAllCurrent, Duration.ofMillis(200));
+
+        assertThat(viewer.snapshotCount).isEqualTo(201 + 1);
+    }
+
+    @Test
+    void leavesLaggingStoreAndReturnsOnceItIsStable() {
+        viewer.subscribe(CHUNK_ID, 0);
+        cluster.waitUntil(() -> preferredStore.getMetric("store_subscriptions") == 1);
+
+        preferredStore.feed.isStalled = true;
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+        cluster.simulation.waitUntil(viewer::areAllCurrent, Duration.ofMillis(300));
+        cluster.waitUntil(() -> preferredStore.getMetric("store_subscriptions") == 0);
+        preferredStore.feed.isStalled = false;
+        cluster.waitUntil(() -> preferredStore.getMetric("store_subscriptions") == 1);
+
+        assertThat(viewer.snapshotCount).isEqualTo(2);
+    }
+
+    @Test
+    void acceptsNothingOlderFromLaggingReplacement() {
+        cluster.stores.subList(1, 3).forEach(store -> store.feed.isStalled = true);
+        viewer.subscribe(CHUNK_ID, 0);
+        cluster.waitUntil(viewer::areAllCurrent);
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+        cluster.waitUntil(viewer::areAllCurrent);
+
+        preferredStore.node.crash();
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.stores.forEach(store -> store.feed.isStalled = false);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 3));
+        cluster.waitUntil(viewer::areAllCurrent);
+
+        assertThat(viewer.snapshotCount).isEqualTo(1);
+    }
+
+    @Test
+    void unreachableMinPositionDelaysNoOtherSubscription() {
+        viewer.subscribe(ResourceId.ofChunk(90, 91), Long.MAX_VALUE);
+        viewer.subscribe(CHUNK_ID, 0);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(viewer.resources).containsOnlyKeys(CHUNK_ID);
+    }
+
+    private void subscribeToChunks(int chunkCount) {
+        IntStream.range(0, chunkCount)
+                .forEach(index -> viewer.subscribe(ResourceId.ofChunk(index % 50, index / 50), 0));
+    }
+}

@@ -1,0 +1,138 @@
+package dev.wildhearth.cli.world;
+
+import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.cluster.log.PartitionViewClient;
+import dev.wildhearth.cluster.store.ChunkRectangle;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.cluster.store.GenerationProgress;
+import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.regex.Pattern;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "generate",
+        description = {
+            "Stores generated terrain on the chunk stores of a running cluster.",
+            "It changes no edit. The stores continue if this command or a store is interrupted. Running it with other"
+                    + " options replaces the stored terrain."
+        })
+final class GenerateCommand implements Runnable {
+    private static final long PROGRESS_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
+
+    static final class RegionConverter implements CommandLine.ITypeConverter<GenerationPlan.Region> {
+        private static final Pattern FORMAT = Pattern.compile("\\d{1,9}(,\\d{1,9}){3,4}");
+
+        @Override
+        public GenerationPlan.Region convert(String text) {
+            if (!FORMAT.matcher(text).matches()) {
+                throw new CommandLine.TypeConversionException("region must be X,Z,WIDTH,DEPTH[,BYTES]: region=" + text);
+            }
+            int[] values = Arrays.stream(text.split(",", -1))
+                    .mapToInt(Integer::parseInt)
+                    .toArray();
+            try {
+                return new GenerationPlan.Region(
+                        new ChunkRectangle(values[0], values[1], values[2], values[3]),
+                        values.length > 4 ? values[4] : 0);
+            } catch (IllegalArgumentException e) {
+                throw new CommandLine.TypeConversionException(e.getMessage());
+            }
+        }
+    }
+
+    @Mixin
+    private final DirectoryOption directoryOption = new DirectoryOption();
+
+    @Option(
+            names = "--chunk-bytes",
+            paramLabel = "BYTES",
+            description = "For benchmarks: pads each chunk to this stored size with incompressible custom data.")
+    private int chunkBytes;
+
+    @Option(
+            names = "--region",
+            paramLabel = "X,Z,WIDTH,DEPTH[,BYTES]",
+            converter = RegionConverter.class,
+            showDefaultValue = CommandLine.Help.Visibility.NEVER,
+            description = "A rectangle of chunks, optionally with a larger padded size. Repeatable.")
+    private List<GenerationPlan.Region> regions = new ArrayList<>();
+
+    @Option(names = "--regions-only", description = "Stores the regions instead of the whole world.")
+    private boolean storesRegionsOnly;
+
+    private long lastProgressNanos;
+
+    @Override
+    public void run() {
+        try (Cluster cluster = directoryOption.openCluster()) {
+            WorldSettings world = cluster.getWorldSettings();
+            GenerationPlan plan = createPlan(world);
+            NodeContext context = cluster.getAdminContext();
+            PartitionView view = cluster.getAdminRuntime()
+                    .submitTask(() -> new PartitionViewClient(context))
+                    .join();
+            long startNanos = System.nanoTime();
+            lastProgressNanos = startNanos;
+            GenerationProgress result = new StoreAdminClient(context, world, view)
+                    .generateWorld(plan, this::printProgress)
+                    .join();
+            directoryOption
+                    .getOutput()
+                    .printf(
+                            "Finished in %d s: %s%n",
+                            Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(), formatProgress(result));
+        }
+    }
+
+    private GenerationPlan createPlan(WorldSettings world) {
+        if (chunkBytes < 0 || chunkBytes > GenerationPlan.MAX_CHUNK_BYTES) {
+            throw new ConfigurationException("--chunk-bytes must be from 0 to %d: chunk_bytes=%d"
+                    .formatted(GenerationPlan.MAX_CHUNK_BYTES, chunkBytes));
+        }
+        if (storesRegionsOnly && regions.isEmpty()) {
+            throw new ConfigurationException("--regions-only needs at least one --region");
+        }
+        var plannedRegions = new ArrayList<GenerationPlan.Region>();
+        if (!storesRegionsOnly) {
+            plannedRegions.add(new GenerationPlan.Region(ChunkRectangle.ofWorld(world), chunkBytes));
+        }
+        for (GenerationPlan.Region region : regions) {
+            if (!region.rectangle().intersectsSquare(ResourceId.ofChunk(0, 0), world.sideChunks())) {
+                throw new ConfigurationException("--region is outside the world: region=%s side_chunks=%d"
+                        .formatted(region.rectangle(), world.sideChunks()));
+            }
+            plannedRegions.add(
+                    new GenerationPlan.Region(region.rectangle(), Math.max(chunkBytes, region.chunkBytes())));
+        }
+        return new GenerationPlan(plannedRegions);
+    }
+
+    private void printProgress(GenerationProgress progress) {
+        if (System.nanoTime() - lastProgressNanos >= PROGRESS_INTERVAL_NANOS) {
+            lastProgressNanos = System.nanoTime();
+            directoryOption.getOutput().println(formatProgress(progress));
+        }
+    }
+
+    private static String formatProgress(GenerationProgress progress) {
+        return "%d of %d partition copies, %,d chunk copies, %,d MiB"
+                .formatted(
+                        progress.completedCopyCount(),
+                        progress.copyCount(),
+                        progress.chunkCount(),
+                        progress.byteCount() >> 20);
+    }
+}
