@@ -2,6 +2,10 @@ package dev.wildhearth.cli;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cli.bench.BenchCommand;
+import dev.wildhearth.cli.bench.BotsCommand;
+import dev.wildhearth.cli.bench.DemoCommand;
+import dev.wildhearth.cli.bench.VerifyCommand;
 import dev.wildhearth.cli.cluster.ClusterCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
@@ -33,6 +37,10 @@ import picocli.CommandLine.Command;
         scope = CommandLine.ScopeType.INHERIT,
         versionProvider = Main.ManifestVersion.class,
         subcommands = {
+            DemoCommand.class,
+            BenchCommand.class,
+            BotsCommand.class,
+            VerifyCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             WorldCommand.class,

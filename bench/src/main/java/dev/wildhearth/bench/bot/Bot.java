@@ -1,0 +1,274 @@
+package dev.wildhearth.bench.bot;
+
+import dev.wildhearth.bench.layout.ChunkPoint;
+import dev.wildhearth.bench.model.ArrivalSchedule;
+import dev.wildhearth.bench.model.Player;
+import dev.wildhearth.bench.model.Trajectory;
+import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.Group;
+import dev.wildhearth.bench.scenario.Metric;
+import dev.wildhearth.bench.scenario.Phase;
+import dev.wildhearth.bench.scenario.Scenario;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.Transport;
+import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.PlayerUpdate;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.world.BlockPosition;
+import java.time.Duration;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.LongConsumer;
+import java.util.random.RandomGenerator;
+
+/** One player: it moves, edits on its schedule and reconnects, through the public SDK. */
+final class Bot implements ClientListener {
+    /** A move is sent when it crosses into another chunk, with an edit, and otherwise once per second. */
+    private static final Duration MOVEMENT_CHECK_PERIOD = Duration.ofMillis(250);
+
+    private static final double MAX_MOVE_INTERVAL_SECONDS = 1;
+
+    /** A slow reader must not mistake its own stall for a dead gateway. */
+    private static final Duration SLOW_READER_SILENCE_TIMEOUT = Duration.ofMinutes(10);
+
+    private final ShardContext shard;
+    private final Player player;
+    private final RandomGenerator random;
+    private final BotTransport transport;
+    private final WildhearthClient client;
+    private final SlotView inventory;
+    private final ViewTimer viewTimer;
+    private final ReconnectTimer reconnectTimer;
+    private final BlockBehaviour blocks;
+    private final ContainerBehaviour containers;
+    private final TradeBehaviour trades;
+    private final boolean isSampledViewer;
+    private final int viewRadiusChunks;
+
+    private BlockPosition sentPosition;
+    private double sentPositionSeconds;
+    private int sentTeleportCount;
+    private long receivedBytes;
+
+    Bot(ShardContext shard, Player player, Transport sockets, String token, ClientListener history) {
+        this.shard = shard;
+        this.player = player;
+        Group group = player.group();
+        random = shard.population().getSeeds().createRandom("bot", player.index());
+        transport = new BotTransport(sockets, shard.scheduler(), group.client(), random);
+        viewTimer = new ViewTimer(shard, player);
+        isSampledViewer = VisibilitySampler.isSampledViewer(player);
+        viewRadiusChunks = group.viewRadiusChunks().drawCount(random);
+        sentPosition = shard.population().locatePlayer(player, -1).getPosition();
+        int gatewayIndex = group.login()
+                .gatewayWeights()
+                .map(weights -> weights.drawIndex(random))
+                .orElseGet(() -> random.nextInt(sockets.getGatewayCount()));
+        ClientSettings settings = ClientSettings.DEFAULTS
+                .withViewRadiusChunks(viewRadiusChunks)
+                .withEditTimeout(SampleRecorder.EDIT_TIMEOUT)
+                .withInitialGatewayIndex(gatewayIndex % sockets.getGatewayCount());
+        // The client id must differ between runs on one cluster, so its source is not seeded.
+        client = new WildhearthClient(
+                shard.scheduler(),
+                transport,
+                new SplittableRandom(),
+                () -> token,
+                transport.isSlowReader() ? settings.withSilenceTimeout(SLOW_READER_SILENCE_TIMEOUT) : settings,
+                history,
+                this);
+        inventory = new SlotView(shard.population().getLayout().computeInventory(player.index()));
+        reconnectTimer = new ReconnectTimer(shard, player);
+        var session = new BotSession(shard, player, client, inventory, random);
+        blocks = new BlockBehaviour(session);
+        containers = new ContainerBehaviour(session);
+        trades = new TradeBehaviour(session);
+    }
+
+    Player getPlayer() {
+        return player;
+    }
+
+    WildhearthClient getClient() {
+        return client;
+    }
+
+    /** Returns whether the bot is online with a complete view and no pending edit. */
+    boolean isSettled() {
+        return client.isConnected() && viewTimer.isComplete() && client.getPendingEditCount() == 0;
+    }
+
+    long takeReceivedBytes() {
+        long byteCount = receivedBytes;
+        receivedBytes = 0;
+        return byteCount;
+    }
+
+    void logIn() {
+        client.moveTo(Positions.toMessage(sentPosition));
+        viewTimer.moveView(ChunkPoint.ofBlock(sentPosition), viewRadiusChunks, true);
+        containers.openScarceContainers(player.initialInstance());
+        client.start();
+    }
+
+    /** Schedules the bot's part of the run, once the start of the first phase is known. */
+    void schedulePlay() {
+        Scenario scenario = shard.population().getScenario();
+        double firstSeconds = Math.max(0, player.loginSeconds());
+        if (player.loginSeconds() >= 0) {
+            scheduleInRun(firstSeconds, _ -> logIn());
+        }
+        scheduleInRun(firstSeconds + random.nextDouble() * MOVEMENT_CHECK_PERIOD.toMillis() / 1e3, _ -> {
+            transport.setMisbehaving(true);
+            checkMovement();
+        });
+        scheduleSessionEnd(firstSeconds);
+        scheduleArrival(new ArrivalSchedule(
+                scenario.phases(),
+                player.group(),
+                shard.population().getSeeds().createRandom("arrivals", player.index())));
+    }
+
+    /** Submits one edit. A player that logs in during a phase has none until its first login completes. */
+    void performAction(Action action, long scheduledMicros) {
+        if (player.loginSeconds() >= 0 && client.getPlayerId() == 0) {
+            return;
+        }
+        sendMove(scheduledMicros / 1e6, true);
+        var edit = new ScheduledEdit(scheduledMicros, player.groupIndex(), action.type(), List.of());
+        boolean wasSubmitted = switch (action.type()) {
+            case BLOCK_EDIT -> blocks.editBlock(action, edit);
+            case EXPLOSION -> blocks.triggerExplosion(action, edit);
+            case CONTAINER_TRANSFER -> containers.transferItems(action, edit);
+            case CONTAINER_EXCHANGE, CONTAINER_WITHDRAW -> containers.exchangeItems(action, edit);
+            case TRADE -> trades.offerTrade(action, edit);
+        };
+        shard.recorder().countAction(player, action.type(), !wasSubmitted);
+        shard.recorder().recordInterval(Metric.Latency.GENERATOR_LAG, player, scheduledMicros);
+        Group.Client options = player.group().client();
+        if (random.nextDouble() < options.conflictingSpendProbability()) {
+            blocks.spendItemTwice(
+                    new ScheduledEdit(scheduledMicros, player.groupIndex(), Action.Type.BLOCK_EDIT, List.of()));
+        }
+        if (random.nextDouble() < options.disconnectBeforeAckProbability() && client.isConnected()) {
+            // The SDK has already queued the task that sends the edit.
+            shard.scheduler().execute(client::reconnect);
+        }
+    }
+
+    void logOut() {
+        viewTimer.recordUnfinishedLoads();
+        reconnectTimer.recordUnfinishedReconnect();
+        client.close();
+    }
+
+    @Override
+    public void onConnected(Welcome welcome, int gatewayIndex) {
+        if (welcome.getViewRadiusChunks() != viewRadiusChunks) {
+            shard.recorder()
+                    .recordUnsupported("groups.%s.view_radius_chunks: the gateway allows %d"
+                            .formatted(player.group().name(), welcome.getViewRadiusChunks()));
+        }
+        reconnectTimer.handleConnection(client.getPendingEditCount());
+    }
+
+    @Override
+    public void onFrame(ServerFrame frame, int frameBytes) {
+        long nowMicros = shard.clock().getMicros();
+        receivedBytes += nowMicros >= 0 ? frameBytes : 0;
+        viewTimer.applyFrame(frame, nowMicros);
+        if (isSampledViewer) {
+            frame.getChunkDeltasList().forEach(delta -> shard.visibility().recordDelta(player, delta, nowMicros));
+        }
+        frame.getContainerUpdatesList().forEach(containers::applyUpdate);
+        for (PlayerUpdate update : frame.getPlayerUpdatesList()) {
+            inventory.applySlots(update.getIsSnapshot(), update.getSlotsList());
+            update.getDataList().forEach(trades::applyData);
+        }
+    }
+
+    @Override
+    public void onEditResolved(EditResult result) {
+        reconnectTimer.handleResolvedEdit(client.getPendingEditCount());
+    }
+
+    @Override
+    public void onConnectionLost(String reason) {
+        reconnectTimer.handleConnectionLoss();
+    }
+
+    @Override
+    public void onClosed(Disconnect cause) {
+        if (cause.getCode() != Disconnect.Code.CODE_UNSPECIFIED) {
+            shard.recorder()
+                    .recordError("a gateway ended a session: group=%s code=%s message=%s"
+                            .formatted(player.group().name(), cause.getCode(), cause.getMessage()));
+        }
+    }
+
+    private void scheduleArrival(ArrivalSchedule arrivals) {
+        double timeSeconds = arrivals.drawNextSeconds();
+        scheduleInRun(timeSeconds, scheduledMicros -> {
+            scheduleArrival(arrivals);
+            Phase phase =
+                    shard.population().getScenario().findPhaseAt(timeSeconds).orElseThrow();
+            Action.drawAction(phase.getActions(player.group()), random)
+                    .ifPresent(action -> performAction(action, scheduledMicros));
+        });
+    }
+
+    private void scheduleSessionEnd(double sessionStartSeconds) {
+        Group.Client options = player.group().client();
+        if (options.meanSessionSeconds() == 0) {
+            return;
+        }
+        double endSeconds = sessionStartSeconds + options.meanSessionSeconds() * random.nextExponential();
+        scheduleInRun(endSeconds, _ -> {
+            if (client.isConnected()) {
+                if (random.nextDouble() < options.halfOpenDisconnectFraction()) {
+                    transport.leaveHalfOpen();
+                }
+                client.reconnect();
+            }
+            scheduleSessionEnd(endSeconds);
+        });
+    }
+
+    private void scheduleInRun(double timeSeconds, LongConsumer task) {
+        if (timeSeconds < shard.population().getScenario().getDurationSeconds()) {
+            shard.clock().scheduleAt(timeSeconds, task);
+        }
+    }
+
+    private void checkMovement() {
+        double nowSeconds = shard.clock().getSeconds();
+        if (nowSeconds < shard.population().getScenario().getDurationSeconds()) {
+            sendMove(nowSeconds, nowSeconds - sentPositionSeconds >= MAX_MOVE_INTERVAL_SECONDS);
+            shard.scheduler().schedule(MOVEMENT_CHECK_PERIOD, this::checkMovement);
+        } else {
+            transport.setMisbehaving(false);
+        }
+    }
+
+    private void sendMove(double timeSeconds, boolean includesMovesWithinChunk) {
+        Trajectory trajectory = shard.population().locatePlayer(player, timeSeconds);
+        BlockPosition position = trajectory.getPosition();
+        if (position.equals(sentPosition)
+                || (!includesMovesWithinChunk && position.getChunkId().equals(sentPosition.getChunkId()))) {
+            return;
+        }
+        boolean isTeleport = trajectory.getTeleportCount() != sentTeleportCount;
+        sentPosition = position;
+        sentPositionSeconds = timeSeconds;
+        sentTeleportCount = trajectory.getTeleportCount();
+        client.moveTo(Positions.toMessage(position));
+        viewTimer.moveView(ChunkPoint.ofBlock(position), viewRadiusChunks, isTeleport);
+        if (isTeleport) {
+            containers.openScarceContainers(trajectory.getInstance());
+        }
+    }
+}

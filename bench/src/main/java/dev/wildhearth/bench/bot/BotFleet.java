@@ -1,0 +1,163 @@
+package dev.wildhearth.bench.bot;
+
+import dev.wildhearth.bench.model.Player;
+import dev.wildhearth.bench.model.Population;
+import dev.wildhearth.bench.model.TargetChooser;
+import dev.wildhearth.bench.result.Sample;
+import dev.wildhearth.bench.scenario.Phase;
+import dev.wildhearth.client.netty.ClientLoop;
+import dev.wildhearth.evidence.HistoryRecorder;
+import dev.wildhearth.evidence.PlayerRecorder;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The bots of one shard, and the events that involve several of them. Call it on the shard's event loop. */
+final class BotFleet {
+    private static final Logger LOGGER = LoggerFactory.getLogger(BotFleet.class);
+
+    /** Limits the logins before the first phase, which are not measured. */
+    private static final int MAX_CONCURRENT_LOGINS = 32;
+
+    private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
+
+    private final ShardContext shard;
+    private final Map<Integer, Bot> botsByPlayerIndex = new LinkedHashMap<>();
+    private final Map<Bot, PlayerRecorder> histories = new LinkedHashMap<>();
+    private final Queue<Bot> pendingLogins = new ArrayDeque<>();
+    private final List<Bot> activeLogins = new ArrayList<>();
+
+    BotFleet(
+            Population population,
+            ClientLoop loop,
+            Map<Long, String> tokensByPlayerId,
+            HistoryRecorder history,
+            Consumer<Sample> samples) {
+        var scheduler = new BotScheduler(loop, this::handleFailure);
+        var clock = new RunClock(scheduler);
+        var recorder = new SampleRecorder(population.getScenario(), clock, samples);
+        shard = new ShardContext(
+                population,
+                new TargetChooser(population),
+                scheduler,
+                clock,
+                recorder,
+                new VisibilitySampler(population.getScenario(), recorder),
+                new ContainerViews());
+        new TreeMap<>(tokensByPlayerId).forEach((playerId, token) -> {
+            Player player = population.findPlayer(playerId).orElseThrow();
+            PlayerRecorder playerHistory = history.createListener(playerId);
+            var bot = new Bot(shard, player, loop, token, playerHistory);
+            botsByPlayerIndex.put(player.index(), bot);
+            histories.put(bot, playerHistory);
+            if (player.loginSeconds() < 0) {
+                pendingLogins.add(bot);
+            }
+        });
+    }
+
+    SampleRecorder getRecorder() {
+        return shard.recorder();
+    }
+
+    /** Logs in the players that are online before the first phase. */
+    void continueLogins() {
+        activeLogins.removeIf(Bot::isSettled);
+        while (activeLogins.size() < MAX_CONCURRENT_LOGINS && !pendingLogins.isEmpty()) {
+            activeLogins.add(pendingLogins.remove());
+            activeLogins.getLast().logIn();
+        }
+        if (countIncompleteLogins() > 0) {
+            shard.scheduler().schedule(LOGIN_CHECK_PERIOD, this::continueLogins);
+        }
+    }
+
+    int countIncompleteLogins() {
+        return pendingLogins.size() + activeLogins.size();
+    }
+
+    void scheduleRun(long startNanos) {
+        shard.clock().setStartNanos(startNanos);
+        if (shard.clock().getMicros() > 0) {
+            shard.recorder()
+                    .recordError("the start time had passed before all players were online: late_s="
+                            + shard.clock().getSeconds());
+        }
+        botsByPlayerIndex.values().forEach(Bot::schedulePlay);
+        for (Phase phase : shard.population().getScenario().phases()) {
+            IntStream.range(0, phase.bursts().size()).forEach(burstIndex -> scheduleBurst(phase, burstIndex));
+        }
+        scheduleTrafficSample(1);
+    }
+
+    boolean isSettled() {
+        return botsByPlayerIndex.values().stream()
+                .allMatch(bot -> bot.isSettled()
+                        || bot.getPlayer().loginSeconds()
+                                >= shard.population().getScenario().getDurationSeconds());
+    }
+
+    void logOut() {
+        histories.forEach((bot, history) -> {
+            if (bot.getClient().isConnected()) {
+                history.recordFinalView(bot.getClient().getPosition().orElseThrow());
+            }
+        });
+        botsByPlayerIndex.values().forEach(Bot::logOut);
+    }
+
+    /** Every shard draws the same participants and times, and schedules those of its own players. */
+    private void scheduleBurst(Phase phase, int burstIndex) {
+        Phase.Burst burst = phase.bursts().get(burstIndex);
+        RandomGenerator random = shard.population().getSeeds().createRandom("burst/" + phase.name(), burstIndex);
+        double startSeconds = phase.startSeconds() + burst.offsetSeconds();
+        List<Player> players = burst.groups().stream()
+                .distinct()
+                .flatMap(group -> shard.population().getPlayers(group).stream())
+                .filter(player -> player.loginSeconds() < startSeconds)
+                .collect(Collectors.toCollection(ArrayList::new));
+        Collections.shuffle(players, random);
+        for (Player player : players.subList(0, Math.min(players.size(), burst.playerCount()))) {
+            double timeSeconds = startSeconds + random.nextDouble() * burst.windowMillis() / 1e3;
+            Bot bot = botsByPlayerIndex.get(player.index());
+            if (bot != null) {
+                shard.clock()
+                        .scheduleAt(timeSeconds, scheduledMicros -> bot.performAction(burst.action(), scheduledMicros));
+            }
+        }
+    }
+
+    private void scheduleTrafficSample(int endSecond) {
+        shard.clock().scheduleAt(endSecond, endMicros -> {
+            botsByPlayerIndex.values().stream()
+                    .filter(bot -> bot.getPlayer().loginSeconds() < endSecond)
+                    .collect(Collectors.groupingBy(bot -> bot.getPlayer().groupIndex()))
+                    .forEach((groupIndex, bots) -> shard.recorder()
+                            .recordSample(new Sample.Traffic(
+                                    endMicros - 500_000,
+                                    groupIndex,
+                                    bots.size(),
+                                    bots.stream()
+                                            .mapToLong(Bot::takeReceivedBytes)
+                                            .sum())));
+            scheduleTrafficSample(endSecond + 1);
+        });
+    }
+
+    private void handleFailure(RuntimeException exception) {
+        LOGGER.error("a bot task failed", exception);
+        shard.recorder().recordError("a bot task failed: " + exception);
+    }
+}

@@ -1,0 +1,165 @@
+package dev.wildhearth.bench.bot;
+
+import dev.wildhearth.bench.scenario.Group;
+import dev.wildhearth.client.Transport;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.runtime.Connection;
+import java.time.Duration;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Applies a group's {@code client} options to one bot's connections, below the SDK. */
+final class BotTransport implements Transport {
+    /** A half-open socket is closed after this long, to free its file descriptor. */
+    private static final Duration HALF_OPEN_DURATION = Duration.ofSeconds(60);
+
+    private static final int MAX_DUPLICATE_DELAY_MILLIS = 100;
+
+    private final Transport sockets;
+    private final BotScheduler scheduler;
+    private final Group.Client options;
+    private final RandomGenerator random;
+    private final long oneWayDelayNanos;
+    private final boolean isSlowReader;
+
+    private @Nullable Link currentLink;
+    private boolean isMisbehaving;
+
+    BotTransport(Transport sockets, BotScheduler scheduler, Group.Client options, RandomGenerator random) {
+        this.sockets = sockets;
+        this.scheduler = scheduler;
+        this.options = options;
+        this.random = random;
+        oneWayDelayNanos = (long) (options.roundTripMillis().drawValue(random) * 1e6 / 2);
+        isSlowReader = random.nextDouble() < options.slowReader().fraction();
+    }
+
+    boolean isSlowReader() {
+        return isSlowReader;
+    }
+
+    /** Enables every option except the round trip, which always applies. */
+    void setMisbehaving(boolean isEnabled) {
+        isMisbehaving = isEnabled;
+        if (isEnabled && isSlowReader && options.slowReader().stallSeconds() > 0) {
+            scheduleStall(random.nextDouble() * options.slowReader().stallPeriodSeconds());
+        }
+        if (currentLink != null) {
+            currentLink.resumeReadingIfDue();
+        }
+    }
+
+    /** Makes the next close of the current connection silent: the gateway sees neither a FIN nor a reset. */
+    void leaveHalfOpen() {
+        if (currentLink != null) {
+            currentLink.closesSilently = true;
+        }
+    }
+
+    @Override
+    public int getGatewayCount() {
+        return sockets.getGatewayCount();
+    }
+
+    @Override
+    public Connection connect(int gatewayIndex, Handler handler) {
+        currentLink = new Link(gatewayIndex, handler);
+        return currentLink;
+    }
+
+    private void scheduleStall(double delaySeconds) {
+        scheduler.schedule(Duration.ofNanos((long) (delaySeconds * 1e9)), () -> {
+            if (isMisbehaving) {
+                if (currentLink != null) {
+                    currentLink.suspendReading(options.slowReader().stallSeconds());
+                }
+                scheduleStall(options.slowReader().stallPeriodSeconds());
+            }
+        });
+    }
+
+    private boolean drawEvent(double probability) {
+        return isMisbehaving && probability > 0 && random.nextDouble() < probability;
+    }
+
+    private void runAfterDelay(Runnable task) {
+        if (oneWayDelayNanos == 0) {
+            scheduler.runTask(task);
+        } else {
+            scheduler.scheduleExactly(scheduler.getMonotonicNanos() + oneWayDelayNanos, task);
+        }
+    }
+
+    private final class Link implements Connection, Handler {
+        private final Handler handler;
+        private final Connection socket;
+        private long resumeReadingNanos = scheduler.getMonotonicNanos();
+        private boolean closesSilently;
+
+        Link(int gatewayIndex, Handler handler) {
+            this.handler = handler;
+            socket = sockets.connect(gatewayIndex, this);
+        }
+
+        @Override
+        public void send(ClientFrame frame) {
+            runAfterDelay(() -> socket.send(frame));
+            for (Edit edit : frame.getEditsList()) {
+                if (drawEvent(options.duplicateSendProbability())) {
+                    ClientFrame duplicate =
+                            ClientFrame.newBuilder().addEdits(edit).build();
+                    scheduler.schedule(
+                            Duration.ofMillis(random.nextInt(MAX_DUPLICATE_DELAY_MILLIS)),
+                            () -> runAfterDelay(() -> socket.send(duplicate)));
+                }
+            }
+        }
+
+        @Override
+        public void close() {
+            if (closesSilently) {
+                socket.setReading(false);
+                scheduler.schedule(HALF_OPEN_DURATION, socket::close);
+            } else {
+                runAfterDelay(socket::close);
+            }
+        }
+
+        @Override
+        public void onOpen() {
+            // TCP, TLS and the WebSocket upgrade each take one round trip.
+            scheduler.scheduleExactly(scheduler.getMonotonicNanos() + 6 * oneWayDelayNanos, handler::onOpen);
+        }
+
+        @Override
+        public void onFrame(ServerFrame frame, int frameBytes) {
+            if (isSlowReader && isMisbehaving && options.slowReader().bytesPerSecond() > 0) {
+                suspendReading(frameBytes / options.slowReader().bytesPerSecond());
+            }
+            runAfterDelay(() -> handler.onFrame(frame, frameBytes));
+            scheduler.runDueTasks();
+        }
+
+        @Override
+        public void onClose(String reason) {
+            runAfterDelay(() -> handler.onClose(reason));
+        }
+
+        void suspendReading(double durationSeconds) {
+            resumeReadingNanos =
+                    Math.max(resumeReadingNanos, scheduler.getMonotonicNanos()) + (long) (durationSeconds * 1e9);
+            socket.setReading(false);
+            scheduler.scheduleExactly(resumeReadingNanos, this::resumeReadingIfDue);
+        }
+
+        void resumeReadingIfDue() {
+            if (isSlowReader
+                    && !closesSilently
+                    && (!isMisbehaving || scheduler.getMonotonicNanos() >= resumeReadingNanos)) {
+                socket.setReading(true);
+            }
+        }
+    }
+}

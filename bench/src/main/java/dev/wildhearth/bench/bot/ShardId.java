@@ -1,0 +1,13 @@
+package dev.wildhearth.bench.bot;
+
+import dev.wildhearth.runtime.config.ConfigurationException;
+
+/** One of {@code count} equal shares of a scenario's players. */
+public record ShardId(int index, int count) {
+    public ShardId {
+        if (index < 0 || index >= count) {
+            throw new ConfigurationException(
+                    "shard index must be from 0 to count-1: index=%d count=%d".formatted(index, count));
+        }
+    }
+}

@@ -1,0 +1,63 @@
+package dev.wildhearth.bench.cluster;
+
+import dev.wildhearth.bench.layout.Rectangle;
+import dev.wildhearth.bench.layout.RegionInstance;
+import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.scenario.Scenario;
+import dev.wildhearth.cluster.log.PartitionViewClient;
+import dev.wildhearth.cluster.store.ChunkRectangle;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.cluster.store.GenerationProgress;
+import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.WorldSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/** Stores a scenario's terrain on the chunk stores. */
+public final class WorldGeneration {
+    /** A smaller world takes only seconds. */
+    private static final int MIN_REPORTED_SIDE_CHUNKS = 256;
+
+    private WorldGeneration() {}
+
+    public static GenerationPlan createPlan(Scenario scenario, WorldLayout layout) {
+        int side = scenario.world().sideChunks();
+        var regions = new ArrayList<>(List.of(new GenerationPlan.Region(
+                new ChunkRectangle(0, 0, side, side), scenario.world().chunkBytes())));
+        for (Scenario.Region region : scenario.regions().values()) {
+            if (region.chunkBytes() > 0) {
+                for (RegionInstance instance : layout.getInstances(region.name())) {
+                    Rectangle bounds = instance.bounds();
+                    regions.add(new GenerationPlan.Region(
+                            new ChunkRectangle(bounds.minX(), bounds.minZ(), bounds.width(), bounds.depth()),
+                            region.chunkBytes()));
+                }
+            }
+        }
+        return new GenerationPlan(regions);
+    }
+
+    public static void generateWorld(Cluster cluster, GenerationPlan plan, RunLog log) {
+        NodeContext context = cluster.getAdminContext();
+        WorldSettings world = cluster.getWorldSettings();
+        log.printProgress("Generating %d x %d chunks".formatted(world.sideChunks(), world.sideChunks()));
+        var reportedTenths = new AtomicInteger();
+        Consumer<GenerationProgress> reportProgress = progress -> {
+            int tenths = 10 * progress.completedCopyCount() / Math.max(1, progress.copyCount());
+            if (tenths > reportedTenths.getAndAccumulate(tenths, Math::max)
+                    && world.sideChunks() >= MIN_REPORTED_SIDE_CHUNKS) {
+                log.printProgress("Generated %d%%: stored_mib=%d".formatted(10 * tenths, progress.byteCount() >> 20));
+            }
+        };
+        CompletableFuture.supplyAsync(
+                        () -> new StoreAdminClient(context, world, new PartitionViewClient(context)),
+                        context.loop()::execute)
+                .thenCompose(stores -> stores.generateWorld(plan, reportProgress))
+                .join();
+    }
+}

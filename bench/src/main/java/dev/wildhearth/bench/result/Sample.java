@@ -1,0 +1,50 @@
+package dev.wildhearth.bench.result;
+
+import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.Metric;
+import dev.wildhearth.codec.Tag;
+import java.util.List;
+
+/** One observation by a bot. Times count from the start of the first phase; groups are indexed in file order. */
+public sealed interface Sample {
+    enum Outcome {
+        SAVED,
+        REJECTED,
+        /** A failure with a final reply. */
+        EXPIRED,
+        /** A failure without a final reply. */
+        TIMED_OUT
+    }
+
+    /** An edit, from its scheduled send to its result. */
+    @Tag(1)
+    record Edit(
+            long scheduledMicros,
+            long durationMicros,
+            int groupIndex,
+            Action.Type action,
+            Outcome outcome,
+            int lockWaitMicros,
+            List<Long> chunkIds)
+            implements Sample {}
+
+    /** A value of a latency metric that belongs to no action. */
+    @Tag(2)
+    record Interval(Metric.Latency metric, long startMicros, long durationMicros, int groupIndex) implements Sample {}
+
+    /** The acknowledgement of a block change that is sampled for visibility. */
+    @Tag(3)
+    record ChangeSaved(long chunkId, int changeKey, long scheduledMicros, long durationMicros) implements Sample {}
+
+    /** A viewer's receipt of a block change that is sampled for visibility. */
+    @Tag(4)
+    record ChangeReceived(long chunkId, int changeKey, long timeMicros, int groupIndex) implements Sample {}
+
+    /** A shard's first receipt of a chunk in a phase. */
+    @Tag(5)
+    record ChunkRead(long chunkId, long timeMicros) implements Sample {}
+
+    /** The bytes that a shard's {@code playerCount} players of one group received in the second around a time. */
+    @Tag(6)
+    record Traffic(long timeMicros, int groupIndex, int playerCount, long byteCount) implements Sample {}
+}

@@ -1,0 +1,62 @@
+package dev.wildhearth.bench.result;
+
+import dev.wildhearth.runtime.Role;
+import java.util.List;
+import java.util.Map;
+
+/** One node between two scrapes: the increase of each counter, and each gauge's value at {@code endSeconds}. */
+public record ServerSample(
+        String node,
+        Role role,
+        double startSeconds,
+        double endSeconds,
+        Map<Series, Double> values,
+        List<MachineSteps> machineSteps) {
+    public enum Series {
+        CPU_SECONDS("process_cpu_seconds_total"),
+        MEMORY_BYTES("process_resident_memory_bytes"),
+        DISK_BYTES("process_disk_written_bytes_total"),
+        TICKS("wildhearth_worker_ticks_total"),
+        WORKER_EDITS("wildhearth_worker_edits_total"),
+        LEASES("wildhearth_lock_outstanding_leases"),
+        EXPIRED_SESSIONS("wildhearth_lock_expired_sessions_total"),
+        LOCK_REQUESTS("wildhearth_lock_requests_total"),
+        STALE_WRITES("wildhearth_stale_writes_rejected_total");
+
+        private final String metricName;
+
+        Series(String metricName) {
+            this.metricName = metricName;
+        }
+
+        public String getMetricName() {
+            return metricName;
+        }
+
+        public boolean isCounter() {
+            return metricName.endsWith("_total");
+        }
+    }
+
+    /**
+     * The steps of the machines with one label.
+     *
+     * @param savedCountsByMicros keyed by the upper bound of each histogram bucket
+     * @param missedCount steps that failed or were skipped
+     */
+    public record MachineSteps(
+            String label, Map<Long, Long> savedCountsByMicros, long rejectedCount, long missedCount) {}
+
+    public double getValue(Series series) {
+        return values.getOrDefault(series, 0.0);
+    }
+
+    public double getRate(Series series) {
+        return getValue(series) / (endSeconds - startSeconds);
+    }
+
+    /** Returns the time to which events are attributed: the middle of the last second, since a node may have been down. */
+    public double getEventSeconds() {
+        return Math.max((startSeconds + endSeconds) / 2, endSeconds - 0.5);
+    }
+}

@@ -1,0 +1,27 @@
+package dev.wildhearth.bench.result;
+
+import dev.wildhearth.bench.scenario.ScenarioSource;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a shard knows about its run besides its samples and history. It is the last file that a shard writes.
+ *
+ * @param clockDriftRatio reference time gained per unit of this shard's time; {@code null} if it had no reference clock
+ * @param unsupported scenario fields that the shard could not honour
+ * @param errors events that invalidate the run
+ */
+public record ShardSummary(
+        ScenarioSource scenario,
+        int shardIndex,
+        int shardCount,
+        String hostName,
+        long startUnixMillis,
+        @Nullable Double clockDriftRatio,
+        double cpuCores,
+        List<String> unsupported,
+        List<String> errors,
+        Map<String, Long> rejectionCounts) {
+    public static final String FILE_NAME = "shard.json";
+}

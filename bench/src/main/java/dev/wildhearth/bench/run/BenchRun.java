@@ -1,0 +1,258 @@
+package dev.wildhearth.bench.run;
+
+import dev.wildhearth.bench.audit.ClusterAudit;
+import dev.wildhearth.bench.bot.ShardCredentials;
+import dev.wildhearth.bench.cluster.CpuAllocation;
+import dev.wildhearth.bench.cluster.NodeRestarter;
+import dev.wildhearth.bench.cluster.Parallel;
+import dev.wildhearth.bench.cluster.RunLog;
+import dev.wildhearth.bench.cluster.ServerMonitor;
+import dev.wildhearth.bench.cluster.TemporaryCluster;
+import dev.wildhearth.bench.cluster.WorldGeneration;
+import dev.wildhearth.bench.coordination.CoordinatorServer;
+import dev.wildhearth.bench.coordination.RunDefinition;
+import dev.wildhearth.bench.coordination.ShardProgress;
+import dev.wildhearth.bench.fault.FaultRunner;
+import dev.wildhearth.bench.fault.RandomFaults;
+import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.model.Population;
+import dev.wildhearth.bench.result.FaultEvent;
+import dev.wildhearth.bench.result.Json;
+import dev.wildhearth.bench.result.RunRecord;
+import dev.wildhearth.bench.result.RunStart;
+import dev.wildhearth.bench.result.ServerSample;
+import dev.wildhearth.bench.scenario.Fault;
+import dev.wildhearth.bench.scenario.Scenario;
+import dev.wildhearth.bench.setup.PlayerSessions;
+import dev.wildhearth.bench.setup.WorldSetup;
+import dev.wildhearth.checker.format.FaultTimeline;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs one scenario: prepares a cluster and its world, coordinates bots and faults, audits storage and reports. */
+public final class BenchRun {
+    private static final Duration READY_TIMEOUT = Duration.ofMinutes(30);
+    private static final Duration RESULTS_TIMEOUT = Duration.ofMinutes(10);
+    private static final int PROGRESS_PERIOD_SECONDS = 5;
+
+    private interface ClusterTask {
+        void run(Cluster cluster) throws IOException;
+    }
+
+    private final BenchOptions options;
+    private final RunLog log;
+    private final Scenario scenario;
+    private final Population population;
+    private final CpuAllocation cpus;
+    private final RunDefinition definition;
+    private final Path historyDirectory;
+    private final List<Fault> timedFaults;
+    private final List<Fault> randomFaults;
+
+    public BenchRun(BenchOptions options, RunLog log) {
+        this.options = options;
+        this.log = log;
+        scenario = options.source().parseScenario();
+        population = new Population(scenario, WorldLayout.computeComplete(scenario));
+        cpus = CpuAllocation.allocateCpus(
+                CpuAllocation.listAvailableCpus(),
+                scenario.deployment().totalCoreLimit(),
+                options.cluster().findServerCoreLimit(scenario));
+        int defaultShardCount = options.listenAddress().isPresent()
+                ? scenario.deployment().botMachineCount()
+                : ShardProcesses.chooseShardCount(scenario, cpus);
+        definition = new RunDefinition(
+                options.source(), options.shardCount() > 0 ? options.shardCount() : defaultShardCount);
+        historyDirectory = options.output().getHistoryDirectory();
+        timedFaults = options.externalFaultsFile().isPresent() ? List.of() : scenario.faults();
+        randomFaults = options.randomFaultSeed()
+                .map(seed -> RandomFaults.drawFaults(seed, scenario))
+                .orElse(List.of());
+    }
+
+    /** Runs the scenario and writes its reports. {@code script} plays alongside the bots from the first phase. */
+    public Verification runScenario(Consumer<PlayerSessions> script) throws IOException {
+        runOnCluster(cluster -> measureAndAudit(cluster, script));
+        log.printProgress("Checking the histories");
+        Verification verification = Verification.verifyRun(List.of(historyDirectory), options.externalFaultsFile());
+        verification.report().writeFiles(options.output().root());
+        return verification;
+    }
+
+    /** Only stocks the world, for shards that run without a coordinator. */
+    public void prepareWorld() throws IOException {
+        runOnCluster(cluster -> {
+            try (var sessions = new PlayerSessions(cluster, historyDirectory, definition.shardCount())) {
+                stockWorld(cluster, sessions);
+            }
+            new FaultTimeline().writeTo(historyDirectory);
+            writeRunRecord(new ServerMonitor(cluster), List.of(), null);
+        });
+    }
+
+    private void runOnCluster(ClusterTask task) throws IOException {
+        GenerationPlan plan = WorldGeneration.createPlan(scenario, population.getLayout());
+        if (options.runningCluster().isPresent()) {
+            try (var cluster =
+                    new Cluster(new ClusterDirectory(options.runningCluster().get()))) {
+                cluster.waitUntilServing(cluster.getConfig().getAllNodes(), NodeRestarter.SERVING_TIMEOUT);
+                new DeploymentCheck(scenario, cluster, log).checkDeployment();
+                options.output().prepareForRun();
+                WorldGeneration.generateWorld(cluster, plan, log);
+                task.run(cluster);
+            }
+            return;
+        }
+        ClusterSpec spec = options.cluster()
+                .createSpec(scenario, cpus, listAllFaults().stream().anyMatch(FaultRunner::needsFaultInjection));
+        try (var temporary = new TemporaryCluster(
+                options.output().getClusterDirectory(), options.output().getLogDirectory(), options.cluster(), log)) {
+            options.output().prepareForRun();
+            Cluster cluster = temporary.startWithWorld(spec, plan);
+            new DeploymentCheck(scenario, cluster, log).checkDeployment();
+            task.run(cluster);
+        }
+    }
+
+    private void stockWorld(Cluster cluster, PlayerSessions sessions) {
+        ClusterAudit.recordInitialState(cluster, historyDirectory);
+        new WorldSetup(population, sessions, log).stockWorld();
+        if (scenario.world().isCacheCold()) {
+            createRestarter(cluster).emptyCaches();
+        }
+    }
+
+    private void measureAndAudit(Cluster cluster, Consumer<PlayerSessions> script) throws IOException {
+        var monitor = new ServerMonitor(cluster);
+        var faults = new FaultRunner(cluster, monitor, log, scenario);
+        double roundTripMillis = monitor.measureRoundTripMillis();
+        InetSocketAddress address =
+                options.listenAddress().orElseGet(() -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+        try (var coordinator = new CoordinatorServer(
+                        address,
+                        options.output().getAccessFile(),
+                        definition,
+                        shard -> ShardCredentials.issueCredentials(cluster, population, shard),
+                        options.output()::getShardDirectory);
+                var shards = new ShardProcesses(options.output());
+                var sessions = new PlayerSessions(cluster, historyDirectory, definition.shardCount())) {
+            if (options.listenAddress().isEmpty()) {
+                shards.startShards(definition, scenario.getPlayerCount(), cpus);
+            } else {
+                log.printProgress("Start %d shards with a copy of %s"
+                        .formatted(definition.shardCount(), options.output().getAccessFile()));
+            }
+            stockWorld(cluster, sessions);
+            faults.saveDiskCopies(listAllFaults());
+            log.printProgress("Logging in %d players: shard_count=%d"
+                    .formatted(scenario.getPlayerCount(), definition.shardCount()));
+            coordinator.admitShards();
+            RunStart start = awaitStart(coordinator.getProgress(), shards);
+            Parallel.awaitAll(List.of(
+                    Parallel.startTask(() -> monitor.monitorRun(start, scenario.getDurationSeconds())),
+                    Parallel.startTask(() -> faults.runFaults(timedFaults, randomFaults, start)),
+                    Parallel.startTask(() -> printProgress(cluster, monitor, start)),
+                    Parallel.startTask(() -> {
+                        start.sleepUntil(0);
+                        script.accept(sessions);
+                    })));
+            awaitResults(coordinator.getProgress(), shards);
+        } finally {
+            Files.deleteIfExists(options.output().getAccessFile());
+        }
+        faults.getTimeline().writeTo(historyDirectory);
+        try {
+            auditCluster(cluster);
+        } finally {
+            writeRunRecord(monitor, faults.listEvents(), roundTripMillis);
+        }
+    }
+
+    /** In the run's own cluster, workers and gateways end first, so that no machine step competes with the audit. */
+    private void auditCluster(Cluster cluster) {
+        NodeRestarter.startAndAwait(cluster, cluster.getLocalNodes());
+        if (options.runningCluster().isEmpty()) {
+            cluster.killNodes(cluster.getLocalNodes().stream()
+                    .filter(nodeId -> nodeId.role() == Role.WORKER || nodeId.role() == Role.GATEWAY)
+                    .toList());
+        }
+        Verification.collectEvidence(createRestarter(cluster), historyDirectory);
+    }
+
+    private static RunStart awaitStart(ShardProgress progress, ShardProcesses shards) {
+        Polling.waitUntil(
+                () -> {
+                    shards.checkExits();
+                    return progress.findStart().isPresent();
+                },
+                READY_TIMEOUT,
+                () -> "shards have not logged in: shard_indexes="
+                        + progress.listMissingShards(ShardProgress.Stage.READY));
+        return progress.findStart().orElseThrow();
+    }
+
+    private void awaitResults(ShardProgress progress, ShardProcesses shards) {
+        log.printProgress("Waiting for pending edits and final views");
+        Polling.waitUntil(
+                () -> options.listenAddress().isPresent()
+                        ? progress.isReachedByAll(ShardProgress.Stage.UPLOADED)
+                        : shards.checkExits(),
+                RESULTS_TIMEOUT,
+                () -> "shards have not finished: shard_indexes="
+                        + progress.listMissingShards(ShardProgress.Stage.UPLOADED));
+    }
+
+    private void printProgress(Cluster cluster, ServerMonitor monitor, RunStart start) {
+        List<NodeId> nodeIds = cluster.getConfig().getAllNodes();
+        for (int second = PROGRESS_PERIOD_SECONDS;
+                second < scenario.getDurationSeconds();
+                second += PROGRESS_PERIOD_SECONDS) {
+            start.sleepUntil(second + 0.5);
+            log.printProgress(String.format(
+                    Locale.ROOT,
+                    "%s %d/%.0f s: %.0f player edits/s, servers use %.1f cores",
+                    scenario.findPhaseAt(second - 0.5).orElseThrow().name(),
+                    second,
+                    scenario.getDurationSeconds(),
+                    monitor.getLatestRate(nodeIds, ServerSample.Series.WORKER_EDITS),
+                    monitor.getLatestRate(nodeIds, ServerSample.Series.CPU_SECONDS)));
+        }
+    }
+
+    private void writeRunRecord(ServerMonitor monitor, List<FaultEvent> faults, @Nullable Double roundTripMillis)
+            throws IOException {
+        Json.MAPPER.writeValue(
+                historyDirectory.resolve(RunRecord.FILE_NAME).toFile(),
+                new RunRecord(
+                        monitor.listSamples(),
+                        faults,
+                        monitor.listExits(),
+                        log.listUnsupported(),
+                        log.listErrors(),
+                        roundTripMillis));
+    }
+
+    private List<Fault> listAllFaults() {
+        return Stream.concat(timedFaults.stream(), randomFaults.stream()).toList();
+    }
+
+    private NodeRestarter createRestarter(Cluster cluster) {
+        return new NodeRestarter(cluster, log, options.awaitsExternalRestarts());
+    }
+}

@@ -1,0 +1,43 @@
+package dev.wildhearth.bench.run;
+
+import dev.wildhearth.bench.audit.ClusterAudit;
+import dev.wildhearth.bench.cluster.NodeRestarter;
+import dev.wildhearth.bench.report.Report;
+import dev.wildhearth.bench.result.RunResults;
+import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.format.EvidenceFiles;
+import dev.wildhearth.evidence.Verifier;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Optional;
+
+/** The checker's verdict on a run's evidence, and the report that includes it. */
+public record Verification(Verdict verdict, Report report) {
+    /** Reads the lease journals, restarts storage and exports it into {@code historyDirectory}. */
+    public static void collectEvidence(NodeRestarter restarter, Path historyDirectory) {
+        ClusterAudit.collectLeaseJournals(restarter.cluster(), historyDirectory);
+        restarter.crashAndRestart(EnumSet.of(Role.COMMITLOG, Role.CHUNKSTORE));
+        restarter.log().printProgress("Exporting storage");
+        DurableFiles.deleteRecursively(historyDirectory.resolve(EvidenceFiles.FINAL_STATE));
+        ClusterAudit.collectStorage(restarter.cluster(), historyDirectory);
+    }
+
+    /** Merges and checks everything that is recorded under {@code directories}. */
+    public static Verification verifyRun(List<Path> directories, Optional<Path> externalFaultsFile) throws IOException {
+        RunResults results = RunResults.loadResults(directories, externalFaultsFile);
+        Verdict verdict = Verifier.verify(RunResults.findFiles(directories, EvidenceFiles.HISTORY_SUFFIX).stream()
+                .map(DurableFiles::getParent)
+                .distinct()
+                .toList());
+        return new Verification(
+                verdict,
+                Report.createReport(
+                        results,
+                        verdict.getInvariants(),
+                        verdict.violations().stream().map(String::valueOf).toList()));
+    }
+}

@@ -1,0 +1,47 @@
+package dev.wildhearth.bench.scenario;
+
+import java.util.List;
+import java.util.Optional;
+
+/** Players with the same behaviour. */
+public record Group(
+        String name,
+        int playerCount,
+        Placement placement,
+        Quantity viewRadiusChunks,
+        Login login,
+        Movement movement,
+        Arrivals arrivals,
+        List<Action> actions,
+        Client client) {
+    public record Placement(String region, Skew instanceSkew, Skew chunkSkew) {}
+
+    /** Without a {@code phase}, the players log in before the first phase. */
+    public record Login(Optional<String> phase, double windowSeconds, Optional<Weights> gatewayWeights) {}
+
+    public enum ArrivalProcess {
+        NONE,
+        POISSON,
+        PERIODIC,
+        ON_OFF
+    }
+
+    public record Arrivals(
+            ArrivalProcess process,
+            Quantity editsPerSecond,
+            boolean isSynchronized,
+            double meanOnSeconds,
+            double meanOffSeconds) {}
+
+    /** Network conditions and client misbehaviour. The value 0 disables each of them. */
+    public record Client(
+            Quantity roundTripMillis,
+            double meanSessionSeconds,
+            double halfOpenDisconnectFraction,
+            double duplicateSendProbability,
+            double disconnectBeforeAckProbability,
+            double conflictingSpendProbability,
+            SlowReader slowReader) {}
+
+    public record SlowReader(double fraction, double bytesPerSecond, double stallSeconds, double stallPeriodSeconds) {}
+}

@@ -1,0 +1,66 @@
+package dev.wildhearth.bench.setup;
+
+import dev.wildhearth.bench.bot.ShardCredentials;
+import dev.wildhearth.bench.result.ReferenceClock;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.client.netty.ClientLoop;
+import dev.wildhearth.client.netty.ClientRuntime;
+import dev.wildhearth.evidence.HistoryRecorder;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.protocol.auth.TokenIssuer;
+import dev.wildhearth.world.BlockPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+
+/** Opens blocking sessions for scripted players, and records their history. Thread-safe. */
+public final class PlayerSessions implements AutoCloseable {
+    private static final Duration EDIT_TIMEOUT = Duration.ofMinutes(2);
+    private static final Duration TOKEN_LIFETIME = Duration.ofHours(6);
+    private static final int MAX_THREAD_COUNT = 8;
+
+    private final TokenIssuer tokenIssuer;
+    private final HistoryRecorder history;
+    private final ClientRuntime runtime;
+
+    /** The history has the index after those of the {@code shardCount} bot shards. */
+    public PlayerSessions(Cluster cluster, Path historyDirectory, int shardCount) throws IOException {
+        tokenIssuer = cluster.createTokenIssuer();
+        runtime = new ClientRuntime(
+                ShardCredentials.resolveAddresses(ShardCredentials.listGateways(cluster)),
+                cluster.getDirectory().getTrustedCertificatesFile(),
+                Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        history = new HistoryRecorder(historyDirectory, shardCount, shardCount + 1, 1, ReferenceClock::getUnixMillis);
+    }
+
+    public PlayerSession openSession(
+            long playerId,
+            List<String> permissions,
+            BlockPosition position,
+            ClientSettings settings,
+            ClientListener... listeners) {
+        String token =
+                tokenIssuer.issueToken(playerId, permissions, Instant.now().plus(TOKEN_LIFETIME));
+        ClientLoop loop = runtime.selectLoop();
+        ClientListener[] allListeners = Stream.concat(Stream.of(history.createListener(playerId)), Stream.of(listeners))
+                .toArray(ClientListener[]::new);
+        var client = new WildhearthClient(
+                loop, loop, new SplittableRandom(), () -> token, settings.withEditTimeout(EDIT_TIMEOUT), allListeners);
+        var session = new PlayerSession(playerId, loop, client);
+        session.moveTo(position);
+        client.start();
+        return session;
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+        history.close();
+    }
+}

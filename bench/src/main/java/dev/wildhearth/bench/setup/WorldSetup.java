@@ -1,0 +1,106 @@
+package dev.wildhearth.bench.setup;
+
+import dev.wildhearth.bench.cluster.Parallel;
+import dev.wildhearth.bench.cluster.RunLog;
+import dev.wildhearth.bench.layout.ContainerSite;
+import dev.wildhearth.bench.layout.MachineSite;
+import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.model.Player;
+import dev.wildhearth.bench.model.Population;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Stocks inventories and installs containers and machines, through the player protocol with administrators' tokens. */
+public record WorldSetup(Population population, PlayerSessions sessions, RunLog log) {
+    private static final List<String> PERMISSIONS = List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION);
+    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS.withoutViews();
+    private static final int SESSIONS_PER_WORKER = 16;
+    private static final int MAX_PIPELINED_EDITS = 1024;
+
+    /** Set-up players have ids from here up, far above those of the bots. */
+    private static final long FIRST_PLAYER_ID = 1_000_000_000;
+
+    /** The rejection of an installation that an earlier run on the same cluster has already made. */
+    private static final String ALREADY_INSTALLED_REASON = "position has a container or machine";
+
+    /** Installs machines last, because they start to run at once. */
+    public void stockWorld() {
+        WorldLayout layout = population.getLayout();
+        var actions = new SetupActions(population.getScenario(), layout);
+        log.printProgress(
+                "Stocking %d inventories".formatted(population.getPlayers().size()));
+        processConcurrently(population.getPlayers(), (_, players) -> {
+            for (Player player = players.poll(); player != null; player = players.poll()) {
+                try (PlayerSession session =
+                        sessions.openSession(player.getId(), PERMISSIONS, locateInitially(player), SETTINGS)) {
+                    session.saveEdit(actions.createGrant(player, layout.computeInventory(player.index())));
+                }
+            }
+        });
+        List<ContainerSite> containers = Stream.concat(
+                        layout.listRegionContainers().stream(), layout.getMachineContainers().stream())
+                .toList();
+        log.printProgress("Installing %d containers".formatted(containers.size()));
+        installSites(containers, ContainerSite::position, actions::createContainerInstallation);
+        log.printProgress(
+                "Installing %d machines".formatted(layout.getMachines().size()));
+        installSites(layout.getMachines(), MachineSite::position, SetupActions::createMachineInstallation);
+    }
+
+    private synchronized BlockPosition locateInitially(Player player) {
+        return population.locatePlayer(player, -1).getPosition();
+    }
+
+    /** Each set-up player finishes one area before it starts the next, so its record stays on one worker meanwhile. */
+    private <T> void installSites(
+            List<T> sites, Function<T, BlockPosition> getPosition, Function<T, Action> createAction) {
+        Map<AreaId, List<T>> sitesByArea = sites.stream()
+                .collect(Collectors.groupingBy(
+                        site -> AreaId.ofChunk(getPosition.apply(site).getChunkId())));
+        processConcurrently(sitesByArea.values(), (sessionIndex, areas) -> {
+            try (PlayerSession session = sessions.openSession(
+                    FIRST_PLAYER_ID + sessionIndex,
+                    PERMISSIONS,
+                    getPosition.apply(sites.get(sessionIndex)),
+                    SETTINGS)) {
+                for (List<T> area = areas.poll(); area != null; area = areas.poll()) {
+                    session.moveTo(getPosition.apply(area.getFirst()));
+                    area.stream()
+                            .map(createAction)
+                            .gather(Gatherers.windowFixed(MAX_PIPELINED_EDITS))
+                            .forEach(batch -> session.saveEdits(
+                                    batch, result -> result.reason().startsWith(ALREADY_INSTALLED_REASON)));
+                }
+            }
+        });
+    }
+
+    /** Runs several consumers of one queue of {@code tasks}, and passes each its index. A failure stops them all. */
+    private <T> void processConcurrently(Collection<T> tasks, BiConsumer<Integer, Queue<T>> consumer) {
+        var queue = new ConcurrentLinkedQueue<>(tasks);
+        int consumerCount = Math.min(
+                tasks.size(),
+                SESSIONS_PER_WORKER * population.getScenario().deployment().workerCount());
+        Parallel.runForEach(IntStream.range(0, consumerCount).boxed().toList(), index -> {
+            try {
+                consumer.accept(index, queue);
+            } finally {
+                queue.clear();
+            }
+        });
+    }
+}

@@ -1,0 +1,215 @@
+package dev.wildhearth.bench.report;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.within;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.wildhearth.bench.Scenarios;
+import dev.wildhearth.bench.metrics.LimitResult;
+import dev.wildhearth.bench.result.FaultEvent;
+import dev.wildhearth.bench.result.Json;
+import dev.wildhearth.bench.result.RunRecord;
+import dev.wildhearth.bench.result.RunResults;
+import dev.wildhearth.bench.result.Sample;
+import dev.wildhearth.bench.result.Sample.Outcome;
+import dev.wildhearth.bench.result.SampleLog;
+import dev.wildhearth.bench.result.ServerSample;
+import dev.wildhearth.bench.result.ShardSummary;
+import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.Metric;
+import dev.wildhearth.bench.scenario.ScenarioSource;
+import dev.wildhearth.runtime.Role;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks metrics and limits on synthetic results. The measured phase lasts from 10 s to 30 s. */
+class ReportTest {
+    private final List<Sample> samples = new ArrayList<>();
+    private final List<FaultEvent> faults = new ArrayList<>();
+    private final List<ServerSample> serverSamples = new ArrayList<>();
+    private final List<RunRecord.ProcessExit> exits = new ArrayList<>();
+
+    @TempDir
+    private Path directory;
+
+    @Test
+    void appliesALimitToEachClassOfTheMeasuredPhases() throws IOException {
+        addEdit(5, 900, 0, Outcome.SAVED);
+        addEdit(15, 1, 0, Outcome.SAVED);
+        addEdit(15, 900, 0, Outcome.REJECTED);
+        addEdit(15, 2, 1, Outcome.SAVED);
+
+        Report report = createReport("{metric: ack_p99_ms, max: 1.5, per: [group, action]}");
+
+        assertThat(report.limits())
+                .containsExactly(
+                        new LimitResult("ack_p99_ms", "group=first action=block_edit", 1.0, null, 1.5, true),
+                        new LimitResult("ack_p99_ms", "group=second action=block_edit", 2.0, null, 1.5, false));
+        assertThat(report.passed()).isFalse();
+        assertThat(createReport("{metric: ack_p99_ms, max: 1.5, groups: [first]}")
+                        .passed())
+                .isTrue();
+    }
+
+    @Test
+    void countsFailuresAsInfiniteAndWritesValidJson() throws IOException {
+        addEdit(15, 1, 0, Outcome.SAVED);
+        addEdit(15, 1, 0, Outcome.EXPIRED);
+
+        createReport("{metric: ack_p99_ms, max: 50}, {metric: failed_fraction, max: 0}")
+                .writeFiles(directory);
+
+        JsonNode json = Json.MAPPER.readTree(directory.resolve("report.json").toFile());
+        assertThat(json.at("/limits/0/value").doubleValue()).isEqualTo(Double.MAX_VALUE);
+        assertThat(json.at("/limits/1"))
+                .isEqualTo(
+                        Json.MAPPER.readTree(
+                                "{\"metric\":\"failed_fraction\",\"class\":\"all\",\"value\":0.5,\"max\":0.0,\"passed\":false}"));
+        assertThat(directory.resolve("report.html")).content().contains("<polyline", "infinite");
+    }
+
+    @Test
+    void failsALimitWithoutSamplesUnlessItsEventIsOptional() throws IOException {
+        Report report = createReport(
+                "{metric: ack_p99_ms, max: 50}, {metric: ticks_per_s, min: 19}, {metric: reconnect_p99_ms, max: 50}");
+
+        assertThat(report.limits()).extracting(LimitResult::passed).containsExactly(false, false, true);
+    }
+
+    @Test
+    void invalidatesARunWithGeneratorLag() throws IOException {
+        samples.add(new Sample.Interval(Metric.Latency.GENERATOR_LAG, 15_000_000, 6000, 0));
+
+        Report report = createReport("");
+
+        assertThat(report.passed()).isFalse();
+        assertThat(report.errors()).singleElement().asString().contains("generator_lag_p99_ms=6.0");
+    }
+
+    @Test
+    void excludesTheTimeAfterAFaultAndMeasuresRecovery() throws IOException {
+        faults.add(new FaultEvent("pause", List.of("worker-0"), 12.5, 15.5, null));
+        addEdit(13, 2000, 0, Outcome.SAVED);
+        addEdit(17, 300, 0, Outcome.SAVED);
+        addEdit(18, 2, 0, Outcome.SAVED);
+
+        assertThat(computeValue("ack_max_ms, exclude_after_fault_s: 5")).isEqualTo(2);
+        assertThat(computeValue("recovery_s")).isEqualTo(2);
+        addEdit(29.9, 300, 0, Outcome.SAVED);
+        assertThat(computeValue("recovery_s")).isInfinite();
+    }
+
+    @Test
+    void endsUnavailabilityAtASaveFromAnyShard() throws IOException {
+        addEdit(11, 5000, 0, Outcome.SAVED);
+        addEdit(12.9, 100, 1, Outcome.SAVED);
+
+        assertThat(computeValue("chunk_unavailable_max_ms")).isCloseTo(3000, within(3.0));
+        assertThat(computeValue("first_chunk_edit_ack_p50_ms")).isCloseTo(5000, within(5.0));
+    }
+
+    @Test
+    void timesVisibilityFromTheEarliestEvidence() throws IOException {
+        samples.add(new Sample.ChangeSaved(2, 7, 11_000_000, 30_000));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_010_000, 0));
+        samples.add(new Sample.ChangeReceived(2, 7, 11_050_000, 1));
+        samples.add(new Sample.ChangeSaved(2, 7, 20_000_000, 5_000));
+        samples.add(new Sample.ChangeReceived(2, 7, 20_007_000, 0));
+
+        assertThat(computeValue("visibility_max_ms, groups: [first]")).isEqualTo(2);
+        assertThat(computeValue("visibility_max_ms, groups: [second]")).isEqualTo(40);
+    }
+
+    @Test
+    void comparesRatesAndQuarters() throws IOException {
+        addEdit(5, 1, 0, Outcome.SAVED);
+        addEdit(11, 9, 0, Outcome.SAVED);
+        addEdit(16, 1, 0, Outcome.SAVED);
+        addEdit(26, 2, 0, Outcome.SAVED);
+
+        assertThat(computeValue("saved_rate_ratio, reference_phase: warmup")).isCloseTo(1.5, within(1e-9));
+        assertThat(computeValue("ack_p99_drift_ratio")).isEqualTo(2);
+    }
+
+    @Test
+    void reducesServerSamplesAndCountsOnlyUnplannedExits() throws IOException {
+        for (int second = 0; second < 30; second++) {
+            for (int worker = 0; worker < 2; worker++) {
+                serverSamples.add(new ServerSample(
+                        "worker-" + worker,
+                        Role.WORKER,
+                        second,
+                        second + 1,
+                        Map.of(
+                                ServerSample.Series.TICKS,
+                                20.0 - worker,
+                                ServerSample.Series.CPU_SECONDS,
+                                second < 10 ? 1 : 0.25),
+                        List.of()));
+            }
+        }
+        faults.add(new FaultEvent("kill", List.of("worker-0"), 12.5, 15.5, null));
+        exits.addAll(
+                List.of(new RunRecord.ProcessExit("worker-0", 12, 13), new RunRecord.ProcessExit("worker-1", 3, 4)));
+
+        assertThat(computeValue("ticks_per_s")).isEqualTo(19);
+        assertThat(computeValue("server_cpu_cores")).isEqualTo(0.5);
+        assertThat(computeValue("unplanned_process_exit_count")).isEqualTo(1);
+    }
+
+    @Test
+    void refusesResultsWithAMissingShard() throws IOException {
+        createReport("");
+
+        assertThatThrownBy(() -> RunResults.loadResults(List.of(directory.resolve("1")), Optional.empty()))
+                .hasMessageContaining("shardCount=2 shardIndexes=[1]");
+    }
+
+    private void addEdit(double scheduledSeconds, long durationMillis, int groupIndex, Outcome outcome) {
+        samples.add(new Sample.Edit(
+                Math.round(scheduledSeconds * 1e6),
+                durationMillis * 1000,
+                groupIndex,
+                Action.Type.BLOCK_EDIT,
+                outcome,
+                0,
+                List.of(2L)));
+    }
+
+    private Double computeValue(String metricAndOptions) throws IOException {
+        return createReport("{max: 0, metric: " + metricAndOptions + "}")
+                .limits()
+                .getFirst()
+                .value();
+    }
+
+    /** Deals the samples to two shards, and reads all results back from their files. */
+    private Report createReport(String limits) throws IOException {
+        ScenarioSource source = Scenarios.createSource("pass_criteria: {limits: [" + limits + "]}");
+        for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+            Path shardDirectory = Files.createDirectories(directory.resolve(String.valueOf(shardIndex)));
+            try (var log = new SampleLog(shardDirectory)) {
+                IntStream.iterate(shardIndex, index -> index < samples.size(), index -> index + 2)
+                        .mapToObj(samples::get)
+                        .forEach(log::addSample);
+            }
+            Json.MAPPER.writeValue(
+                    shardDirectory.resolve(ShardSummary.FILE_NAME).toFile(),
+                    new ShardSummary(source, shardIndex, 2, "host", 0, 0.0, 0, List.of(), List.of(), Map.of()));
+        }
+        Json.MAPPER.writeValue(
+                directory.resolve(RunRecord.FILE_NAME).toFile(),
+                new RunRecord(serverSamples, faults, exits, List.of(), List.of(), null));
+        return Report.createReport(
+                RunResults.loadResults(List.of(directory), Optional.empty()), Map.of("durability", true), List.of());
+    }
+}
