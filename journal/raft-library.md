@@ -71,3 +71,7 @@ difference is the gain of treating a closed connection as a failure.
 
 These three runs had no false election. A run that saturated the event loop, by asking for 1.5 million table inserts
 per second, had one: a leader that stalls beyond the timeout is replaced, whatever the cause.
+
+With 8 million rows (a 256 MB snapshot) and 30 MB/s of commands, a wiped follower served 5.6 s after its start, of which
+the restore blocked its event loop for 1.0 s. The leader's p99 stayed under 29 ms. Before the fix for the repeated
+transfer it took 12.1 s. After all fixes, seeds 0 to 14,999 pass.
