@@ -17,9 +17,8 @@ import java.util.Optional;
 
 /** The checker's verdict on a run's evidence, and the report that includes it. */
 public record Verification(Verdict verdict, Report report) {
-    /** Reads the lease journals, restarts storage and exports it into {@code historyDirectory}. */
+    /** Restarts storage, and exports it and the lease journals into {@code historyDirectory}. */
     public static void collectEvidence(NodeRestarter restarter, Path historyDirectory) {
-        ClusterAudit.collectLeaseJournals(restarter.cluster(), historyDirectory);
         restarter.crashAndRestart(EnumSet.of(Role.COMMITLOG, Role.CHUNKSTORE));
         restarter.log().printProgress("Exporting storage");
         DurableFiles.deleteRecursively(historyDirectory.resolve(EvidenceFiles.FINAL_STATE));
