@@ -7,7 +7,7 @@ public interface PlayerConnection {
     /** Limit on one frame from a client. */
     int MAX_CLIENT_FRAME_BYTES = 128 << 10;
 
-    /** Queues one frame, which is the concatenation of {@code parts}. The arrays are shared and must not be modified. */
+    /** Queues one frame, which is the concatenation of {@code parts}. The caller does not modify them afterwards. */
     void send(List<byte[]> parts);
 
     /** Returns how many bytes of the sent frames the network has not accepted yet. */

@@ -14,11 +14,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 
 /** The committed history that fake workers append to and fake stores replay. Position N is its Nth delta. */
 final class FakeLog {
-    static final int TERRAIN_BYTES = 5500;
-
     private final List<ResourceDelta> deltas = new ArrayList<>();
     private final Map<ResourceId, Resource> resources = new HashMap<>();
 
@@ -55,6 +54,13 @@ final class FakeLog {
     }
 
     /** The terrain is not a valid encoding, which shows that the gateway never decodes it. */
+    static byte[] createTerrain(ResourceId chunkId) {
+        var random = new SplittableRandom(chunkId.value());
+        byte[] terrain = new byte[random.nextInt(5000, 6200)];
+        random.nextBytes(terrain);
+        return terrain;
+    }
+
     ResourceImage createImage(ResourceId resourceId, long position) {
         Resource resource = Resource.createInitial(resourceId);
         deltas.stream()
@@ -62,7 +68,7 @@ final class FakeLog {
                 .filter(delta -> delta.resourceId().equals(resourceId))
                 .forEach(resource::apply);
         if (resource instanceof Chunk chunk) {
-            chunk.setTerrain(Terrain.wrap(new byte[TERRAIN_BYTES]));
+            chunk.setTerrain(Terrain.wrap(createTerrain(resourceId)));
         }
         return ResourceImage.of(resource);
     }

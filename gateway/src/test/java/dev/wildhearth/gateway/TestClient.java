@@ -19,6 +19,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -169,6 +170,8 @@ final class TestClient {
                     .as("replies and deltas in a frame of snapshots")
                     .isZero();
             ResourceId chunkId = ResourceId.ofChunk(snapshot.getChunkX(), snapshot.getChunkZ());
+            assertThat(snapshot.getTerrain().asReadOnlyByteBuffer())
+                    .isEqualTo(ByteBuffer.wrap(FakeLog.createTerrain(chunkId)));
             chunks.put(chunkId, new ChunkCopy());
             applyChanges(chunkId, snapshot.getVersion(), snapshot.getBlockChangesList());
         }

@@ -29,6 +29,7 @@ final class ChunkCache {
     private final ViewSource source;
     private final WorldSettings world;
     private final long maxContentBytes;
+    private final PagePool pagePool = new PagePool();
     private final Long2ObjectMap<ChunkEntry> entries = new Long2ObjectOpenHashMap<>();
 
     /** Least recently used first. Every key is also in {@code entries}. */
@@ -120,7 +121,7 @@ final class ChunkCache {
         finishFetch(entry);
         entry.applySnapshot(chunk, position);
         evictContents(key);
-        var contents = new ChunkContents(chunk);
+        var contents = new ChunkContents(chunk, pagePool);
         contentsById.put(key, contents);
         addContentBytes(contents.estimateHeapBytes());
     }
@@ -142,7 +143,7 @@ final class ChunkCache {
     private void addContentBytes(long addedBytes) {
         contentBytes += addedBytes;
         while (contentBytes > maxContentBytes) {
-            contentBytes -= contentsById.removeFirst().estimateHeapBytes();
+            evictContents(contentsById.firstLongKey());
         }
         contentGauge.set(contentBytes);
     }
@@ -150,7 +151,9 @@ final class ChunkCache {
     private void evictContents(long key) {
         ChunkContents contents = contentsById.remove(key);
         if (contents != null) {
-            addContentBytes(-contents.estimateHeapBytes());
+            contentBytes -= contents.estimateHeapBytes();
+            contentGauge.set(contentBytes);
+            contents.close();
         }
     }
 

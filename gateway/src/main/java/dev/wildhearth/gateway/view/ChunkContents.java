@@ -4,6 +4,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
+import java.util.Arrays;
 
 /** A cached copy of a chunk, and its encoded snapshot. The terrain bytes are those of the store, and are never decoded. */
 final class ChunkContents {
@@ -12,7 +13,11 @@ final class ChunkContents {
 
     private static final int ENCODED_BLOCK_CHANGE_BYTES = 5;
 
+    /** Has no terrain loaded. */
     private final Chunk chunk;
+
+    private final PagePool pagePool;
+    private final PagePool.Allocation terrain;
     private final int initialBlockChangeCount;
 
     /** The frame field for the snapshot at {@code prefixVersion}, up to the terrain bytes. */
@@ -20,8 +25,11 @@ final class ChunkContents {
 
     private long prefixVersion = ChunkEntry.UNKNOWN_VERSION;
 
-    ChunkContents(Chunk chunk) {
+    ChunkContents(Chunk chunk, PagePool pagePool) {
         this.chunk = chunk;
+        this.pagePool = pagePool;
+        terrain = pagePool.storeBytes(chunk.getTerrain().getEncoding());
+        chunk.setTerrain(null);
         initialBlockChangeCount = chunk.getBlockChangeCount();
     }
 
@@ -30,7 +38,9 @@ final class ChunkContents {
     }
 
     long estimateHeapBytes() {
-        return chunk.estimateHeapBytes() + (long) ENCODED_BLOCK_CHANGE_BYTES * chunk.getBlockChangeCount();
+        return chunk.estimateHeapBytes()
+                + terrain.getReservedBytes()
+                + (long) ENCODED_BLOCK_CHANGE_BYTES * chunk.getBlockChangeCount();
     }
 
     boolean needsCompaction() {
@@ -39,14 +49,19 @@ final class ChunkContents {
 
     /** Appends the snapshot, and returns its size in bytes. */
     int writeSnapshot(FrameBuilder frame) {
-        byte[] terrain = chunk.getTerrain().getEncoding();
         if (prefixVersion != chunk.getBlockVersion()) {
-            snapshotPrefix = encodePrefix(terrain.length);
+            snapshotPrefix = encodePrefix(terrain.length());
             prefixVersion = chunk.getBlockVersion();
         }
-        frame.appendShared(snapshotPrefix);
-        frame.appendShared(terrain);
-        return snapshotPrefix.length + terrain.length;
+        byte[] snapshot = Arrays.copyOf(snapshotPrefix, snapshotPrefix.length + terrain.length());
+        pagePool.copyBytes(terrain, snapshot, snapshotPrefix.length);
+        frame.appendPart(snapshot);
+        return snapshot.length;
+    }
+
+    /** Frees the terrain. The contents must not be used afterwards. */
+    void close() {
+        pagePool.freePages(terrain);
     }
 
     private byte[] encodePrefix(int terrainBytes) {

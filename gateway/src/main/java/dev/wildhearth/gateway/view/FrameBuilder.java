@@ -53,7 +53,7 @@ public final class FrameBuilder {
     }
 
     /** Appends {@code part} without copying it, so it must never change. */
-    void appendShared(byte[] part) {
+    void appendPart(byte[] part) {
         finishPart();
         parts.add(part);
         partBytes += part.length;
