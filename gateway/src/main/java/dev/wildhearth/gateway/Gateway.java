@@ -44,6 +44,7 @@ public final class Gateway implements Server {
                 settings,
                 world,
                 new Authenticator(loop, tokenVerifier),
+                new RecentLogins(loop),
                 new RequestRouter(
                         context, placement, settings.routing(), Duration.ofMillis(settings.batchIntervalMillis())),
                 new ViewService(context, settings.views(), world, viewSourceFactory),

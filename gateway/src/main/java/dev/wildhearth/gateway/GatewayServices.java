@@ -15,6 +15,7 @@ record GatewayServices(
         GatewaySettings settings,
         WorldSettings world,
         Authenticator authenticator,
+        RecentLogins recentLogins,
         RequestRouter router,
         ViewService views,
         PresenceService presence,

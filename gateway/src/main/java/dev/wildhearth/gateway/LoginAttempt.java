@@ -14,6 +14,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -141,7 +142,15 @@ final class LoginAttempt {
                 new Result(hello, createMovement(playerRecord), requireNonNull(player), loginPosition, minViewPosition);
         // The token and the known chunks would otherwise stay in memory for the whole connection.
         hello = Hello.newBuilder().setClientId(hello.getClientId()).build();
-        onLoggedIn.accept(result);
+        // Otherwise a player could outrun the speed limit by reconnecting.
+        boolean isRepeatedLogin =
+                services.recentLogins().recordLogin(playerRecord.getId().getPlayerId());
+        Duration travelTime = isRepeatedLogin ? result.movement().revokeInitialAllowance() : Duration.ZERO;
+        services.loop().schedule(travelTime, () -> {
+            if (!isClosed) {
+                onLoggedIn.accept(result);
+            }
+        });
     }
 
     private Movement createMovement(PlayerRecord playerRecord) {

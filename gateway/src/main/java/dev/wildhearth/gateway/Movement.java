@@ -6,6 +6,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
 
 /** A player's position, which follows the client's moves as fast as the speed limit allows. */
 final class Movement {
@@ -13,14 +14,15 @@ final class Movement {
     private static final int BURST_SECONDS = 3;
 
     private final EventLoop loop;
+    private final double blocksPerSecond;
     private final TokenBucket distanceAllowance;
     private Actor actor;
 
     Movement(GatewayServices services, Actor actor) {
         this.loop = services.loop();
         this.actor = actor;
-        double speed = services.settings().maxSpeedBlocksPerSecond();
-        distanceAllowance = new TokenBucket(speed, speed * BURST_SECONDS);
+        blocksPerSecond = services.settings().maxSpeedBlocksPerSecond();
+        distanceAllowance = new TokenBucket(blocksPerSecond, blocksPerSecond * BURST_SECONDS);
     }
 
     /** Returns the position of a new player: on the ground or water at the center of the world. */
@@ -39,6 +41,14 @@ final class Movement {
         BlockPosition reached =
                 actor.hasPermission(Actor.TELEPORT_PERMISSION) ? target : limitMove(actor.position(), target);
         actor = new Actor(actor.playerId(), reached, actor.permissions());
+    }
+
+    /** Takes back the allowance that a connection starts with. Returns the travel time of the moves that used it. */
+    Duration revokeInitialAllowance() {
+        double initialBlocks = blocksPerSecond * BURST_SECONDS;
+        double usedBlocks = initialBlocks - distanceAllowance.getBalance(loop.getMonotonicNanos());
+        distanceAllowance.consume(initialBlocks);
+        return Duration.ofMillis((long) (1000 * usedBlocks / blocksPerSecond));
     }
 
     private BlockPosition limitMove(BlockPosition start, BlockPosition target) {

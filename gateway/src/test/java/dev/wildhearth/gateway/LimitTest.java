@@ -9,6 +9,7 @@ import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -73,6 +74,21 @@ class LimitTest {
 
         assertThat(client.logIn(0).received.getWelcome().getPosition())
                 .isEqualTo(WireValues.toPosition(offsetSpawn(120)));
+    }
+
+    @Test
+    void limitsSpeedAcrossRepeatedLogins() {
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+        while (fixture.simulation.getNowNanos() < Duration.ofSeconds(10).toNanos()) {
+            client.logIn(0).moveTo(offsetSpawn(1500));
+            client.closeConnection();
+            fixture.runMillis(50);
+        }
+
+        int maxDistanceBlocks = 60 + (int) (20 * fixture.simulation.getNowNanos() / 1e9);
+        assertThat(fixture.log.getPlayer(1).getPosition().orElseThrow().x() - SPAWN.x())
+                .isBetween(200, maxDistanceBlocks);
     }
 
     @Test
