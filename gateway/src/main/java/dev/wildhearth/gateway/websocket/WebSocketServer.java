@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -50,6 +51,9 @@ public final class WebSocketServer implements Closeable {
 
     /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
+
+    /** A busy I/O thread has long iterations, so a small limit would leave reconnecting players in the backlog. */
+    private static final int MAX_ACCEPTS_PER_ITERATION = 128;
 
     private final GatewaySettings settings;
     private final Supplier<SslContext> sslContexts;
@@ -108,6 +112,9 @@ public final class WebSocketServer implements Closeable {
                 .group(ioThreads)
                 .channel(NativeTransport.getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
