@@ -25,6 +25,7 @@ public final class LongTable {
 
     private static final int MIN_SLOT_COUNT = 4;
     private static final int TARGET_PART_BYTES = 1 << 20;
+    private static final int CACHE_LINE_LONGS = 8;
     private static final long EMPTY_TAG = 0;
     private static final long[] EMPTY_BUCKET = new long[0];
 
@@ -38,6 +39,10 @@ public final class LongTable {
     private final boolean[] isShared;
 
     private int rowCount;
+
+    /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
     /** {@code bucketCount} is a power of two; a few hundred rows per bucket at the largest expected size is best. */
     public LongTable(int columnCount, int bucketCount) {
@@ -75,6 +80,19 @@ public final class LongTable {
         }
         int offset = findSlotOffset(slots, toTag(key));
         return slots[offset] == EMPTY_TAG ? NO_ROW : toRow(bucketIndex, offset);
+    }
+
+    /** Loads the home slots of {@code keys} into the CPU cache. No branch depends on a load, so the misses overlap. */
+    public void prefetchRows(long[] keys) {
+        long sum = 0;
+        for (long key : keys) {
+            long[] slots = buckets[getBucketIndex(key)];
+            if (slots.length > 0) {
+                int offset = getHomeOffset(slots, toTag(key));
+                sum += slots[offset] + slots[Math.min(offset + CACHE_LINE_LONGS, slots.length - 1)];
+            }
+        }
+        prefetchSum = sum;
     }
 
     /** Returns the handle of the row with {@code key}, adding a row of zeros if there is none. */
