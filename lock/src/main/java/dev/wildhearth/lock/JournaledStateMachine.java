@@ -3,6 +3,7 @@ package dev.wildhearth.lock;
 import dev.wildhearth.consensus.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /** Makes the lease journal durable before a snapshot, because a restart replays no event that precedes the snapshot. */
@@ -17,8 +18,13 @@ record JournaledStateMachine(LockState state, LeaseJournal journal) implements S
         Runnable writeJournal = journal.closeBlock();
         List<Supplier<byte[]>> parts = new ArrayList<>(state.takeSnapshot());
         Supplier<byte[]> firstPart = parts.getFirst();
+        var isJournalWritten = new AtomicBoolean();
         parts.set(0, () -> {
-            writeJournal.run();
+            // The part is encoded again for each follower that needs it, which must not wait for newer blocks.
+            if (!isJournalWritten.get()) {
+                writeJournal.run();
+                isJournalWritten.set(true);
+            }
             return firstPart.get();
         });
         return parts;

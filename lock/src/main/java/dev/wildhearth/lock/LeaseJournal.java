@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * Records applied events and answered renewals for an independent checker. Files are written off the event loop. A slow
  * or full disk drops entries, which leaves a visible gap in the event numbers, and delays no request.
  */
-final class LeaseJournal implements LockState.Observer {
+final class LeaseJournal implements LockState.EventRecorder {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
     private static final int MAX_BLOCK_ENTRIES = 8192;
 
@@ -43,7 +43,7 @@ final class LeaseJournal implements LockState.Observer {
     }
 
     @Override
-    public void onEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {
+    public void recordEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {
         if (executor != null) {
             addEntry(new LeaseJournalEntry.Applied(eventNumber, proposedAtMillis, loop.getWallClockMillis(), event));
         }

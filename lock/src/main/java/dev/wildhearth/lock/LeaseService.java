@@ -32,6 +32,9 @@ final class LeaseService implements LockState.Observer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseService.class);
     private static final int MAX_UNCOMMITTED_REQUESTS = 32_768;
 
+    /** A larger batch is bulk work, for which a second lookup per request costs more than it saves. */
+    private static final int MAX_EARLY_REVOCATION_REQUESTS = 512;
+
     private final ReplicaContext context;
     private final PlacementService placement;
     private final Pacer proposalPacer;
@@ -89,7 +92,9 @@ final class LeaseService implements LockState.Observer {
             if (context.state().sessions.findSession(session.getId()).isPresent()) {
                 uncommittedRequestCount += batch.tokens().length;
                 context.proposeCommand(new LockCommand.ApplyRequests(session.getId(), batch));
-                sendEarlyRevocations(session, batch);
+                if (batch.tokens().length <= MAX_EARLY_REVOCATION_REQUESTS) {
+                    sendEarlyRevocations(session, batch);
+                }
             }
         }
     }

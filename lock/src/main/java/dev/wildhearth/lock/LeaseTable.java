@@ -100,6 +100,10 @@ final class LeaseTable {
         return leases.getValue(leases.findRow(resourceId), TOKEN_COLUMN);
     }
 
+    long getLastToken() {
+        return lastToken;
+    }
+
     List<Session> getWaiters(long resourceId) {
         return waiters.getSessionIds(resourceId).stream()
                 .flatMap(sessionId -> sessions.findSession(sessionId).stream())

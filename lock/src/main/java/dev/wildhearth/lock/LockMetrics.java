@@ -1,7 +1,7 @@
 package dev.wildhearth.lock;
 
-import dev.wildhearth.cluster.lock.LeaseEvent;
 import dev.wildhearth.cluster.lock.SessionEndReason;
+import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.ResourceId;
 
@@ -34,10 +34,13 @@ final class LockMetrics implements LockState.Observer {
     }
 
     @Override
-    public void onEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {
-        if (event instanceof LeaseEvent.Granted) {
-            grants.increment();
-        } else if (event instanceof LeaseEvent.SessionEnded ended && ended.reason() == SessionEndReason.EXPIRED) {
+    public void onLeasesGranted(long grantCount) {
+        grants.add(grantCount);
+    }
+
+    @Override
+    public void onSessionEnded(SessionId sessionId, SessionEndReason reason) {
+        if (reason == SessionEndReason.EXPIRED) {
             expiredSessions.increment();
         }
     }

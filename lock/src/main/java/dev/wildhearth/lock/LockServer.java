@@ -27,10 +27,10 @@ public final class LockServer implements Server {
 
     /** Starts the replica. Call this on the node's event loop. */
     public LockServer(NodeContext node, WorldSettings world, LockSettings settings, Replica.Factory replicaFactory) {
-        var state = new LockState(world);
+
         var journal = new LeaseJournal(node, settings.journalBytes());
         var metrics = new LockMetrics(node.metrics());
-        state.addObserver(journal);
+        var state = new LockState(world, journal);
         Replica replica =
                 replicaFactory.startReplica(new JournaledStateMachine(state, journal), new LeadershipListener());
         context = new ReplicaContext(node, settings, state, replica, journal, metrics);

@@ -3,6 +3,7 @@ package dev.wildhearth.lock;
 import dev.wildhearth.cluster.lock.LeaseEvent;
 import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.lock.SessionEndReason;
+import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -24,7 +25,11 @@ import java.util.stream.Stream;
 final class LockState implements StateMachine {
     /** Observes applied commands, and must not change the state. */
     interface Observer {
-        default void onEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {}
+        default void onSessionOpened(Session session) {}
+
+        default void onSessionEnded(SessionId sessionId, SessionEndReason reason) {}
+
+        default void onLeasesGranted(long grantCount) {}
 
         default void onRevocationRequested(ResourceId resourceId) {}
 
@@ -35,6 +40,11 @@ final class LockState implements StateMachine {
 
         /** The last callback for {@code command}, whether or not it had an effect. */
         default void onCommandApplied(LockCommand command) {}
+    }
+
+    /** Receives every event. It is no {@link Observer}, because a call per observer and event is too slow. */
+    interface EventRecorder {
+        void recordEvent(long eventNumber, long proposedAtMillis, LeaseEvent event);
     }
 
     /** The first part of a snapshot. Its tag is the format version. */
@@ -56,6 +66,7 @@ final class LockState implements StateMachine {
     final LeaseTable leases;
     final PlacementTable placement;
 
+    private final EventRecorder recorder;
     private final List<Observer> observers = new ArrayList<>();
 
     /** The sessions for which the current command has produced events. */
@@ -64,7 +75,8 @@ final class LockState implements StateMachine {
     private long proposedAtMillis;
     private long lastEventNumber;
 
-    LockState(WorldSettings world) {
+    LockState(WorldSettings world, EventRecorder recorder) {
+        this.recorder = recorder;
         sessions = new SessionTable(world.generation());
         leases = new LeaseTable(sessions, world.getInitialCounter(), new LeaseListener());
         placement = new PlacementTable(sessions, world.getInitialCounter() + 1);
@@ -83,6 +95,7 @@ final class LockState implements StateMachine {
     public void apply(byte[] encodedProposal) {
         LockCommand.Proposal proposal = LockCommand.Proposal.CODEC.decode(encodedProposal);
         proposedAtMillis = proposal.proposedAtMillis();
+        long previousToken = leases.getLastToken();
         switch (proposal.command()) {
             case LockCommand.OpenSession open -> openSession(open);
             case LockCommand.CloseSession close ->
@@ -105,6 +118,7 @@ final class LockState implements StateMachine {
             observers.forEach(observer -> observer.onOutboxExtended(session));
         }
         notifiedSessions.clear();
+        observers.forEach(observer -> observer.onLeasesGranted(leases.getLastToken() - previousToken));
         observers.forEach(observer -> observer.onCommandApplied(proposal.command()));
     }
 
@@ -154,13 +168,15 @@ final class LockState implements StateMachine {
             endSession(predecessor.get(), SessionEndReason.REPLACED);
         }
         Session session = sessions.openSession(command);
-        publishEvent(new LeaseEvent.SessionOpened(session.getId(), command.worker(), command.termMillis()));
+        recordEvent(new LeaseEvent.SessionOpened(session.getId(), command.worker(), command.termMillis()));
+        observers.forEach(observer -> observer.onSessionOpened(session));
         changePlacement(PlacementChange.EMPTY);
     }
 
     private void endSession(Session session, SessionEndReason reason) {
         sessions.removeSession(session);
-        publishEvent(new LeaseEvent.SessionEnded(session.getId(), reason));
+        recordEvent(new LeaseEvent.SessionEnded(session.getId(), reason));
+        observers.forEach(observer -> observer.onSessionEnded(session.getId(), reason));
         leases.transferContendedLeases(session);
         changePlacement(PlacementChange.EMPTY);
     }
@@ -191,11 +207,8 @@ final class LockState implements StateMachine {
         observers.forEach(observer -> observer.onPlacementChanged(update));
     }
 
-    private void publishEvent(LeaseEvent event) {
-        lastEventNumber++;
-        for (Observer observer : observers) {
-            observer.onEvent(lastEventNumber, proposedAtMillis, event);
-        }
+    private void recordEvent(LeaseEvent event) {
+        recorder.recordEvent(++lastEventNumber, proposedAtMillis, event);
     }
 
     private final class LeaseListener implements LeaseTable.Listener {
@@ -203,7 +216,7 @@ final class LockState implements StateMachine {
         public void onGranted(Session holder, long resourceId, long token, boolean hasWaiters) {
             notifyHolder(
                     holder, hasWaiters ? LeaseProtocol.GRANTED_WITH_WAITERS : LeaseProtocol.GRANTED, resourceId, token);
-            publishEvent(new LeaseEvent.Granted(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
+            recordEvent(new LeaseEvent.Granted(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
         }
 
         @Override
@@ -214,7 +227,7 @@ final class LockState implements StateMachine {
 
         @Override
         public void onReleased(Session holder, long resourceId, long token) {
-            publishEvent(new LeaseEvent.Released(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
+            recordEvent(new LeaseEvent.Released(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
         }
 
         private void notifyHolder(Session holder, byte kind, long resourceId, long token) {

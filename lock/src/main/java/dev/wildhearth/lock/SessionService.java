@@ -1,6 +1,6 @@
 package dev.wildhearth.lock;
 
-import dev.wildhearth.cluster.lock.LeaseEvent;
+import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.lock.SessionProtocol;
 import dev.wildhearth.runtime.Connection;
@@ -41,15 +41,16 @@ final class SessionService implements LockState.Observer {
     }
 
     @Override
-    public void onEvent(long eventNumber, long proposedAtMillis, LeaseEvent event) {
-        if (event instanceof LeaseEvent.SessionOpened) {
-            deadlines.startTerm(sessions.findSession(event.sessionId()).orElseThrow(), context.getMonotonicNanos());
-        } else if (event instanceof LeaseEvent.SessionEnded) {
-            deadlines.removeSession(event.sessionId());
-            clients.stream()
-                    .filter(client -> event.sessionId().equals(client.renewedSessionId))
-                    .forEach(client -> client.connection.send(new SessionProtocol.Ended(event.sessionId())));
-        }
+    public void onSessionOpened(Session session) {
+        deadlines.startTerm(session, context.getMonotonicNanos());
+    }
+
+    @Override
+    public void onSessionEnded(SessionId sessionId, SessionEndReason reason) {
+        deadlines.removeSession(sessionId);
+        clients.stream()
+                .filter(client -> sessionId.equals(client.renewedSessionId))
+                .forEach(client -> client.connection.send(new SessionProtocol.Ended(sessionId)));
     }
 
     @Override

@@ -16,12 +16,12 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LockStateTest {
-    private final LockState state = new LockState(WorldSettings.DEFAULTS);
+    private final LockState state = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
 
     @Test
     void restoredStateAppliesCommandsLikeOriginal() {
         var random = new SplittableRandom(1);
-        var copy = new LockState(WorldSettings.DEFAULTS);
+        var copy = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
         for (int step = 0; step < 5000; step++) {
             LockCommand command = createRandomCommand(random);
             applyCommand(state, command);
