@@ -1,7 +1,5 @@
 package dev.wildhearth.cli;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.cli.bench.BenchCommand;
 import dev.wildhearth.cli.bench.BotsCommand;
 import dev.wildhearth.cli.bench.DemoCommand;
@@ -11,17 +9,10 @@ import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
 import dev.wildhearth.cli.world.WorldCommand;
-import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.Durations;
-import java.io.IOException;
-import java.io.PrintWriter;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Locale;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -67,7 +58,10 @@ public final class Main {
                 .registerConverter(NodeId.class, createConverter(NodeId::parse))
                 .registerConverter(Duration.class, createConverter(Durations::parseDuration))
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setExecutionExceptionHandler((failure, command, _) -> reportFailure(failure, command.getErr()));
+                .setExecutionExceptionHandler((failure, command, _) -> {
+                    Failures.reportFailure(failure, command.getErr());
+                    return CommandLine.ExitCode.SOFTWARE;
+                });
         commandLine
                 .getCommandSpec()
                 .usageMessage()
@@ -83,20 +77,5 @@ public final class Main {
                 throw new CommandLine.TypeConversionException(e.getMessage());
             }
         };
-    }
-
-    /** Prints an expected failure as its message, and a defect with its stack trace. */
-    private static int reportFailure(Throwable failure, PrintWriter errorOutput) {
-        Throwable cause = failure.getCause();
-        switch (failure) {
-            case CompletionException _, ExecutionException _
-            when cause != null -> reportFailure(requireNonNull(cause), errorOutput);
-            case ConfigurationException _, ClusterException _, UncheckedIOException _ ->
-                errorOutput.println("error: " + failure.getMessage());
-            case IOException _ -> errorOutput.println("error: " + failure);
-            default -> failure.printStackTrace(errorOutput);
-        }
-        errorOutput.flush();
-        return CommandLine.ExitCode.SOFTWARE;
     }
 }

@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.Role;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * The {@code jvm} section of the cluster file.
@@ -40,5 +41,18 @@ public record JvmSettings(long memoryLimitMib, String cpuList, Collector collect
                 throw new IllegalArgumentException("a key of options must be all, a role or a node id: key=" + key);
             }
         }
+    }
+
+    int countCores() {
+        if (cpuList.isEmpty()) {
+            return Runtime.getRuntime().availableProcessors();
+        }
+        return Pattern.compile("(\\d+)(?:-(\\d+))?")
+                .matcher(cpuList)
+                .results()
+                .mapToInt(range -> range.group(2) == null
+                        ? 1
+                        : Integer.parseInt(range.group(2)) - Integer.parseInt(range.group(1)) + 1)
+                .sum();
     }
 }

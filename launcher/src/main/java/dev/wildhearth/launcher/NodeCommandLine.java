@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 
 /** Builds the command that runs a node from this process's class path, sized for sharing a machine. */
 record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collection<NodeId> machineNodes) {
-    private static final String MAIN_CLASS = "dev.wildhearth.cli.Main";
+    private static final String MAIN_CLASS = "dev.wildhearth.cli.node.NodeMain";
     private static final double DEFAULT_MEMORY_FRACTION = 0.75;
     /** The rest of a node's share is for code, thread stacks, socket buffers and RocksDB. */
     private static final double HEAP_FRACTION = 0.55;
@@ -23,6 +23,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final long MIN_HEAP_MIB = 128;
     private static final long MAX_HEAP_MIB_PER_WEIGHT = 1024;
     private static final long MAX_INITIAL_HEAP_MIB = 512;
+
+    /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
+    private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
 
     private static final List<String> COMMON_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
@@ -47,6 +50,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.add("-Xmx" + heapMib + "m");
         command.addAll(COMMON_OPTIONS);
         command.addAll(getCollectorOptions());
+        if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
+            command.add("-XX:TieredStopAtLevel=1");
+        }
         command.add("-XX:ErrorFile=" + directory.getLogFile(nodeId).resolveSibling(nodeId + "-crash.log"));
         command.add("-Djava.io.tmpdir=" + getTemporaryDirectory(directory, nodeId));
         List<String> overrides = Stream.of(JvmSettings.ALL_NODES, nodeId.role().toString(), nodeId.toString())
@@ -57,7 +63,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         }
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
-        command.addAll(List.of(MAIN_CLASS, "node", "--dir", directory.root().toString(), "--id", nodeId.toString()));
+        command.addAll(List.of(MAIN_CLASS, directory.root().toString(), nodeId.toString()));
         return command;
     }
 

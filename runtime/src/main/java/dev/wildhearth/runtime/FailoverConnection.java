@@ -19,7 +19,12 @@ public final class FailoverConnection<Q, R> {
         void onMessage(R message);
     }
 
-    private static final Duration RECONNECT_DELAY = Duration.ofMillis(20);
+    private static final long MIN_RECONNECT_DELAY_NANOS = 20_000_000;
+    private static final long MAX_RECONNECT_DELAY_NANOS = 250_000_000;
+    /** Each attempt costs a TLS handshake, so the delay grows to this fraction of the outage so far. */
+    private static final int OUTAGE_TO_DELAY_RATIO = 8;
+    /** A connection that lasts this long ends an outage. */
+    private static final long STABLE_CONNECTION_NANOS = 1_000_000_000;
     /** Silence is counted in checks instead of elapsed time, so that a local pause does not count against the peer. */
     private static final int CHECKS_PER_TIMEOUT = 4;
     /** Each attempt without an answer extends the timeout, up to this many checks, for slow handshakes. */
@@ -35,6 +40,8 @@ public final class FailoverConnection<Q, R> {
     private @Nullable NodeId lastPeer;
     private int silentCheckCount;
     private int timeoutCount;
+    private long connectedAtNanos;
+    private long outageStartNanos;
 
     /** Connects on a later iteration of the event loop, starting with the first of {@code candidates}. */
     public FailoverConnection(
@@ -47,6 +54,8 @@ public final class FailoverConnection<Q, R> {
         this.protocol = protocol;
         this.candidates = candidates;
         this.listener = listener;
+        connectedAtNanos = context.loop().getMonotonicNanos();
+        outageStartNanos = connectedAtNanos;
         connectTimer = context.loop().schedule(Duration.ZERO, () -> connect(Optional.empty()));
         silenceTimer =
                 context.loop().scheduleRepeating(silenceTimeout.dividedBy(CHECKS_PER_TIMEOUT), this::checkSilence);
@@ -62,7 +71,13 @@ public final class FailoverConnection<Q, R> {
     /** Abandons the current peer for {@code preferredPeer}, such as a leader hint, or else for the next candidate. */
     public void switchPeer(Optional<NodeId> preferredPeer) {
         disconnect();
-        connectTimer = context.loop().schedule(RECONNECT_DELAY, () -> connect(preferredPeer));
+        long nowNanos = context.loop().getMonotonicNanos();
+        if (nowNanos - connectedAtNanos > STABLE_CONNECTION_NANOS) {
+            outageStartNanos = nowNanos;
+        }
+        long backoffNanos = preferredPeer.isPresent() ? 0 : (nowNanos - outageStartNanos) / OUTAGE_TO_DELAY_RATIO;
+        var delay = Duration.ofNanos(Math.clamp(backoffNanos, MIN_RECONNECT_DELAY_NANOS, MAX_RECONNECT_DELAY_NANOS));
+        connectTimer = context.loop().schedule(delay, () -> connect(preferredPeer));
     }
 
     public void close() {
@@ -87,6 +102,7 @@ public final class FailoverConnection<Q, R> {
         int nextIndex = lastPeer == null ? 0 : (nodes.indexOf(lastPeer) + 1) % nodes.size();
         NodeId peer = preferredPeer.orElse(nodes.get(nextIndex));
         lastPeer = peer;
+        connectedAtNanos = context.loop().getMonotonicNanos();
         silentCheckCount = 0;
         connection = context.network().connect(peer, protocol, new ConnectionHandler<>() {
             @Override

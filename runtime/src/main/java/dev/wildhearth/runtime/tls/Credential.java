@@ -4,7 +4,6 @@ import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
-import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -15,10 +14,9 @@ import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
-import org.bouncycastle.util.io.pem.PemObject;
-import org.bouncycastle.util.io.pem.PemReader;
-import org.bouncycastle.util.io.pem.PemWriter;
+import java.util.regex.Pattern;
 
 /** A private key and its certificate chain. Both are in one PEM file, so that one rename replaces them. */
 public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
@@ -49,11 +47,11 @@ public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
     }
 
     public static void saveCertificates(Path file, List<X509Certificate> certificates) {
-        writeBlocks(file, List.of(), certificates);
+        DurableFiles.replaceFile(file, formatCertificates(certificates));
     }
 
     public void save(Path file) {
-        writeBlocks(file, List.of(privateKey), chain);
+        DurableFiles.replaceFile(file, formatBlock(KEY_TYPE, privateKey.getEncoded()) + formatCertificates(chain));
     }
 
     public X509Certificate getCertificate() {
@@ -73,15 +71,16 @@ public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
         }
     }
 
+    /** Bouncy Castle has a PEM reader, but verifying its signed jar would slow the start of every node. */
     private static List<byte[]> readBlocks(Path file, String type) {
-        var blocks = new ArrayList<byte[]>();
-        try (var reader = new PemReader(Files.newBufferedReader(file))) {
-            for (PemObject block = reader.readPemObject(); block != null; block = reader.readPemObject()) {
-                if (block.getType().equals(type)) {
-                    blocks.add(block.getContent());
-                }
-            }
-        } catch (IOException e) {
+        List<byte[]> blocks;
+        try {
+            blocks = Pattern.compile("-----BEGIN %1$s-----([^-]+)-----END %1$s-----".formatted(type))
+                    .matcher(Files.readString(file))
+                    .results()
+                    .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
+                    .toList();
+        } catch (IOException | IllegalArgumentException e) {
             throw new ConfigurationException(file + ": cannot be read as PEM: " + e, e);
         }
         if (blocks.isEmpty()) {
@@ -90,18 +89,21 @@ public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
         return blocks;
     }
 
-    private static void writeBlocks(Path file, List<PrivateKey> keys, List<X509Certificate> certificates) {
-        var text = new StringWriter();
-        try (var writer = new PemWriter(text)) {
-            for (PrivateKey key : keys) {
-                writer.writeObject(new PemObject(KEY_TYPE, key.getEncoded()));
+    private static String formatCertificates(List<X509Certificate> certificates) {
+        var text = new StringBuilder();
+        for (X509Certificate certificate : certificates) {
+            try {
+                text.append(formatBlock(CERTIFICATE_TYPE, certificate.getEncoded()));
+            } catch (GeneralSecurityException e) {
+                throw new IllegalStateException(
+                        "cannot encode a certificate: subject=" + certificate.getSubjectX500Principal(), e);
             }
-            for (X509Certificate certificate : certificates) {
-                writer.writeObject(new PemObject(CERTIFICATE_TYPE, certificate.getEncoded()));
-            }
-        } catch (IOException | GeneralSecurityException e) {
-            throw new IllegalStateException("cannot encode PEM: file=" + file, e);
         }
-        DurableFiles.replaceFile(file, text.toString());
+        return text.toString();
+    }
+
+    private static String formatBlock(String type, byte[] contents) {
+        String lines = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(contents);
+        return "-----BEGIN " + type + "-----\n" + lines + "\n-----END " + type + "-----\n";
     }
 }

@@ -80,6 +80,10 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         return isWritable && !isClosed;
     }
 
+    boolean hasUnflushedFrames() {
+        return unflushedFrames != null;
+    }
+
     boolean isClosed() {
         return isClosed;
     }

@@ -12,6 +12,7 @@ import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
@@ -107,18 +108,23 @@ public final class NettyNetwork implements Network {
     }
 
     private void openChannel(FrameSocket socket, InetAddress address, int port) {
-        var _ = new Bootstrap()
+        ChannelFuture connecting = new Bootstrap()
                 .group(loop.getNettyLoop())
                 .channel(NativeTransport.getChannelClass())
                 .disableResolver()
-                .handler(NativeTransport.createInitializer(
-                        channel -> socket.attachChannel(channel, clientContexts.get(), interceptor)))
-                .connect(address, port)
-                .addListener(attempt -> {
-                    if (!attempt.isSuccess()) {
-                        socket.abort();
-                    }
-                });
+                .handler(NativeTransport.createInitializer(_ -> {}))
+                .connect(address, port);
+        // TLS starts only for a connection that is open and still needed, which keeps frequent retries cheap.
+        var _ = connecting.addListener(_ -> loop.runCallback(() -> {
+            if (connecting.isSuccess() && socket.hasUnflushedFrames()) {
+                socket.attachChannel(connecting.channel(), clientContexts.get(), interceptor);
+            } else {
+                socket.abort();
+                if (connecting.isSuccess()) {
+                    var _ = connecting.channel().close();
+                }
+            }
+        }));
     }
 
     private void receiveHandshake(FrameSocket socket, FrameDecoder.Frame frame) {
