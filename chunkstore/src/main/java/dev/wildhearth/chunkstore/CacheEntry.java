@@ -40,6 +40,7 @@ final class CacheEntry {
 
     long accountedBytes;
     boolean isAwaitedByFeed;
+    boolean isReferenced;
 
     /** Whether the entry stays once unpinned. Unedited chunks that were only viewed are left to the page cache. */
     boolean isRetained;

@@ -106,7 +106,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     }
 
     void reportFlush(Partition partition) {
-        if (!partition.isClosed()) {
+        if (!partition.isClosed() && !partition.isTruncated) {
             feed.reportFlushed(partition.index, partition.flushedPosition);
         }
         updateFlowControl();
@@ -155,7 +155,11 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
 
     @Override
     public void onTruncated(int partition) {
-        context.partitions().closePartition(getCursor(partition).partition);
+        Partition copy = getCursor(partition).partition;
+        copy.isTruncated = true;
+        if (copy.isAssigned) {
+            context.partitions().closePartition(copy);
+        }
     }
 
     private Cursor getCursor(int partition) {

@@ -34,6 +34,9 @@ final class Partition {
 
     boolean isAssigned;
 
+    /** Whether the log lacks the next records. Such a copy stays open only while it is unassigned, to be deleted. */
+    boolean isTruncated;
+
     private final TreeSet<Waiter> waiters =
             new TreeSet<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequenceNumber));
 

@@ -114,7 +114,9 @@ final class PartitionManager implements PartitionTable.Listener {
         for (int offset = 0; offset < partitionCount; offset++) {
             int index = (firstIndex + offset) % partitionCount;
             Partition partition = context.partitions().findOpen(index);
-            if (partition != null) {
+            if (partition != null && partition.isTruncated && isAssigned(index)) {
+                context.partitions().closePartition(partition);
+            } else if (partition != null) {
                 context.partitions().setAssigned(partition, isAssigned(index));
             } else if (isAssigned(index) && !clearingPartitions.get(index)) {
                 follower.reportLost(index);

@@ -5,10 +5,12 @@ import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 
-/** The resources in memory. Unpinned entries are evicted in least-recently-used order. */
+/** The resources in memory. Unpinned entries are evicted by the second-chance policy, so a hit relinks nothing. */
 final class ResourceCache {
     /** Bounds the work of one eviction while most entries are pinned. */
     private static final int MAX_SKIPPED_ENTRIES = 16;
+
+    private static final int MAX_SECOND_CHANCES = 8;
 
     private final long capacityBytes;
     private final Long2ObjectLinkedOpenHashMap<CacheEntry> entries = new Long2ObjectLinkedOpenHashMap<>();
@@ -27,13 +29,14 @@ final class ResourceCache {
 
     /** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */
     CacheEntry pinEntry(Partition partition, ResourceId id) {
-        CacheEntry entry = entries.getAndMoveToLast(id.value());
+        CacheEntry entry = entries.get(id.value());
         if (entry == null || entry.partition.isClosed()) {
             byteCount -= entry == null ? 0 : entry.accountedBytes;
             entry = new CacheEntry(partition, id);
             entries.put(id.value(), entry);
         }
         entry.pinCount++;
+        entry.isReferenced = true;
         return entry;
     }
 
@@ -60,7 +63,9 @@ final class ResourceCache {
         int skippedCount = 0;
         while (byteCount > capacityBytes && skippedCount < MAX_SKIPPED_ENTRIES) {
             CacheEntry oldest = entries.getAndMoveToLast(entries.firstLongKey());
-            if (oldest.pinCount == 0 || oldest.partition.isClosed()) {
+            boolean hasSecondChance = oldest.isReferenced && skippedCount < MAX_SECOND_CHANCES;
+            oldest.isReferenced = false;
+            if ((oldest.pinCount == 0 && !hasSecondChance) || oldest.partition.isClosed()) {
                 removeEntry(oldest);
             } else {
                 skippedCount++;

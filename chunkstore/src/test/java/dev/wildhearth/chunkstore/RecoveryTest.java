@@ -110,6 +110,23 @@ class RecoveryTest {
     }
 
     @Test
+    void replacedStoreDeletesItsOutdatedCopiesAndCanRejoin() throws IOException {
+        cluster.commitRandomEdits(100);
+        store.feed.isStalled = true;
+        cluster.commitRandomEdits(100);
+        cluster.stores.forEach(other -> other.view.setStores(1, 2, 3));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.log.truncateTo(cluster.log.getPosition());
+
+        store.feed.isStalled = false;
+        cluster.simulation.runFor(Duration.ofSeconds(35));
+
+        assertThat(store.rows.readValue(Table.HEADER, 0, 0)).isEmpty();
+        store.view.setStores(0, 1, 2);
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
     void blockEditRewritesNeitherTerrainNorCustomData() {
         ResourceId chunkId = ResourceId.ofChunk(1, 1);
         cluster.log.commitEdit(chunkId, new Mutation.SetCustomData("key", new byte[20_000]));

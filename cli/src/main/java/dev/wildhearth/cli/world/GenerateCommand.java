@@ -111,8 +111,11 @@ final class GenerateCommand implements Runnable {
         }
         for (GenerationPlan.Region region : regions) {
             if (!region.rectangle().intersectsSquare(ResourceId.ofChunk(0, 0), world.sideChunks())) {
-                throw new ConfigurationException("--region is outside the world: region=%s side_chunks=%d"
-                        .formatted(region.rectangle(), world.sideChunks()));
+                throw new ConfigurationException("--region is outside the world: x=%d z=%d side_chunks=%d"
+                        .formatted(
+                                region.rectangle().minChunkX(),
+                                region.rectangle().minChunkZ(),
+                                world.sideChunks()));
             }
             plannedRegions.add(
                     new GenerationPlan.Region(region.rectangle(), Math.max(chunkBytes, region.chunkBytes())));
