@@ -101,6 +101,7 @@ final class LeaseService implements LockState.Observer {
 
     /** Safe before the commit, because a holder may release at any time. The release follows {@code batch} in the log. */
     private void sendEarlyRevocations(Session requester, RequestBatch batch) {
+        context.state().leases.prefetchLeases(batch.resourceIds());
         for (int index = 0; index < batch.tokens().length; index++) {
             long resourceId = batch.resourceIds()[index];
             Session holder = batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN

@@ -89,6 +89,10 @@ final class LeaseTable {
         }
     }
 
+    void prefetchLeases(long[] resourceIds) {
+        leases.prefetchRows(resourceIds);
+    }
+
     @Nullable
     Session findHolder(long resourceId) {
         long row = leases.findRow(resourceId);

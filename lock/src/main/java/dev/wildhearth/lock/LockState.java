@@ -193,6 +193,7 @@ final class LockState implements StateMachine {
         }
         session.appliedRequestBatch++;
         session.outbox.discardThrough(batch.receivedEventBatch());
+        leases.prefetchLeases(batch.resourceIds());
         for (int index = 0; index < batch.tokens().length; index++) {
             if (batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN) {
                 leases.acquireLease(session, batch.resourceIds()[index]);
