@@ -55,26 +55,21 @@ public final class ClusterCollector {
                 context.topology().getNodes(Role.CHUNKSTORE).size());
         return collectAtMarker((collector, markerPosition) ->
                         collector.collectFinalState(directory, markerPosition, replicaCount))
-                .thenCompose(_ -> collectLeaseJournals("final"));
+                .thenCompose(_ -> collectLeaseJournals());
     }
 
     /**
      * Copies the journals of the lock replicas that answer. The checker merges all copies, and fails the run if an
      * event is in none of them.
      */
-    public CompletableFuture<Void> collectLeaseJournals(String label) {
+    private CompletableFuture<Void> collectLeaseJournals() {
         List<NodeId> replicas = context.topology().getNodes(Role.LOCK);
         var collector = new LeaseCollector(new LockAdminClient(context), world, replicas);
         return CompletableFuture.allOf(replicas.stream()
-                .map(replica -> collector
-                        .collectJournal(directory, replica, label)
-                        .exceptionallyCompose(failure -> {
-                            LOGGER.warn(
-                                    "lease journal was not collected: replica={} failure={}",
-                                    replica,
-                                    failure.toString());
-                            return CompletableFuture.allOf();
-                        }))
+                .map(replica -> collector.collectJournal(directory, replica).exceptionallyCompose(failure -> {
+                    LOGGER.warn("lease journal was not collected: replica={} failure={}", replica, failure.toString());
+                    return CompletableFuture.allOf();
+                }))
                 .toArray(CompletableFuture<?>[]::new));
     }
 

@@ -28,15 +28,10 @@ final class LeaseCollector {
         this.members = members;
     }
 
-    /**
-     * Copies one replica's journal, or as much as it delivers before it fails. The checker merges all copies, whose
-     * union must cover the final storage marker.
-     *
-     * @param label distinguishes copies of one journal that are taken at different times
-     */
-    CompletableFuture<Void> collectJournal(Path directory, NodeId replica, String label) {
+    /** Copies one replica's journal, or as much as it delivers before it fails. */
+    CompletableFuture<Void> collectJournal(Path directory, NodeId replica) {
         var writer = new EvidenceWriter<>(
-                directory.resolve(replica + "." + label + EvidenceFiles.LEASE_JOURNAL_SUFFIX), LeaseRecord.class);
+                directory.resolve(replica + EvidenceFiles.LEASE_JOURNAL_SUFFIX), LeaseRecord.class);
         writer.appendRecord(new LeaseRecord.JournalHeader(
                 replica.toString(), members.stream().map(NodeId::toString).toList()));
         return lockService

@@ -37,11 +37,6 @@ public final class ClusterAudit {
         runCollection(cluster, directory, ClusterCollector::collectInitialState);
     }
 
-    /** Call it before the final restart, which may discard the unsynced end of each journal. */
-    public static void collectLeaseJournals(Cluster cluster, Path directory) {
-        runCollection(cluster, directory, collector -> collector.collectLeaseJournals("before-restart"));
-    }
-
     /** Call it after the last edit and the final restart. */
     public static void collectStorage(Cluster cluster, Path directory) {
         runCollection(cluster, directory, ClusterCollector::collectFinalState);
