@@ -5,7 +5,7 @@ public enum RoutingMode {
     /** The owner of the request's area. */
     PLACEMENT,
     /**
-     * Any live worker, so leases move instead of edits. It is equally correct and much slower, and is for tests of lease
+     * Any live worker, so leases move instead of edits. It is equally correct but slower, and is for tests of lease
      * handover; see journal/fan-out.md.
      */
     RANDOM
