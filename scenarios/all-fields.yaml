@@ -20,7 +20,7 @@ groups:
     arrivals: {process: poisson, edits_per_s: {distribution: lognormal, mean: 2, sigma: 0.5, max: 6}}
     actions:
       - {type: trade, weight: 2, item_count: {distribution: uniform, min: 1, max: 3}, reciprocal_probability: 0.5}
-      - {type: trade, weight: 1, target: {group: builders, min_distance_chunks: 8}}
+      - {type: trade, weight: 1, target: {group: builders, min_distance_chunks: 2}}
       - {type: container_exchange, weight: 2, target: {selection: nearest}}
       - {type: container_exchange, weight: 1, target: {selection: nearest_machine_container}}
       - {type: container_withdraw, weight: 1, source: {skew: {distribution: zipf, exponent: 1}}}

@@ -55,7 +55,7 @@ final class BotFleet {
                 clock,
                 recorder,
                 new VisibilitySampler(population.getScenario(), recorder),
-                new ContainerViews());
+                new ContainerViews(population.getScenario(), population.getLayout()));
         new TreeMap<>(tokensByPlayerId).forEach((playerId, token) -> {
             Player player = population.findPlayer(playerId).orElseThrow();
             PlayerRecorder playerHistory = history.createListener(playerId);

@@ -23,9 +23,6 @@ import java.util.function.Predicate;
 final class ContainerBehaviour {
     private static final int MAX_OPEN_CONTAINERS = 8;
 
-    /** A container with fewer items than this is opened before the first rejection. */
-    private static final int MIN_ASSUMED_ITEM_COUNT = 256;
-
     /** Requested from a source that appears empty. The server decides, since the view may be out of date. */
     private static final Items FALLBACK_ITEMS = Actions.createItems(1, 1);
 
@@ -38,10 +35,13 @@ final class ContainerBehaviour {
         views = session.shard().containers();
     }
 
-    /** Opens scarce containers of {@code instance} that no bot of this shard has open yet. */
+    /** Opens scarce containers, also those of {@code instance}, that no bot of this shard has open yet. */
     void openScarceContainers(RegionInstance instance) {
+        for (int openCount = openContainers.size(); openCount < MAX_OPEN_CONTAINERS / 2; openCount++) {
+            views.pollUnassignedContainer().ifPresent(this::openContainer);
+        }
         for (ContainerSite container : instance.containers()) {
-            if (isScarce(container) && openContainers.size() < MAX_OPEN_CONTAINERS) {
+            if (ContainerViews.isScarce(container) && openContainers.size() < MAX_OPEN_CONTAINERS) {
                 openContainer(container);
             }
         }
@@ -121,7 +121,7 @@ final class ContainerBehaviour {
 
     /** Reserves {@code items} in the container's view, and returns the callback that ends the reservation. */
     private Consumer<EditResult> trackRemoval(ContainerSite container, Items items) {
-        if (isScarce(container)) {
+        if (ContainerViews.isScarce(container)) {
             openContainer(container);
         }
         Optional<SlotView> view = views.findView(toMessage(container.position()));
@@ -144,10 +144,6 @@ final class ContainerBehaviour {
             openContainers.add(position);
             session.client().openContainer(position);
         }
-    }
-
-    private static boolean isScarce(ContainerSite container) {
-        return container.stock().uniqueItemCount() > 0 || container.stock().itemCount() < MIN_ASSUMED_ITEM_COUNT;
     }
 
     private int drawItemCount(Action action) {
