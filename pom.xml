@@ -27,6 +27,7 @@
     <module>chunkstore</module>
     <module>worker</module>
     <module>gateway</module>
+    <module>assembly</module>
     <module>simulator</module>
     <module>bench</module>
     <module>compare</module>

@@ -16,27 +16,7 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-lock</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-commitlog</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-chunkstore</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-worker</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-gateway</artifactId>
+      <artifactId>wildhearth-assembly</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -51,7 +31,7 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-checker</artifactId>
+      <artifactId>wildhearth-evidence</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

@@ -8,6 +8,7 @@ import ch.qos.logback.classic.encoder.PatternLayoutEncoder;
 import ch.qos.logback.classic.spi.Configurator;
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.Appender;
+import ch.qos.logback.core.AppenderBase;
 import ch.qos.logback.core.ConsoleAppender;
 import ch.qos.logback.core.OutputStreamAppender;
 import ch.qos.logback.core.rolling.FixedWindowRollingPolicy;
@@ -16,6 +17,7 @@ import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.FileSize;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
 
 /** Configures Logback: commands print warnings, and nodes write a size-bounded file from another thread. */
@@ -44,9 +46,32 @@ public final class Logging extends ContextAwareBase implements Configurator {
         }
     }
 
+    public static void disableLogging() {
+        getRootLogger().setLevel(Level.OFF);
+    }
+
+    /** Passes each event to {@code output} on the logging thread, without a time, so that a replay prints the same lines. */
+    public static void redirectLogging(Consumer<String> output) {
+        var appender = new AppenderBase<ILoggingEvent>() {
+            @Override
+            protected void append(ILoggingEvent event) {
+                output.accept(event.getLevel() + " " + event.getFormattedMessage());
+            }
+        };
+        appender.start();
+        Logger root = getRootLogger();
+        root.setLevel(Level.toLevel(System.getenv(LEVEL_VARIABLE), Level.INFO));
+        root.detachAndStopAllAppenders();
+        root.addAppender(appender);
+    }
+
     /** Writes the queued events. */
     public static void stopLogging() {
         ((LoggerContext) LoggerFactory.getILoggerFactory()).stop();
+    }
+
+    private static Logger getRootLogger() {
+        return (Logger) LoggerFactory.getLogger(Logger.ROOT_LOGGER_NAME);
     }
 
     private static Appender<ILoggingEvent> startConsoleAppender(LoggerContext loggerContext) {

@@ -8,6 +8,7 @@ import dev.wildhearth.cli.cluster.ClusterCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
+import dev.wildhearth.cli.simulate.SimulateCommand;
 import dev.wildhearth.cli.world.WorldCommand;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.Durations;
@@ -37,6 +38,7 @@ import picocli.CommandLine.Command;
             WorldCommand.class,
             KeysCommand.class,
             TokenCommand.class,
+            SimulateCommand.class,
         })
 public final class Main {
     static final class ManifestVersion implements CommandLine.IVersionProvider {

@@ -1,21 +1,11 @@
 package dev.wildhearth.cli.node;
 
 import dev.wildhearth.api.GamePlugin;
-import dev.wildhearth.chunkstore.ChunkStoreServer;
+import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
-import dev.wildhearth.cluster.lock.LockClient;
-import dev.wildhearth.cluster.log.CommitStreamClient;
-import dev.wildhearth.cluster.log.PartitionViewClient;
-import dev.wildhearth.cluster.log.RecordFeedClient;
-import dev.wildhearth.cluster.placement.PlacementClient;
-import dev.wildhearth.cluster.store.StoreReadClient;
-import dev.wildhearth.cluster.store.StoreViewClient;
-import dev.wildhearth.commitlog.CommitLogServer;
-import dev.wildhearth.consensus.RaftReplicaFactory;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.gateway.Gateway;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
-import dev.wildhearth.lock.LockServer;
 import dev.wildhearth.protocol.auth.JwtVerifier;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.BlockingExecutor;
@@ -23,9 +13,6 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.tls.TlsContexts;
-import dev.wildhearth.worker.Worker;
-import dev.wildhearth.worker.WorkerClients;
-import dev.wildhearth.world.WorldSettings;
 import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
 import java.net.URL;
@@ -36,7 +23,7 @@ import java.util.HashMap;
 import java.util.ServiceLoader;
 import java.util.concurrent.Executors;
 
-/** Connects each role's server to its clients of the other roles. */
+/** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
 record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeContext context) {
     /** Stops only once the gateway's last frames have left its socket threads. */
     private record ListeningGateway(Gateway gateway, WebSocketServer sockets, BlockingExecutor executor)
@@ -54,57 +41,33 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
 
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException {
-        WorldSettings world = settings.world();
-        var replicas = new RaftReplicaFactory(context, settings.consensus());
+        var assembly = new ServerAssembly(context, settings.world());
         return switch (context.nodeId().role()) {
-            case LOCK -> new LockServer(context, world, settings.lock(), replicas);
-            case COMMITLOG ->
-                new CommitLogServer(context, world, settings.commitlog(), replicas, new PlacementClient(context));
-            case CHUNKSTORE -> createChunkStore();
-            case WORKER -> createWorker();
-            case GATEWAY -> createGateway();
+            case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
+            case COMMITLOG -> assembly.createCommitLog(settings.commitlog(), settings.consensus());
+            case CHUNKSTORE -> createChunkStore(assembly);
+            case WORKER -> assembly.createWorker(settings.worker(), new RuleRegistry(loadPlugins()));
+            case GATEWAY -> createGateway(assembly);
             case ADMIN -> throw new IllegalArgumentException("role has no server: id=" + context.nodeId());
         };
     }
 
-    private Server createChunkStore() throws IOException {
+    private Server createChunkStore(ServerAssembly assembly) throws IOException {
         var rows = new RocksRowStore(
                 directory.getDataDirectory(context.nodeId()),
                 settings.chunkstore().databaseMemoryBytes());
-        return new ChunkStoreServer(
-                context,
-                settings.world(),
-                settings.chunkstore(),
-                rows,
-                new PartitionViewClient(context),
-                listener -> new RecordFeedClient(context, listener));
+        return assembly.createChunkStore(settings.chunkstore(), rows);
     }
 
-    private Server createWorker() throws IOException {
-        var stores = new StoreReadClient(context, settings.world(), new PartitionViewClient(context));
-        var clients = new WorkerClients(
-                listener -> new LockClient(context, listener),
-                listener -> new CommitStreamClient(context, listener),
-                stores,
-                stores,
-                new PlacementClient(context));
-        return new Worker(context, settings.worker(), settings.world(), new RuleRegistry(loadPlugins()), clients);
-    }
-
-    private Server createGateway() throws IOException {
+    private Server createGateway(ServerAssembly assembly) throws IOException {
         var keySetFiles = new HashMap<String, Path>();
         settings.tokens()
                 .issuers()
                 .forEach((issuer, file) ->
                         keySetFiles.put(issuer, directory.root().resolve(file)));
         keySetFiles.put(TokenIssuer.ISSUER, directory.getTokenPublicKeysFile());
-        var gateway = new Gateway(
-                context,
-                settings.gateway(),
-                settings.world(),
-                new PlacementClient(context),
-                listener -> new StoreViewClient(context, settings.world(), new PartitionViewClient(context), listener),
-                new JwtVerifier(settings.world().instanceId(), keySetFiles));
+        var gateway = assembly.createGateway(
+                settings.gateway(), new JwtVerifier(settings.world().instanceId(), keySetFiles));
         var tlsContexts = new TlsContexts(
                 directory.getPlayerCredentialFile(context.nodeId()), directory.getTrustedCertificatesFile());
         WebSocketServer sockets = WebSocketServer.start(

@@ -1,0 +1,110 @@
+package dev.wildhearth.simulator;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.checker.Invariant;
+import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.RunEvidence;
+import dev.wildhearth.simulator.cluster.SimulatedCluster;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.cluster.Trace;
+import dev.wildhearth.simulator.fault.FaultSchedule;
+import dev.wildhearth.simulator.workload.Workload;
+import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+
+/** One seed: random settings, random play under random faults, recovery without faults, and the check of the evidence. */
+public final class SeedRun {
+    /** Counters that show whether the runs reach the mechanisms under test. */
+    private static final List<String> REPORTED_METRICS = List.of(
+            "stale_writes_rejected_total",
+            "lock_expired_sessions_total",
+            "lock_revocations_total",
+            "raft_snapshots_total",
+            "raft_corrupt_disks_total",
+            "raft_write_failures_total",
+            "store_write_failures_total",
+            "worker_stale_reads_total",
+            "worker_refused_batches_total",
+            "worker_redirects_total",
+            "worker_retries_total");
+
+    private final Simulation simulation;
+    private final SimulatedCluster cluster;
+
+    public SeedRun(long seed) {
+        this(seed, ServerAssembly::new);
+    }
+
+    SeedRun(long seed, BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+        simulation = new Simulation(seed);
+        cluster = new SimulatedCluster(
+                simulation, SimulationSettings.drawSettings(new Choices(simulation.getRandom())), assemblyFactory);
+    }
+
+    /** Sends a line to {@code output} for each fault, state change, login and edit. */
+    public void enableTrace(Consumer<String> output) {
+        cluster.getTrace().setOutput(output);
+    }
+
+    public SeedResult runToCompletion() {
+        Optional<Throwable> failure = Optional.empty();
+        try (var evidence = new RunEvidence(cluster)) {
+            runPhases(evidence);
+        } catch (AssertionError | RuntimeException e) {
+            failure = Optional.of(e);
+        }
+        Trace trace = cluster.getTrace();
+        REPORTED_METRICS.forEach(name -> trace.addCount("metrics." + name, cluster.sumMetric(name)));
+        trace.addCount("simulated_millis", TimeUnit.NANOSECONDS.toMillis(simulation.getNowNanos()));
+        trace.addCount("messages", simulation.getNetwork().getDeliveredMessageCount());
+        return new SeedResult(simulation.getSeed(), simulation.getTraceHash(), trace.getCounts(), failure);
+    }
+
+    private void runPhases(RunEvidence evidence) {
+        Choices choices = cluster.getChoices();
+        simulation.getNetwork().setDelay(Duration.ofNanos(50_000), choices.drawDuration(1, 10));
+        cluster.startNodes();
+        var faults = new FaultSchedule(cluster);
+        var workload = new Workload(cluster, evidence.getHistory());
+        workload.startPlayers();
+        faults.startFaults();
+        simulation.runFor(choices.drawDuration(4000, 20_000));
+
+        faults.stopFaults();
+        simulation.runFor(choices.drawDuration(10, 2000));
+        workload.stopPlayers();
+        cluster.waitUntilServing();
+        workload.checkProgress();
+        cluster.waitUntilReplicated();
+        workload.recordFinalViews();
+        cluster.waitUntilReplicated();
+        checkVerdict(evidence.verifyRun(), faults.getUndecidableInvariants());
+    }
+
+    private void checkVerdict(Verdict verdict, Set<Invariant> undecidableInvariants) {
+        verdict.statistics().forEach((name, count) -> cluster.getTrace().addCount("checked." + name, count));
+        List<String> violations = verdict.violations().stream()
+                .filter(violation ->
+                        isPromised(violation.invariant()) && !undecidableInvariants.contains(violation.invariant()))
+                .map(Verdict.Violation::toString)
+                .toList();
+        if (!violations.isEmpty()) {
+            throw new AssertionError(String.join("\n", violations));
+        }
+    }
+
+    private boolean isPromised(Invariant invariant) {
+        return invariant != Invariant.NO_ISOLATED_SAVES
+                || cluster.getSettings().worker().partitionCheck() == WorkerSettings.PartitionCheck.PROBE;
+    }
+}

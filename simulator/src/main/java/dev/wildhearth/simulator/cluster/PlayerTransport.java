@@ -1,0 +1,116 @@
+package dev.wildhearth.simulator.cluster;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.client.Scheduler;
+import dev.wildhearth.client.Transport;
+import dev.wildhearth.gateway.Gateway;
+import dev.wildhearth.gateway.PlayerConnection;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.auth.PlayerIdentity;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.world.Actor;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
+public record PlayerTransport(NodeContext context) implements Scheduler, Transport {
+    private static final Protocol<byte[], byte[]> PROTOCOL =
+            Protocol.of("player", 1, byte[].class, byte[].class, Role.ADMIN);
+
+    private record GatewaySide(dev.wildhearth.runtime.Connection<byte[]> connection) implements PlayerConnection {
+        @Override
+        public void send(List<byte[]> parts) {
+            var frame = ByteBuffer.allocate(
+                    parts.stream().mapToInt(part -> part.length).sum());
+            parts.forEach(frame::put);
+            connection.send(frame.array());
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return 0;
+        }
+
+        @Override
+        public void close() {
+            connection.close();
+        }
+    }
+
+    private record ClientSide(dev.wildhearth.runtime.Connection<byte[]> connection) implements Transport.Connection {
+        @Override
+        public void send(ClientFrame frame) {
+            connection.send(frame.toByteArray());
+        }
+
+        @Override
+        public void close() {
+            connection.close();
+        }
+    }
+
+    private record FrameReceiver(Transport.Handler handler) implements ConnectionHandler<byte[]> {
+        @Override
+        public void onMessage(byte[] frame) {
+            try {
+                handler.onFrame(ServerFrame.parseFrom(frame), frame.length);
+            } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException("gateway sent a malformed frame", e);
+            }
+        }
+
+        @Override
+        public void onClose() {
+            handler.onClose("connection closed");
+        }
+    }
+
+    /** Returns an unsigned token, which a simulated gateway accepts with all permissions. */
+    public static String createToken(long playerId) {
+        return Long.toString(playerId);
+    }
+
+    static PlayerIdentity parseToken(String token) {
+        return new PlayerIdentity(
+                Long.parseLong(token),
+                List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION, Actor.TELEPORT_PERMISSION));
+    }
+
+    static void acceptPlayers(NodeContext gatewayContext, Gateway gateway) {
+        gatewayContext.network().listen(PROTOCOL, connection -> gateway.acceptPlayer(new GatewaySide(connection)));
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return context.loop().getMonotonicNanos();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        context.loop().execute(task);
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+        context.loop().schedule(delay, task);
+    }
+
+    @Override
+    public int getGatewayCount() {
+        return context.topology().getNodes(Role.GATEWAY).size();
+    }
+
+    @Override
+    public Transport.Connection connect(int gatewayIndex, Transport.Handler handler) {
+        execute(handler::onOpen);
+        return new ClientSide(context.network()
+                .connect(new NodeId(Role.GATEWAY, gatewayIndex), PROTOCOL, new FrameReceiver(handler)));
+    }
+}

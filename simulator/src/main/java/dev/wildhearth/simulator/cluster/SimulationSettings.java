@@ -1,0 +1,161 @@
+package dev.wildhearth.simulator.cluster;
+
+import dev.wildhearth.chunkstore.ChunkStoreSettings;
+import dev.wildhearth.commitlog.CommitLogSettings;
+import dev.wildhearth.consensus.ConsensusSettings;
+import dev.wildhearth.gateway.GatewaySettings;
+import dev.wildhearth.gateway.routing.RoutingMode;
+import dev.wildhearth.lock.LockSettings;
+import dev.wildhearth.lock.planner.PlacementSettings;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.List;
+
+/** The size and settings of a simulated cluster. */
+public record SimulationSettings(
+        int replicaCount,
+        int storeCount,
+        int workerCount,
+        WorldSettings world,
+        ConsensusSettings consensus,
+        LockSettings lock,
+        CommitLogSettings commitLog,
+        ChunkStoreSettings chunkStore,
+        WorkerSettings worker,
+        GatewaySettings gateway) {
+    /** Four areas, which meet at the center of the world. */
+    public static final int WORLD_SIDE_CHUNKS = 2 * AreaId.SIDE_CHUNKS;
+
+    private static final int GATEWAY_COUNT = 2;
+
+    /** No run fills a lease journal or an audit trail of this size, so the evidence is complete. */
+    private static final long EVIDENCE_BYTES = 1L << 30;
+
+    /** Production's defaults, except for sizes that would depend on the host. */
+    public static final SimulationSettings DEFAULTS = create(new Selector() {
+        @Override
+        public <T> T selectValue(List<T> values) {
+            return values.getFirst();
+        }
+    });
+
+    /** Selects each setting from its candidates, of which the first is the default. */
+    private interface Selector {
+        <T> T selectValue(List<T> values);
+    }
+
+    /** Draws each setting independently. Small limits make eviction, snapshots and truncation frequent. */
+    public static SimulationSettings drawSettings(Choices choices) {
+        return create(choices::drawElement);
+    }
+
+    public SimulationSettings withWorker(WorkerSettings newWorker) {
+        return new SimulationSettings(
+                replicaCount,
+                storeCount,
+                workerCount,
+                world,
+                consensus,
+                lock,
+                commitLog,
+                chunkStore,
+                newWorker,
+                gateway);
+    }
+
+    public SimulationSettings withRouting(RoutingMode routing) {
+        return new SimulationSettings(
+                replicaCount,
+                storeCount,
+                workerCount,
+                world,
+                consensus,
+                lock,
+                commitLog,
+                chunkStore,
+                worker,
+                createGatewaySettings(routing));
+    }
+
+    public int getNodeCount(Role role) {
+        return switch (role) {
+            case LOCK, COMMITLOG -> replicaCount;
+            case CHUNKSTORE -> storeCount;
+            case WORKER -> workerCount;
+            case GATEWAY -> GATEWAY_COUNT;
+            case ADMIN -> 0;
+        };
+    }
+
+    private static SimulationSettings create(Selector selector) {
+        return new SimulationSettings(
+                selector.selectValue(List.of(3, 3, 5)),
+                selector.selectValue(List.of(3, 4, 5)),
+                selector.selectValue(List.of(3, 2, 4)),
+                new WorldSettings(1, 1, WORLD_SIDE_CHUNKS, selector.selectValue(List.of(4, 1, 6)), 0, 1),
+                selector.selectValue(List.of(
+                        ConsensusSettings.DEFAULTS,
+                        new ConsensusSettings(300, 1000, 8192, 100, 2048),
+                        new ConsensusSettings(300, 5000, 32_768, 30, 16_384))),
+                new LockSettings(
+                        selector.selectValue(List.of(LockSettings.DEFAULTS.sessionTermMillis(), 500)),
+                        selector.selectValue(List.of(LockSettings.DEFAULTS.revocationTimeoutMillis(), 3000)),
+                        EVIDENCE_BYTES,
+                        selector.selectValue(List.of(
+                                PlacementSettings.DEFAULTS,
+                                new PlacementSettings(8, 1000, 1000, 2),
+                                new PlacementSettings(8, 10, 5, 2)))),
+                new CommitLogSettings(
+                        selector.selectValue(List.of(64 << 20, 64 << 10)),
+                        selector.selectValue(
+                                List.of(CommitLogSettings.DEFAULTS.storeReplacementTimeout(), Duration.ofSeconds(3))),
+                        selector.selectValue(List.of(CommitLogSettings.DEFAULTS.maxConcurrentMoves(), 2))),
+                new ChunkStoreSettings(
+                        selector.selectValue(List.of(64 << 20, 64 << 20, 128 << 10)),
+                        1 << 20,
+                        selector.selectValue(List.of(3000, 500, 100)),
+                        selector.selectValue(List.of(512, 24)),
+                        EVIDENCE_BYTES,
+                        30 * 24,
+                        64 << 20,
+                        1),
+                createWorkerSettings(selector),
+                createGatewaySettings(selector.selectValue(List.of(RoutingMode.values()))));
+    }
+
+    private static WorkerSettings createWorkerSettings(Selector selector) {
+        WorkerSettings defaults = WorkerSettings.DEFAULTS;
+        return new WorkerSettings(
+                selector.selectValue(List.of(
+                        defaults.partitionCheck(),
+                        defaults.partitionCheck(),
+                        WorkerSettings.PartitionCheck.LEASE_ONLY)),
+                selector.selectValue(
+                        List.of(defaults.execution(), defaults.execution(), WorkerSettings.Execution.ON_TICK)),
+                selector.selectValue(List.of(defaults.batchIntervalMs(), 0, 20)),
+                selector.selectValue(List.of(defaults.editDeadlineMs(), 2500, 300)),
+                selector.selectValue(List.of(defaults.idleLeaseTimeoutS(), 1)),
+                selector.selectValue(List.of(defaults.maxQueuedRequests(), defaults.maxQueuedRequests(), 6)),
+                selector.selectValue(List.of(64 << 20, 64 << 20, 48 << 10, 1)));
+    }
+
+    private static GatewaySettings createGatewaySettings(RoutingMode routing) {
+        GatewaySettings defaults = GatewaySettings.DEFAULTS;
+        return new GatewaySettings(
+                defaults.ioThreadCount(),
+                defaults.readIntervalMicros(),
+                routing,
+                defaults.maxConnections(),
+                defaults.batchIntervalMillis(),
+                defaults.loginTimeoutMillis(),
+                defaults.idleTimeoutMillis(),
+                defaults.maxEditsPerSecond(),
+                defaults.maxRequestsPerSecond(),
+                defaults.maxSpeedBlocksPerSecond(),
+                defaults.views(),
+                defaults.presence());
+    }
+}

@@ -1,0 +1,185 @@
+package dev.wildhearth.simulator.workload;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.evidence.HistoryRecorder;
+import dev.wildhearth.protocol.game.ActionId;
+import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.SimulatedCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/** Players who edit the {@link Town}, move, open containers, reconnect and log in twice. */
+public final class Workload {
+    private static final List<String> MACHINE_LABELS = List.of("forward", "backward");
+
+    /** Time for every view to catch up after the last edit. */
+    private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(1);
+
+    private final SimulatedCluster cluster;
+    private final HistoryRecorder history;
+    private final Choices choices;
+    private final int playerCount;
+    private final int maxStepIntervalMillis;
+    private final double connectionChangeProbability;
+
+    /** A player has several after a double login, until the gateways close the superseded ones. */
+    private final List<PlayerClient> clients = new ArrayList<>();
+
+    private boolean isStopped;
+
+    public Workload(SimulatedCluster cluster, HistoryRecorder history) {
+        this.cluster = cluster;
+        this.history = history;
+        choices = cluster.getChoices();
+        playerCount = choices.random().nextInt(3, 10);
+        maxStepIntervalMillis = choices.drawElement(List.of(100, 250, 600));
+        connectionChangeProbability = choices.drawElement(List.of(0.005, 0.03, 0.08));
+    }
+
+    /** Builds the town, and starts the random steps. */
+    public void startPlayers() {
+        replaceClosedClients();
+        var actions = new ArrayList<Action>();
+        Town.ALL_CHESTS.forEach(position -> actions.add(Town.installChest(position, 100, 2)));
+        actions.add(Town.installConveyor(
+                MACHINE_LABELS.getFirst(), Town.MACHINE_CHESTS, true, choices.drawElement(List.of(3, 10, 50))));
+        actions.add(Town.installConveyor(
+                MACHINE_LABELS.getLast(),
+                Town.MACHINE_CHESTS.reversed().subList(0, 2),
+                true,
+                choices.drawElement(List.of(4, 50))));
+        actions.forEach(action -> submitAction(clients.getFirst(), action));
+        clients.forEach(client -> submitAction(client, ActionGenerator.grantSupplies()));
+        waitUntilResolved();
+        runStep();
+    }
+
+    public void stopPlayers() {
+        isStopped = true;
+    }
+
+    /** Requires that every edit gets an outcome, every player can save an edit on all chunks, and machines step. */
+    public void checkProgress() {
+        waitUntilResolved();
+        var savedClients = new HashSet<PlayerClient>();
+        Map<String, Long> initialStepCounts =
+                MACHINE_LABELS.stream().collect(Collectors.toMap(label -> label, this::countSteps));
+        cluster.waitUntil(
+                () -> {
+                    replaceClosedClients();
+                    for (PlayerClient client : clients) {
+                        if (!savedClients.contains(client) && client.getSdk().getPendingEditCount() == 0) {
+                            client.getSdk().submit(Town.changeAllChunks(), result -> {
+                                if (result.isSaved()) {
+                                    savedClients.add(client);
+                                }
+                            });
+                        }
+                    }
+                    return savedClients.containsAll(clients)
+                            && clients.size() == playerCount
+                            && clients.stream()
+                                    .allMatch(client -> client.getSdk().isConnected());
+                },
+                () -> "not every player has exactly one client that saves edits: clients=" + clients);
+        for (String label : MACHINE_LABELS) {
+            cluster.waitUntil(
+                    () -> countSteps(label) > requireNonNull(initialStepCounts.get(label)),
+                    () -> "machine does not step: label=" + label);
+        }
+    }
+
+    /** Closes the containers that machines still change, lets the views catch up, and records them. */
+    public void recordFinalViews() {
+        clients.forEach(client -> ActionGenerator.listMachineContainers().forEach(client.getSdk()::closeContainer));
+        cluster.getSimulation().runFor(CONVERGENCE_TIME);
+        clients.removeIf(PlayerClient::isClosed);
+        clients.forEach(PlayerClient::recordFinalView);
+    }
+
+    private void runStep() {
+        if (isStopped) {
+            return;
+        }
+        cluster.getSimulation().schedule(choices.drawDuration(1, maxStepIntervalMillis), this::runStep);
+        replaceClosedClients();
+        PlayerClient client = choices.drawElement(clients);
+        var generator = new ActionGenerator(choices, client, playerCount);
+        for (int count = choices.drawEvent(0.1) ? 5 : 1; count > 0; count--) {
+            submitAction(client, generator.drawAction(choices.drawElement(ActionGenerator.WEIGHTED_ACTION_IDS)));
+        }
+        if (choices.drawEvent(0.15)) {
+            client.getSdk().openContainer(generator.drawContainer());
+        }
+        if (choices.drawEvent(0.05)) {
+            client.getSdk().closeContainer(generator.drawContainer());
+        }
+        if (choices.drawEvent(0.05)) {
+            client.getSdk().moveTo(generator.drawBlock(_ -> true));
+        }
+        if (choices.drawEvent(connectionChangeProbability)) {
+            // The delay lets the change overlap the edits above.
+            cluster.getSimulation().schedule(choices.drawDuration(1, 30), () -> changeConnection(client));
+        }
+    }
+
+    private void changeConnection(PlayerClient client) {
+        if (isStopped) {
+            return;
+        }
+        switch (choices.random().nextInt(4)) {
+            case 0 -> startClient(client.getPlayerId());
+            case 1 -> client.getSdk().close();
+            default -> client.getSdk().reconnect();
+        }
+    }
+
+    private void submitAction(PlayerClient client, Action action) {
+        client.getSdk().submit(action, result -> {
+            if (result.isSaved()) {
+                cluster.getTrace().addCount("saved." + ActionId.forNumber(action.actionId()), 1);
+            }
+        });
+    }
+
+    private void replaceClosedClients() {
+        clients.removeIf(PlayerClient::isClosed);
+        LongStream.rangeClosed(1, playerCount)
+                .filter(playerId -> clients.stream().noneMatch(client -> client.getPlayerId() == playerId))
+                .forEach(this::startClient);
+    }
+
+    private void startClient(long playerId) {
+        var client = new PlayerClient(
+                cluster,
+                history,
+                playerId,
+                ClientSettings.DEFAULTS.withViewRadiusChunks(choices.drawEvent(0.7) ? 1 : 0));
+        choices.drawSubset(Town.CHESTS).forEach(client.getSdk()::openContainer);
+        clients.add(client);
+    }
+
+    private void waitUntilResolved() {
+        Supplier<List<PlayerClient>> waitingClients = () -> clients.stream()
+                .filter(client -> client.getSdk().getPendingEditCount() > 0)
+                .toList();
+        cluster.waitUntil(
+                () -> waitingClients.get().isEmpty(), () -> "edits have no outcome: clients=" + waitingClients.get());
+    }
+
+    private long countSteps(String label) {
+        return Stream.of("saved", "idle")
+                .mapToLong(outcome -> cluster.sumMetric("machine_steps_total", "label", label, "outcome", outcome))
+                .sum();
+    }
+}
