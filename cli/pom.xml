@@ -103,6 +103,27 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- A subdirectory of lib is not on the class path of nodes. -->
+        <artifactId>maven-resources-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>copy-peer-libraries</id>
+            <phase>package</phase>
+            <goals>
+              <goal>copy-resources</goal>
+            </goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/lib/compare</outputDirectory>
+              <resources>
+                <resource>
+                  <directory>../compare/target/peer-libraries</directory>
+                </resource>
+              </resources>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <!-- Runs the *IT tests, which start nodes as separate processes. -->
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>

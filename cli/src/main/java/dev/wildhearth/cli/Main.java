@@ -5,6 +5,7 @@ import dev.wildhearth.cli.bench.BotsCommand;
 import dev.wildhearth.cli.bench.DemoCommand;
 import dev.wildhearth.cli.bench.VerifyCommand;
 import dev.wildhearth.cli.cluster.ClusterCommand;
+import dev.wildhearth.cli.compare.CompareCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
@@ -33,6 +34,7 @@ import picocli.CommandLine.Command;
             BenchCommand.class,
             BotsCommand.class,
             VerifyCommand.class,
+            CompareCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
             WorldCommand.class,
