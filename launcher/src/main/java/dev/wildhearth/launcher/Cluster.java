@@ -262,7 +262,10 @@ public final class Cluster implements Closeable {
     }
 
     private boolean isLocal(NodeConfig node) {
-        return Files.exists(directory.getCredentialFile(node.id()))
+        boolean runsFromExport = Files.exists(directory.getExportMarkerFile(node.host()))
+                && !Files.exists(directory.getLockFile(node.id()));
+        return !runsFromExport
+                && Files.exists(directory.getCredentialFile(node.id()))
                 && isLocalByAddress.computeIfAbsent(node.host().address(), Cluster::isLocalAddress);
     }
 

@@ -33,6 +33,7 @@ public final class HostExporter {
         files.addAll(sharedFiles);
         files.addAll(source.listPluginJars());
         files.add(source.getConfigFile());
+        DurableFiles.replaceFile(source.getExportMarkerFile(host), target.root() + "\n");
         files.forEach(file ->
                 DurableFiles.copyFile(file, target.root().resolve(source.root().relativize(file))));
         for (NodeId nodeId : host.getNodeIds()) {

@@ -6,13 +6,19 @@ import dev.wildhearth.runtime.config.ConfigurationException;
 import java.util.List;
 
 /** The node counts below which a cluster could not keep its guarantees or serve players. */
-final class NodeCounts {
+public final class NodeCounts {
     private NodeCounts() {}
+
+    /** Returns false for a consensus group that does not list 3 or 5 replicas. Such a group keeps its current voters. */
+    public static boolean isEffectiveCount(Topology topology, Role role) {
+        int count = topology.getNodes(role).size();
+        return (role != Role.LOCK && role != Role.COMMITLOG) || count == 3 || count == 5;
+    }
 
     static void requireInitialCounts(Topology topology) {
         for (Role role : List.of(Role.LOCK, Role.COMMITLOG)) {
             int count = topology.getNodes(role).size();
-            if (count != 3 && count != 5) {
+            if (!isEffectiveCount(topology, role)) {
                 throw new ConfigurationException(
                         "a new cluster needs 3 or 5 replicas: role=%s count=%d".formatted(role, count));
             }

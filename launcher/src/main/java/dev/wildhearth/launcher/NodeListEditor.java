@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.HostConfig;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -24,6 +25,10 @@ public record NodeListEditor(ClusterDirectory directory) {
         var hostNodes = new ArrayList<>(host.getNodeIds());
         hostNodes.add(nodeId);
         ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
+        if (!NodeCounts.isEffectiveCount(config, role) && !NodeCounts.isEffectiveCount(newConfig, role)) {
+            throw new ConfigurationException("a group has 3 or 5 replicas; remove one first: role=%s count=%d"
+                    .formatted(role, config.getNodes(role).size()));
+        }
         new ClusterKeys(directory).issueCredentials(newConfig.getNode(nodeId));
         directory.saveConfig(newConfig);
         return nodeId;
@@ -37,6 +42,9 @@ public record NodeListEditor(ClusterDirectory directory) {
         hostNodes.remove(nodeId);
         ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
         NodeCounts.requireMinimumCounts(newConfig);
+        if (!NodeCounts.isEffectiveCount(newConfig, nodeId.role())) {
+            throw new ConfigurationException("a group has 3 or 5 replicas; add a replacement first: id=" + nodeId);
+        }
         directory.saveConfig(newConfig);
     }
 }

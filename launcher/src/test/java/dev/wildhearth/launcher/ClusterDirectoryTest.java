@@ -72,6 +72,12 @@ class ClusterDirectoryTest {
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
         assertThat(firstExport.getBootstrapDirectory(replicaId)).isNotEmptyDirectory();
         assertThat(secondExport.getBootstrapDirectory(replicaId)).doesNotExist();
+        try (var source = new Cluster(directory);
+                var export = new Cluster(firstExport)) {
+            assertThat(export.getLocalNodes())
+                    .isEqualTo(host.getNodeIds())
+                    .doesNotContainAnyElementsOf(source.getLocalNodes());
+        }
     }
 
     @Test

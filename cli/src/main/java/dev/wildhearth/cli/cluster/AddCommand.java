@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.NodeCounts;
 import dev.wildhearth.launcher.NodeListEditor;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -62,6 +63,14 @@ final class AddCommand implements Runnable {
             if (cluster.getLocalNodes().contains(nodeId)
                     && !cluster.findRunningNodes().isEmpty()) {
                 cluster.startNodes(List.of(nodeId));
+                if (!NodeCounts.isEffectiveCount(cluster.getConfig(), nodeId.role())) {
+                    directoryOption
+                            .getOutput()
+                            .printf(
+                                    "Started %s. It joins once you remove the replica that it replaces, or add a fifth.%n",
+                                    nodeId);
+                    return;
+                }
                 cluster.waitUntilServing(List.of(nodeId), timeout);
                 directoryOption.getOutput().printf("Added %s, which is serving.%n", nodeId);
             } else {

@@ -74,6 +74,11 @@ public record ClusterDirectory(Path root) {
         return root.resolve("bootstrap/" + nodeId);
     }
 
+    /** Returns the file whose presence means that a host runs its nodes from an export of this directory. */
+    public Path getExportMarkerFile(HostConfig host) {
+        return root.resolve("exported/" + host.name());
+    }
+
     public Path getLockFile(NodeId nodeId) {
         return root.resolve("data/" + nodeId + ".lock");
     }

@@ -1,0 +1,60 @@
+package dev.wildhearth.cli.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.cli.CommandResult;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Operates one cluster of real processes while a player edits. The steps share it, because starting it is slow. */
+class ClusterOperationsIT {
+    @TempDir
+    private Path root;
+
+    @Test
+    void losesNoEditDuringOperations() throws Exception {
+        var directory = new ClusterDirectory(root);
+        try (var cluster = Cluster.openTemporary(directory)) {
+            runCommand("cluster up --workers 1 --gateways 1 --set world.side_chunks=16 --set world.partition_count=8");
+            runCommand("keys add-ca");
+            try (var player = new ContinuousPlayer(directory)) {
+                player.waitForProgress();
+                assertSecondProcessRefused(cluster);
+                runCommand("keys renew");
+                runCommand("keys retire-ca");
+                runCommand("cluster restart --host local-0");
+                player.waitForProgress();
+
+                for (Role role : List.of(Role.WORKER, Role.CHUNKSTORE, Role.LOCK, Role.COMMITLOG)) {
+                    runCommand("cluster add --host local-0 --role " + role);
+                    runCommand("cluster remove --timeout 3m --id " + new NodeId(role, 0));
+                    assertThat(cluster.findPid(new NodeId(role, 0))).isEmpty();
+                    player.waitForProgress();
+                }
+
+                cluster.killNodes(cluster.findRunningNodes());
+                runCommand("cluster up");
+                player.assertEditsSavedOnce();
+            }
+            cluster.pauseNodes(cluster.getConfig().getNodes(Role.WORKER));
+            runCommand("cluster down");
+            assertThat(cluster.findRunningNodes()).isEmpty();
+            assertThat(directory.getLogFile(NodeId.parse("worker-1"))).content().contains("stopped: handed_over=true");
+        }
+    }
+
+    private void assertSecondProcessRefused(Cluster cluster) {
+        long pid = cluster.findPid(NodeId.parse("worker-0")).orElseThrow();
+        CommandResult.runCommand(root, "node --id worker-0").assertFailure("already running: id=worker-0 pid=" + pid);
+    }
+
+    private void runCommand(String command) {
+        CommandResult.runCommand(root, command).assertSuccess();
+    }
+}
