@@ -79,6 +79,7 @@ public final class ChunkStoreServer implements Server {
         node.loop().scheduleRepeating(REMOVAL_CHECK_INTERVAL, this::deleteQuarantine);
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
+        new Scrubber(context).startPass();
     }
 
     @Override

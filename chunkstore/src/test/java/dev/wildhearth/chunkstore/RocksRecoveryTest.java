@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.chunkstore.storage.CorruptionException;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
@@ -15,7 +16,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -93,6 +96,27 @@ class RocksRecoveryTest {
 
             assertThatThrownBy(() -> rows.readValue(Table.PADDING, 0, 1)).isInstanceOf(CorruptionException.class);
         }
+    }
+
+    @Test
+    void repairsDamageInRowsThatNoClientReads() throws IOException {
+        byte[] value = new byte[1 << 20];
+        new SplittableRandom(1).nextBytes(value);
+        long memoryBytes = StoreCluster.SETTINGS.databaseMemoryBytes();
+        try (var rows = new RocksRowStore(directory, memoryBytes)) {
+            rows.writeChanges(List.of(new RowChange.Put(Table.CUSTOM_DATA, 0, Long.MAX_VALUE - 1, value)));
+        }
+        // Recovery moves the row from the write-ahead log into the newest table file.
+        new RocksRowStore(directory, memoryBytes).close();
+        Path file = Collections.max(listFiles(".sst"));
+        byte[] contents = Files.readAllBytes(file);
+        contents[value.length / 2]++;
+        Files.write(file, contents);
+
+        startStore();
+
+        cluster.waitUntil(() -> Files.exists(directory.resolve("rocksdb-corrupt")));
+        cluster.assertMatchesLog(store);
     }
 
     @Test

@@ -107,6 +107,16 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
+    public List<String> listDataFiles() {
+        return List.of();
+    }
+
+    @Override
+    public long verifyDataFile(String name) {
+        return 0;
+    }
+
+    @Override
     public synchronized void resetDatabase() {
         ranges.clear();
         exclusiveRanges.clear();

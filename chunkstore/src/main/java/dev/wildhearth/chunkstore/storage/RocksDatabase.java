@@ -5,6 +5,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -19,6 +20,7 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
+import org.rocksdb.SstFileReader;
 import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
@@ -136,6 +138,29 @@ final class RocksDatabase implements AutoCloseable {
                 // A remaining tombstone would keep later files out of the last level.
                 database.compactRange(getFamily(table), firstKey, encodeKey(table, partition, Long.MAX_VALUE));
             }
+        }
+    }
+
+    List<String> listDataFiles() throws RocksDBException {
+        byte[] generatedFamily = getFamily(Table.GENERATED_TERRAIN).getName();
+        return database.getLiveFilesMetaData().stream()
+                .filter(file -> !Arrays.equals(file.columnFamilyName(), generatedFamily))
+                .map(file -> file.path() + file.fileName())
+                .toList();
+    }
+
+    /** A separate reader bypasses the block cache. */
+    long verifyDataFile(String name) throws RocksDBException, IOException {
+        try (var readerOptions = new Options();
+                var reader = new SstFileReader(readerOptions)) {
+            reader.open(name);
+            reader.verifyChecksum();
+            return Files.size(Path.of(name));
+        } catch (RocksDBException | IOException e) {
+            if (listDataFiles().contains(name)) {
+                throw e;
+            }
+            return 0;
         }
     }
 

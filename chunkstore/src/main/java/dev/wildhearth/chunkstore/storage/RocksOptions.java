@@ -1,8 +1,11 @@
 package dev.wildhearth.chunkstore.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -34,11 +37,13 @@ final class RocksOptions implements AutoCloseable {
     RocksOptions(long memoryBytes) {
         long writeBufferBytes = Math.clamp(memoryBytes / 8, MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
         var cache = registerObject(new LRUCache(memoryBytes / 2, CACHE_SHARD_BITS, false, 0.5));
-        databaseOptions = registerObject(new DBOptions())
+        databaseOptions = registerObject(createLogTrackingOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
                 // A damaged write-ahead log yields an older consistent state, which the commit log brings up to date.
                 .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                // Otherwise a lost write-ahead log leaves each column family at a different write.
+                .setAtomicFlush(true)
                 .setMaxTotalWalSize(3 * writeBufferBytes)
                 .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setBytesPerSync(1 << 20)
@@ -58,6 +63,13 @@ final class RocksOptions implements AutoCloseable {
     @Override
     public void close() {
         nativeObjects.reversed().forEach(RocksObject::close);
+    }
+
+    /** Makes recovery detect a missing or truncated write-ahead log before the last. The option has no Java setter. */
+    private static DBOptions createLogTrackingOptions() {
+        var properties = new Properties();
+        properties.setProperty("track_and_verify_wals", "true");
+        return requireNonNull(DBOptions.getDBOptionsFromProps(properties));
     }
 
     private static BlockBasedTableConfig createFormat(LRUCache cache) {

@@ -90,6 +90,16 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
+    public List<String> listDataFiles() throws IOException {
+        return runQuery(RocksDatabase::listDataFiles);
+    }
+
+    @Override
+    public long verifyDataFile(String name) throws IOException {
+        return runQuery(open -> open.verifyDataFile(name));
+    }
+
+    @Override
     public void resetDatabase() throws IOException {
         lock.writeLock().lock();
         try {

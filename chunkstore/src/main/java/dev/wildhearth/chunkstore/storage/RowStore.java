@@ -25,6 +25,12 @@ public interface RowStore extends RowReader, Closeable {
 
     long getFreeDiskBytes() throws IOException;
 
+    /** Returns the names of the immutable files whose rows are not recomputable. */
+    List<String> listDataFiles() throws IOException;
+
+    /** Verifies every checksum of such a file, and returns its size, or 0 if it has become obsolete. */
+    long verifyDataFile(String name) throws IOException;
+
     /** Replaces a corrupt database by an empty one, and quarantines its files. Older snapshots become unusable. */
     void resetDatabase() throws IOException;
 
