@@ -187,11 +187,12 @@ public final class Cluster implements Closeable {
         return requests.stream().map(CompletableFuture::join).toList();
     }
 
+    /** Returns empty if the node is down, unreachable or no longer listed. */
     public Optional<MetricSamples> scrapeMetrics(NodeId nodeId) {
-        NodeConfig node = getConfig().getNode(nodeId);
-        return isDown(node)
-                ? Optional.empty()
-                : getOperationsClient().scrapeMetrics(node).join();
+        return getConfig()
+                .findNode(nodeId)
+                .filter(node -> !isDown(node))
+                .flatMap(node -> getOperationsClient().scrapeMetrics(node).join());
     }
 
     /** Returns a context with the administrator's credential. Its objects must be used on its event loop. */

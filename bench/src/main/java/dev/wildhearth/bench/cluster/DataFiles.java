@@ -1,16 +1,30 @@
 package dev.wildhearth.bench.cluster;
 
+import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** Operations on the files of nodes that are stopped or paused. */
 public final class DataFiles {
     private DataFiles() {}
+
+    /** The lease journal is the checker's evidence, and no replica recovers from it, so disk faults leave it intact. */
+    public static boolean isLeaseJournal(Path file) {
+        return file.getFileName().toString().startsWith("lease-journal-");
+    }
+
+    /** Returns the entries of {@code dataDirectory} from which its node recovers. */
+    public static List<Path> listState(Path dataDirectory) {
+        return DurableFiles.listDirectory(dataDirectory).stream()
+                .filter(entry -> !isLeaseJournal(entry))
+                .toList();
+    }
 
     /** Copies a directory tree. RocksDB never modifies a finished table or blob file, so those are hard-linked. */
     public static void copyDirectory(Path source, Path target) {

@@ -14,9 +14,13 @@ import dev.wildhearth.bench.scenario.Fault;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.checker.format.FaultTimeline;
+import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.LogStatus;
+import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
@@ -29,6 +33,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 
 /** Injects faults at their times, reverts them and times the repair of lost data. */
@@ -49,15 +54,18 @@ public final class FaultRunner implements TargetSelector.ClusterView {
         this.monitor = monitor;
         this.log = log;
         runSeconds = scenario.getDurationSeconds();
-        selector = new TargetSelector(this, new Seeds(scenario.seed()).createRandom("faults", 0));
-        cluster.getLocalNodes().forEach(nodeId -> faultsByNode.put(nodeId, new NodeFaults(cluster, nodeId, timeline)));
+        var seeds = new Seeds(scenario.seed());
+        selector = new TargetSelector(this, seeds.createRandom("faults", 0));
+        var corrupter = new FileCorrupter(seeds.createRandom("corruption", 0), log);
+        cluster.getLocalNodes()
+                .forEach(nodeId -> faultsByNode.put(nodeId, new NodeFaults(cluster, nodeId, timeline, corrupter)));
     }
 
     /** Returns whether {@code fault} needs {@code testing.fault_injection} in the cluster file. */
     public static boolean needsFaultInjection(Fault fault) {
         return switch (fault.type()) {
-            case POWER_LOSS, SLOW_DISK, WALL_CLOCK_STEP, PARTITION -> true;
-            case KILL, PAUSE, DISK_LOSS, DISK_ROLLBACK, ROLLING_RESTART -> false;
+            case POWER_LOSS, DISK_FULL, SLOW_DISK, WALL_CLOCK_STEP, PARTITION -> true;
+            case KILL, PAUSE, DISK_LOSS, DISK_ROLLBACK, DISK_CORRUPTION, ROLLING_RESTART -> false;
         };
     }
 
@@ -74,12 +82,11 @@ public final class FaultRunner implements TargetSelector.ClusterView {
 
     /** Returns when all are reverted. Each of {@code serialFaults} also waits until the previous one is repaired. */
     public void runFaults(List<Fault> timedFaults, List<Fault> serialFaults, RunStart start) {
-        var tasks = new ArrayList<CompletableFuture<Void>>();
-        tasks.add(Parallel.startTask(() -> serialFaults.stream()
-                .takeWhile(_ -> start.getElapsedSeconds() < runSeconds)
-                .forEach(fault -> startFault(fault, start).join())));
-        timedFaults.forEach(fault -> tasks.add(startFault(fault, start)));
-        Parallel.awaitAll(tasks);
+        Parallel.awaitAll(List.of(
+                Parallel.startTask(() -> runTimedFaults(timedFaults, start)),
+                Parallel.startTask(() -> serialFaults.stream()
+                        .takeWhile(_ -> start.getElapsedSeconds() < runSeconds)
+                        .forEach(fault -> startFault(fault, start).join()))));
         faultsByNode.values().forEach(NodeFaults::deleteDiskCopy);
     }
 
@@ -123,10 +130,48 @@ public final class FaultRunner implements TargetSelector.ClusterView {
     }
 
     @Override
+    public List<List<NodeId>> fetchStoresByPartition() {
+        var status = new CompletableFuture<LogStatus>();
+        NodeContext context = cluster.getAdminContext();
+        context.loop().execute(() -> {
+            var client = new LogAdminClient(context);
+            client.fetchStatus(result -> {
+                client.close();
+                status.complete(result);
+            });
+        });
+        return status
+                .orTimeout(LEADER_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                .join()
+                .partitionMap()
+                .assignments()
+                .stream()
+                .map(PartitionMap.Assignment::servingStores)
+                .toList();
+    }
+
+    @Override
     public double getLoad(NodeId nodeId) {
         return monitor.getLatestRate(
                 List.of(nodeId),
                 nodeId.role() == Role.WORKER ? ServerSample.Series.WORKER_EDITS : ServerSample.Series.CPU_SECONDS);
+    }
+
+    private void runTimedFaults(List<Fault> faults, RunStart start) {
+        var tasks = new ArrayList<CompletableFuture<Void>>();
+        double delaySeconds = 0;
+        for (Fault fault : faults) {
+            if (fault.awaitsRepair()) {
+                Parallel.awaitAll(tasks);
+                delaySeconds = Math.max(0, start.getElapsedSeconds() - fault.startSeconds());
+            }
+            if (fault.startSeconds() + delaySeconds >= runSeconds) {
+                break;
+            }
+            start.sleepUntil(fault.startSeconds() + delaySeconds);
+            tasks.add(startFault(fault, start));
+        }
+        Parallel.awaitAll(tasks);
     }
 
     /** Waits for the fault's time and selects its targets, so that selections happen in the order of the faults. */
@@ -200,7 +245,7 @@ public final class FaultRunner implements TargetSelector.ClusterView {
         }
         log.printProgress("Reverted %s: %s".formatted(type, targets));
         Double restoredSeconds = null;
-        if (fault.type() == Fault.Type.DISK_LOSS || fault.type() == Fault.Type.DISK_ROLLBACK) {
+        if (fault.type().losesData()) {
             restoredSeconds = Polling.pollUntil(() -> isFullyReplicated(targets), NodeRestarter.SERVING_TIMEOUT)
                     ? start.getElapsedSeconds() - endSeconds
                     : Double.POSITIVE_INFINITY;

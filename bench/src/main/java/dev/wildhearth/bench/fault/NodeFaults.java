@@ -23,6 +23,7 @@ final class NodeFaults {
     private final Cluster cluster;
     private final NodeId nodeId;
     private final FaultTimeline timeline;
+    private final FileCorrupter corrupter;
     private final Path diskCopy;
     private final List<Cut> cuts = new ArrayList<>();
 
@@ -36,10 +37,11 @@ final class NodeFaults {
     private int killCount;
     private int pauseCount;
 
-    NodeFaults(Cluster cluster, NodeId nodeId, FaultTimeline timeline) {
+    NodeFaults(Cluster cluster, NodeId nodeId, FaultTimeline timeline, FileCorrupter corrupter) {
         this.cluster = cluster;
         this.nodeId = nodeId;
         this.timeline = timeline;
+        this.corrupter = corrupter;
         diskCopy = cluster.getDirectory().root().resolve("rollback-" + nodeId);
     }
 
@@ -53,6 +55,9 @@ final class NodeFaults {
         cluster.pauseNodes(List.of(nodeId));
         try {
             DataFiles.copyDirectory(getDataDirectory(), diskCopy);
+            DurableFiles.listDirectory(diskCopy).stream()
+                    .filter(DataFiles::isLeaseJournal)
+                    .forEach(DurableFiles::deleteRecursively);
         } finally {
             cluster.resumeNodes(List.of(nodeId));
         }
@@ -65,7 +70,12 @@ final class NodeFaults {
     /** Injects {@code fault}, whose other nodes are in {@code targets}, and returns the action that reverts it. */
     synchronized Runnable injectFault(Fault fault, List<NodeId> targets) {
         Runnable reversal = switch (fault.type()) {
-            case KILL, POWER_LOSS, DISK_LOSS, DISK_ROLLBACK, ROLLING_RESTART -> stopProcess(fault.type());
+            case KILL, POWER_LOSS, DISK_LOSS, DISK_ROLLBACK, DISK_CORRUPTION, ROLLING_RESTART -> stopProcess(fault);
+            case DISK_FULL ->
+                injectInProcess(
+                        () -> cluster.getFaults().setDiskFull(nodeId, true),
+                        () -> cluster.getFaults().setDiskFull(nodeId, false),
+                        _ -> {});
             case PAUSE -> pauseProcess();
             case SLOW_DISK ->
                 injectInProcess(
@@ -82,7 +92,8 @@ final class NodeFaults {
         };
     }
 
-    private Runnable stopProcess(Fault.Type type) {
+    private Runnable stopProcess(Fault fault) {
+        Fault.Type type = fault.type();
         killCount++;
         isStopped = true;
         endRecorders.forEach(Runnable::run);
@@ -96,10 +107,12 @@ final class NodeFaults {
         }
         long startMillis = ReferenceClock.getUnixMillis();
         if (type == Fault.Type.DISK_LOSS || type == Fault.Type.DISK_ROLLBACK) {
-            DurableFiles.listDirectory(getDataDirectory()).forEach(DurableFiles::deleteRecursively);
+            DataFiles.listState(getDataDirectory()).forEach(DurableFiles::deleteRecursively);
         }
         if (type == Fault.Type.DISK_ROLLBACK) {
             DataFiles.copyDirectory(diskCopy, getDataDirectory());
+        } else if (type == Fault.Type.DISK_CORRUPTION) {
+            corrupter.corruptFile(getDataDirectory(), fault.damage());
         }
         return () -> {
             timeline.addNodeOutage(nodeId.toString(), startMillis, ReferenceClock.getUnixMillis());
@@ -145,7 +158,7 @@ final class NodeFaults {
     private Runnable cutLinks(Fault fault, List<NodeId> targets) {
         List<NodeId> sameSide = fault.isolateEach() ? List.of(nodeId) : targets;
         List<NodeId> peers = cluster.getConfig().getAllNodes().stream()
-                .filter(peer -> !sameSide.contains(peer))
+                .filter(peer -> !sameSide.contains(peer) && fault.peerRoles().contains(peer.role()))
                 .toList();
         var cut = new Cut(
                 fault.direction() == Fault.Direction.OUTBOUND ? List.of() : peers,

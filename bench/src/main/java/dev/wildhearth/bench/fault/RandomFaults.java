@@ -30,10 +30,13 @@ public final class RandomFaults {
                     type,
                     timeSeconds,
                     durationSeconds,
+                    false,
                     drawTarget(type, random),
+                    drawElement(List.of(Fault.Damage.values()), random),
                     random.nextDouble(20, 500),
                     random.nextDouble(-600_000, 600_000),
                     drawElement(List.of(Fault.Direction.values()), random),
+                    random.nextBoolean() ? Fault.SERVER_ROLES : List.of(drawElement(Fault.SERVER_ROLES, random)),
                     random.nextBoolean(),
                     1,
                     0));
@@ -43,8 +46,7 @@ public final class RandomFaults {
     }
 
     private static Fault.Target drawTarget(Fault.Type type, RandomGenerator random) {
-        boolean isDiskFault =
-                type == Fault.Type.DISK_LOSS || type == Fault.Type.DISK_ROLLBACK || type == Fault.Type.SLOW_DISK;
+        boolean isDiskFault = type.losesData() || type == Fault.Type.DISK_FULL || type == Fault.Type.SLOW_DISK;
         if (!isDiskFault && type != Fault.Type.ROLLING_RESTART && random.nextInt(5) == 0) {
             return new Fault.Target(Fault.SERVER_ROLES, Integer.MAX_VALUE, Fault.Selection.RANDOM_ZONE);
         }
@@ -54,7 +56,7 @@ public final class RandomFaults {
                 drawElement(SINGLE_SELECTIONS, random));
     }
 
-    private static <T> T drawElement(List<T> elements, RandomGenerator random) {
+    static <T> T drawElement(List<T> elements, RandomGenerator random) {
         return elements.get(random.nextInt(elements.size()));
     }
 }

@@ -25,6 +25,9 @@ final class TargetSelector {
         NodeId awaitLeader(Role role);
 
         double getLoad(NodeId nodeId);
+
+        /** Returns the serving stores of each partition. */
+        List<List<NodeId>> fetchStoresByPartition();
     }
 
     private final ClusterView cluster;
@@ -44,6 +47,7 @@ final class TargetSelector {
             case PREVIOUS_TARGET -> previousTargets::contains;
             case RANDOM_ZONE -> createZoneFilter(drawZone(target));
             case ZONE_OF_LOCK_LEADER -> createZoneFilter(topology.getZone(cluster.awaitLeader(Role.LOCK)));
+            case STORES_OF_PARTITION -> RandomFaults.drawElement(cluster.fetchStoresByPartition(), random)::contains;
         };
         previousTargets = target.roles().stream()
                 .flatMap(role -> rankNodes(role, target.selection()).stream()
@@ -74,7 +78,7 @@ final class TargetSelector {
                 .map(topology::getZone)
                 .distinct()
                 .toList();
-        return zones.get(random.nextInt(zones.size()));
+        return RandomFaults.drawElement(zones, random);
     }
 
     private Predicate<NodeId> createZoneFilter(String zone) {

@@ -8,15 +8,20 @@ import java.util.List;
  *
  * @param startSeconds counted from the start of the first phase
  * @param durationSeconds the time until it is reverted; if infinite, it lasts until the last phase ends
+ * @param awaitsRepair whether it, and each later fault by the same time, is delayed until all earlier ones are repaired
+ * @param peerRoles the roles from which a partition separates its targets
  */
 public record Fault(
         Type type,
         double startSeconds,
         double durationSeconds,
+        boolean awaitsRepair,
         Target target,
+        Damage damage,
         double fsyncDelayMillis,
         double stepMillis,
         Direction direction,
+        List<Role> peerRoles,
         boolean isolateEach,
         int batchSize,
         double intervalSeconds) {
@@ -29,10 +34,23 @@ public record Fault(
         POWER_LOSS,
         DISK_LOSS,
         DISK_ROLLBACK,
+        DISK_CORRUPTION,
+        DISK_FULL,
         SLOW_DISK,
         WALL_CLOCK_STEP,
         PARTITION,
-        ROLLING_RESTART
+        ROLLING_RESTART;
+
+        public boolean losesData() {
+            return this == DISK_LOSS || this == DISK_ROLLBACK || this == DISK_CORRUPTION;
+        }
+    }
+
+    /** What a disk corruption does to one file. */
+    public enum Damage {
+        FLIP_BYTES,
+        TRUNCATE,
+        DELETE
     }
 
     /** The traffic that a partition drops, as seen from its targets. */
@@ -49,7 +67,8 @@ public record Fault(
         ALL,
         PREVIOUS_TARGET,
         RANDOM_ZONE,
-        ZONE_OF_LOCK_LEADER
+        ZONE_OF_LOCK_LEADER,
+        STORES_OF_PARTITION
     }
 
     /** Selects at most {@code count} nodes in each of {@code roles}. */

@@ -34,10 +34,19 @@ record FaultParser(List<Phase> phases) {
                 type,
                 startSeconds,
                 field.getChild("duration_s").readNonNegative(isRollingRestart ? 0 : Double.POSITIVE_INFINITY),
+                field.getChild("await_repair").readBoolean(false),
                 parseTarget(field.getChild("target"), isRollingRestart),
+                type == Fault.Type.DISK_CORRUPTION
+                        ? field.getChild("damage").readEnum(Fault.Damage.class)
+                        : Fault.Damage.FLIP_BYTES,
                 type == Fault.Type.SLOW_DISK ? field.getChild("fsync_delay_ms").readNonNegative() : 0,
                 type == Fault.Type.WALL_CLOCK_STEP ? field.getChild("step_ms").readNumber() : 0,
                 isPartition ? field.getChild("direction").readEnum(Fault.Direction.BOTH) : Fault.Direction.BOTH,
+                isPartition
+                        ? field.getChild("peer_role")
+                                .readOptional(FaultParser::parseRoles)
+                                .orElse(Fault.SERVER_ROLES)
+                        : Fault.SERVER_ROLES,
                 isPartition && field.getChild("isolate_each").readBoolean(false),
                 isRollingRestart ? field.getChild("batch_size").readInt(1, 1) : 1,
                 isRollingRestart ? field.getChild("interval_s").readNonNegative(0) : 0);
@@ -53,7 +62,7 @@ record FaultParser(List<Phase> phases) {
                 .readEnum(isRollingRestart && !count.isPresent() ? Fault.Selection.ALL : Fault.Selection.RANDOM);
         int defaultCount = switch (selection) {
             case LEADER, HIGHEST_LOAD, RANDOM -> 1;
-            case ALL, PREVIOUS_TARGET, RANDOM_ZONE, ZONE_OF_LOCK_LEADER -> Integer.MAX_VALUE;
+            case ALL, PREVIOUS_TARGET, RANDOM_ZONE, ZONE_OF_LOCK_LEADER, STORES_OF_PARTITION -> Integer.MAX_VALUE;
         };
         field.require(!roles.isEmpty() || defaultCount > 1, "must have role or roles");
         return new Fault.Target(

@@ -43,6 +43,17 @@ class TargetSelectorTest implements TargetSelector.ClusterView {
                 .containsExactly(3L);
     }
 
+    @Test
+    void selectsEveryStoreOfOnePartition() {
+        assertThat(selectNodes(Fault.Selection.STORES_OF_PARTITION, 9, Role.LOCK, Role.CHUNKSTORE))
+                .containsExactly("chunkstore-0", "chunkstore-2");
+    }
+
+    @Override
+    public List<List<NodeId>> fetchStoresByPartition() {
+        return List.of(List.of(NodeId.parse("chunkstore-2"), NodeId.parse("chunkstore-0")));
+    }
+
     @Override
     public Topology getTopology() {
         return topology;

@@ -1,0 +1,65 @@
+schema_version: 1
+name: lock_failover
+description: >
+  The lock leader is killed and then paused, while workers hold a lease on each of 200,000 farmland chunks.
+seed: 3011
+deployment: {gateway_count: 2, worker_count: 4, zone_count: 3}
+world: {side_chunks: 512, initial_cache_state: warm, initial_items_per_player: 1500, item_type_count: 64}
+regions:
+  entire_world: {center: [0.5, 0.5], size_chunks: [512, 512]}
+  town: {center: [0.5, 0.5], size_chunks: [6, 5], containers: {count: 30, initial_items: 10000, unique_item_count: 1}}
+  homes: {instance_count: 40, center: uniform, size_chunks: [4, 4], containers: {count: 12, initial_items: 5000}}
+  farmland: {center: [0.5, 0.5], size_chunks: [450, 450]}
+groups:
+  town:
+    player_count: 60
+    placement: {region: town, chunk_skew: {distribution: zipf, exponent: 1.0}}
+    movement: {model: random_waypoint, speed_chunks_per_s: 0.27}
+    view_radius_chunks: 3
+    arrivals: {process: poisson, edits_per_s: 3}
+    actions:
+      - {type: block_edit, weight: 50}
+      - {type: container_exchange, weight: 15, target: {skew: {distribution: zipf, exponent: 1.0}}}
+      - {type: container_transfer, weight: 20, target: {skew: {distribution: zipf, exponent: 1.0}}}
+      - {type: trade, weight: 8, target: {group: town, min_distance_chunks: 1}}
+      - {type: trade, weight: 5, target: {group: builders}}
+      - {type: explosion, weight: 2, chunk_count: {distribution: uniform, min: 2, max: 9}, blocks_per_chunk: 40}
+  builders:
+    player_count: 200
+    placement: {region: homes, instance_skew: {distribution: zipf, exponent: 0.6}}
+    movement: {model: random_waypoint, speed_chunks_per_s: 0.12}
+    view_radius_chunks: 3
+    arrivals: {process: poisson, edits_per_s: 1}
+    actions:
+      - {type: block_edit, weight: 65}
+      - {type: container_exchange, weight: 10}
+      - {type: container_transfer, weight: 25}
+  explorers:
+    player_count: 40
+    placement: {region: entire_world}
+    movement: {model: straight_line, speed_chunks_per_s: 0.35, mean_turn_period_s: 60}
+    view_radius_chunks: 3
+    arrivals: {process: poisson, edits_per_s: 1}
+    actions: [{type: block_edit, weight: 100}]
+machines:
+  hopper_chains: {count: 40, region: homes, topology: ring, chunk_count: {distribution: uniform, min: 2, max: 4}, period_ticks: 8}
+  town_chains: {count: 4, region: town, topology: ring, chunk_count: {distribution: uniform, min: 2, max: 12}, period_ticks: 8}
+  growth_timers: {count: 200000, region: farmland, topology: one_per_chunk, period_ticks: 1200, items_created_per_step: 1}
+phases:
+  - {name: warmup, duration_s: 65, measured: false}
+  - {name: no_fault, duration_s: 5}
+  - {name: leader_kill, duration_s: 12}
+  - {name: leader_pause, duration_s: 10}
+faults:
+  - {phase: leader_kill, type: kill, target: {role: lock, selection: leader}, duration_s: 3}
+  - {phase: leader_pause, await_repair: true, type: pause, target: {role: lock, selection: leader}, duration_s: 4}
+pass_criteria:
+  invariants: all
+  limits:
+    - {metric: saved_edit_count, min: 1, per: [group, action]}
+    - {metric: outstanding_leases_at_fault, min: 200000, phases: [leader_kill, leader_pause], per: [phase]}
+    - {metric: expired_session_count, max: 0}
+    - {metric: chunk_unavailable_max_ms, max: 1000, per: [phase]}
+    - {metric: failed_fraction, max: 0}
+    - {metric: unplanned_process_exit_count, max: 0}
+  reported_metrics: [peak_lock_requests_per_s]
