@@ -21,6 +21,7 @@ final class JournalWriteQueue {
     private final Queue<List<LeaseJournalEntry>> blocks = new ConcurrentLinkedQueue<>();
     private final AtomicInteger queuedEntryCount = new AtomicInteger();
     private final AtomicBoolean hasDroppedEntries = new AtomicBoolean();
+    private boolean isFailing;
 
     JournalWriteQueue(JournalFiles files, Metrics metrics) {
         this.files = files;
@@ -30,30 +31,39 @@ final class JournalWriteQueue {
 
     void addBlock(List<LeaseJournalEntry> block) {
         if (queuedEntryCount.get() >= MAX_QUEUED_ENTRIES) {
-            dropBlock(block, "queuedEntryCount=" + queuedEntryCount);
+            dropBlock(block);
         } else {
             queuedEntryCount.addAndGet(block.size());
             blocks.add(block);
         }
     }
 
-    /** Returns once each block added before this call is durable or dropped. */
-    synchronized void writeBlocks() {
+    /** Returns whether each block queued before this call is durable. After a failure, the rest stay queued. */
+    synchronized boolean writeBlocks() {
         for (int remainingCount = blocks.size(); remainingCount > 0; remainingCount--) {
-            List<LeaseJournalEntry> block = blocks.remove();
-            queuedEntryCount.addAndGet(-block.size());
             try {
-                files.appendBlock(block);
+                files.appendBlock(blocks.element());
             } catch (IOException failure) {
-                dropBlock(block, "failure=" + failure);
+                if (!isFailing) {
+                    LOGGER.warn(
+                            "cannot write the lease journal; keeping its entries in memory: failure={}",
+                            failure.toString());
+                }
+                isFailing = true;
+                return false;
             }
+            queuedEntryCount.addAndGet(-blocks.remove().size());
         }
+        isFailing = false;
+        return true;
     }
 
-    private void dropBlock(List<LeaseJournalEntry> block, String cause) {
+    private void dropBlock(List<LeaseJournalEntry> block) {
         droppedEntries.add(block.size());
         if (!hasDroppedEntries.getAndSet(true)) {
-            LOGGER.warn("dropping lease journal entries, see lock_journal_dropped_entries_total: {}", cause);
+            LOGGER.warn(
+                    "dropping lease journal entries, see lock_journal_dropped_entries_total: queuedEntryCount={}",
+                    queuedEntryCount);
         }
     }
 }

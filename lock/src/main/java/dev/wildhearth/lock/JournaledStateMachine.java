@@ -4,6 +4,7 @@ import dev.wildhearth.consensus.StateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Makes the lease journal durable before a snapshot, because a restart replays no event that precedes the snapshot. */
@@ -15,15 +16,14 @@ record JournaledStateMachine(LockState state, LeaseJournal journal) implements S
 
     @Override
     public List<Supplier<byte[]>> takeSnapshot() {
-        Runnable writeJournal = journal.closeBlock();
+        BooleanSupplier writeJournal = journal.closeBlock();
         List<Supplier<byte[]>> parts = new ArrayList<>(state.takeSnapshot());
         Supplier<byte[]> firstPart = parts.getFirst();
         var isJournalWritten = new AtomicBoolean();
         parts.set(0, () -> {
             // The part is encoded again for each follower that needs it, which must not wait for newer blocks.
             if (!isJournalWritten.get()) {
-                writeJournal.run();
-                isJournalWritten.set(true);
+                isJournalWritten.set(writeJournal.getAsBoolean());
             }
             return firstPart.get();
         });

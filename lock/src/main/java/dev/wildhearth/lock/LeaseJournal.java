@@ -11,13 +11,13 @@ import dev.wildhearth.runtime.Pacer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Records applied events and answered renewals for an independent checker. Files are written off the event loop. A slow
- * or full disk drops entries, which leaves a visible gap in the event numbers, and delays no request.
+ * or full disk delays no request. Entries wait in a bounded queue, whose overflow leaves a gap in the event numbers.
  */
 final class LeaseJournal implements LockState.EventRecorder {
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(100);
@@ -73,12 +73,16 @@ final class LeaseJournal implements LockState.EventRecorder {
             onFlushed.run();
             return;
         }
-        Runnable writeBlocks = closeBlock();
-        executor.submit(Executors.callable(writeBlocks, onFlushed), Runnable::run);
+        executor.submit(closeBlock()::getAsBoolean, isWritten -> {
+            if (!isWritten) {
+                writePacer.requestRun();
+            }
+            onFlushed.run();
+        });
     }
 
-    /** Returns a blocking task, for any thread, that writes every entry recorded so far. */
-    Runnable closeBlock() {
+    /** Returns a blocking task, for any thread, that writes every entry recorded so far and reports success. */
+    BooleanSupplier closeBlock() {
         if (!openBlock.isEmpty()) {
             writeQueue.addBlock(openBlock);
             openBlock = new ArrayList<>();

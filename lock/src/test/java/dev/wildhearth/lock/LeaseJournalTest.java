@@ -9,6 +9,8 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.SimulatedDisk;
+import dev.wildhearth.simulation.SimulatedMetrics;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.ResourceId;
@@ -18,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -84,6 +87,22 @@ class LeaseJournalTest {
 
         assertThat(eventNumbers)
                 .isEqualTo(LongStream.rangeClosed(1, leaseCount + 1).boxed().toList());
+    }
+
+    @Test
+    void keepsEntriesUntilFullDiskHasSpace() throws IOException {
+        var disk = new SimulatedDisk(new SplittableRandom(1));
+        var files = new JournalFiles(disk, 1 << 20);
+        var queue = new JournalWriteQueue(files, new SimulatedMetrics());
+        disk.setCapacityBytes(10);
+        queue.addBlock(createEntries(0, 5));
+        assertThat(queue.writeBlocks()).isFalse();
+
+        disk.setCapacityBytes(Long.MAX_VALUE);
+        queue.addBlock(createEntries(5, 10));
+
+        assertThat(queue.writeBlocks()).isTrue();
+        assertThat(readEntries(files)).isEqualTo(createEntries(0, 10));
     }
 
     @Test
