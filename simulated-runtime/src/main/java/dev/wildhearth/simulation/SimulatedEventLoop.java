@@ -20,6 +20,7 @@ final class SimulatedEventLoop implements EventLoop {
     private record DeferredEvent(Source source, Runnable task) {}
 
     private static final long MAX_RESUME_DELAY_NANOS = 200_000;
+    private static final long MIN_RECHECK_NANOS = 20_000_000;
 
     private final Scheduler scheduler;
     private final SimulatedNode node;
@@ -140,7 +141,10 @@ final class SimulatedEventLoop implements EventLoop {
 
         Timer startDelay(long delayNanos) {
             deadlineNanos = getMonotonicNanos() + delayNanos;
-            enqueueEvent(Source.TIMER, node.getClock().computeTrueDelayNanos(deadlineNanos), this);
+            // A slow clock may return to its normal rate, so the timer checks it again before the projected time.
+            long recheckNanos = Math.max(delayNanos + 1, MIN_RECHECK_NANOS);
+            enqueueEvent(
+                    Source.TIMER, Math.min(node.getClock().computeTrueDelayNanos(deadlineNanos), recheckNanos), this);
             return this;
         }
 

@@ -13,6 +13,7 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -23,6 +24,20 @@ class SimulatedNodeTest {
     private final Simulation simulation = new Simulation(1);
     private final SimulatedNode node = simulation.addNode(NODE_ID);
     private final NodeContext context = node.start();
+
+    @Test
+    void timerFollowsClockThatReturnsToNormalRate() {
+        var run = new Simulation(1);
+        SimulatedNode slowNode = run.addNode(new NodeId(Role.WORKER, 0));
+        var hasFired = new AtomicBoolean();
+        slowNode.getClock().setRate(0.1);
+        slowNode.start().loop().schedule(Duration.ofSeconds(1), () -> hasFired.set(true));
+
+        slowNode.getClock().setRate(1);
+        run.runFor(Duration.ofMillis(1100));
+
+        assertThat(hasFired).isTrue();
+    }
 
     @Test
     void runsTimersAtLocalClockRate() {
