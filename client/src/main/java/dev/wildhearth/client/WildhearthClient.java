@@ -6,6 +6,7 @@ import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
@@ -42,7 +43,9 @@ public final class WildhearthClient {
     private final GatewayConnector connector;
     private final EditWindow window;
     private final ResumeState resumeState = new ResumeState();
-    private final long clientId;
+
+    /** Identifies the attempt that made the first login. It increases with each attempt until then. */
+    private long clientId;
 
     private long playerId;
     /** Whether listeners were told of the current connection. */
@@ -76,7 +79,7 @@ public final class WildhearthClient {
         listener = new ListenerList(List.of(listeners));
         connector = new GatewayConnector(scheduler, transport, random, settings, new ConnectionHandler());
         window = new EditWindow(listener);
-        clientId = random.nextLong() | 1;
+        clientId = random.nextLong() >>> 1;
     }
 
     /** Starts logging in. Call it once, from any thread. Edits that are submitted before the login wait for it. */
@@ -278,9 +281,11 @@ public final class WildhearthClient {
     private final class ConnectionHandler implements Transport.Handler {
         @Override
         public void onOpen() {
-            var hello = resumeState
-                    .createHello()
-                    .setProtocolVersion(PROTOCOL_VERSION)
+            Hello.Builder hello = resumeState.createHello();
+            if (!hello.getResume()) {
+                clientId++;
+            }
+            hello.setProtocolVersion(PROTOCOL_VERSION)
                     .setToken(tokenSupplier.get())
                     .setClientId(clientId)
                     .setViewRadiusChunks(settings.viewRadiusChunks())

@@ -12,6 +12,9 @@ import java.util.function.LongFunction;
 
 /** A login or logout. */
 final class ConnectionTask extends PlayerTask {
+    /** Client ids that are at most this far apart belong to attempts of one client instance. */
+    private static final long MAX_LOGIN_ATTEMPTS = 1 << 16;
+
     private final PlayerRequest request;
     private final ResourceSet resources;
 
@@ -47,7 +50,7 @@ final class ConnectionTask extends PlayerTask {
     private void executeLogin(PlayerRequest.Login login, PlayerRecord player) {
         long epoch = player.getEpoch();
         long lastSequenceNumber = player.getLastSequenceNumber();
-        if (login.isResume() && login.clientId() != player.getClientId()) {
+        if (isSuperseded(login, player)) {
             commitSuperseded();
         } else if (login.expectedEpoch() != epoch) {
             commitRead(_ -> new PlayerReply.EpochMismatch(login.requestId(), epoch));
@@ -57,6 +60,12 @@ final class ConnectionTask extends PlayerTask {
                     new Mutation.SetConnection(epoch + 1, login.clientId()),
                     position -> new PlayerReply.LoggedIn(login.requestId(), epoch + 1, lastSequenceNumber, position));
         }
+    }
+
+    /** A resume is superseded by any other client's login, and a first login by a later attempt of its own client. */
+    private static boolean isSuperseded(PlayerRequest.Login login, PlayerRecord player) {
+        long idDifference = player.getClientId() - login.clientId();
+        return login.isResume() ? idDifference != 0 : idDifference > 0 && idDifference <= MAX_LOGIN_ATTEMPTS;
     }
 
     private void executeLogout(PlayerRequest.Logout logout, PlayerRecord player) {
