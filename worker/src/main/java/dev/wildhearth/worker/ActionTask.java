@@ -28,6 +28,9 @@ final class ActionTask extends PlayerTask {
 
     private boolean isExpired;
 
+    /** The cached player record had this edit's outcome, so {@link #edit} needs only that record. */
+    private boolean isDuplicate;
+
     ActionTask(Session session, PlayerRequest.Edit request, GatewayConnection gateway, long arrivalNanos) {
         super(session, request, gateway);
         this.request = request;
@@ -64,6 +67,16 @@ final class ActionTask extends PlayerTask {
         return isInHotArea ? Priority.CROWD : Priority.PLAYER;
     }
 
+    /** A resend that queued behind its expired original must not wait for the same unavailable resources again. */
+    @Override
+    void onDequeued() {
+        if (session.findResource(ResourceId.ofPlayer(getPlayerId())) instanceof PlayerRecord player
+                && request.sequenceNumber() <= player.getLastSequenceNumber()) {
+            isDuplicate = true;
+            edit = prepareEmptyEdit();
+        }
+    }
+
     @Override
     ResourceSet getResources() {
         return getEdit().getResources();
@@ -78,6 +91,11 @@ final class ActionTask extends PlayerTask {
             repeatOutcome(player.findOutcome(request.sequenceNumber()).orElse(null));
         } else if (request.sequenceNumber() > player.getLastSequenceNumber() + 1) {
             onAborted();
+        } else if (isDuplicate) {
+            // The outcome was uncommitted and has been discarded, so the rule must run after all.
+            isDuplicate = false;
+            edit = null;
+            return false;
         } else {
             return tryRunRule(player);
         }
@@ -90,8 +108,12 @@ final class ActionTask extends PlayerTask {
             return false;
         }
         isExpired = true;
-        edit = session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
+        edit = prepareEmptyEdit();
         return true;
+    }
+
+    private PreparedEdit prepareEmptyEdit() {
+        return session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
     }
 
     private PreparedEdit getEdit() {

@@ -55,6 +55,7 @@ final class PlayerQueues {
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
         } else {
+            queue.getFirst().onDequeued();
             scheduler.scheduleEdit(queue.getFirst(), queue.getFirst().getPriority());
         }
     }

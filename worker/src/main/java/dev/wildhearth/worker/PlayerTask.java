@@ -30,6 +30,9 @@ abstract class PlayerTask extends PendingEdit {
         return request.playerId();
     }
 
+    /** The player's previous request has left the scheduler, and this one is about to enter it. */
+    void onDequeued() {}
+
     Priority getPriority() {
         return Priority.PLAYER;
     }
