@@ -6,8 +6,10 @@ import dev.wildhearth.cluster.lock.SessionId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,6 +51,7 @@ final class SessionDeadlines {
     private final LockState state;
     private final long revocationTimeoutNanos;
     private final Map<SessionId, Deadline> deadlines = new HashMap<>();
+    private final Set<SessionId> sessionsWithoutStorage = new HashSet<>();
     private long quorumNanos;
     private long lastConfirmationNanos;
 
@@ -69,15 +72,25 @@ final class SessionDeadlines {
         deadline.quorumNanos = quorumNanos + termNanos;
     }
 
+    void setStorageReachable(SessionId sessionId, boolean isReachable) {
+        if (isReachable) {
+            sessionsWithoutStorage.remove(sessionId);
+        } else {
+            sessionsWithoutStorage.add(sessionId);
+        }
+    }
+
     boolean isRenewable(Session session) {
         Deadline deadline = getDeadline(session);
         return !deadline.isExpiryDecided
                 && !isRevocationOverdue(deadline)
+                && !isIsolatedFromStorage(session)
                 && countEntries(session) <= MAX_SESSION_ENTRIES;
     }
 
     void removeSession(SessionId sessionId) {
         deadlines.remove(sessionId);
+        sessionsWithoutStorage.remove(sessionId);
     }
 
     /** Advances the quorum clock after a majority has confirmed the leader, and returns the sessions to expire. */
@@ -94,11 +107,12 @@ final class SessionDeadlines {
                 deadline.isExpiryDecided = true;
                 expiredIds.add(session.getId());
                 LOGGER.warn(
-                        "expiring a session that was not renewed: worker={} sessionId={} termMillis={} isRevocationOverdue={} entryCount={} maxEntryCount={}",
+                        "expiring a session that was not renewed: worker={} sessionId={} termMillis={} isRevocationOverdue={} isIsolatedFromStorage={} entryCount={} maxEntryCount={}",
                         session.getWorker(),
                         session.getId().value(),
                         session.termMillis,
                         isRevocationOverdue(deadline),
+                        isIsolatedFromStorage(session),
                         countEntries(session),
                         MAX_SESSION_ENTRIES);
             }
@@ -118,6 +132,12 @@ final class SessionDeadlines {
 
     private boolean isRevocationOverdue(Deadline deadline) {
         return deadline.revokedToken != 0 && quorumNanos - deadline.revokedAtQuorumNanos > revocationTimeoutNanos;
+    }
+
+    /** If most workers reach no storage, the storage itself is down, and expiries would only discard their caches. */
+    private boolean isIsolatedFromStorage(Session session) {
+        return sessionsWithoutStorage.contains(session.getId())
+                && 2 * sessionsWithoutStorage.size() <= deadlines.size();
     }
 
     private static int countEntries(Session session) {

@@ -124,6 +124,7 @@ final class SessionService implements LockState.Observer {
             if (renew.isDraining() && !session.placement.isDraining()) {
                 context.proposeCommand(new LockCommand.DrainSession(sessionId));
             }
+            deadlines.setStorageReachable(sessionId, renew.isStorageReachable());
             if (deadlines.isRenewable(session)) {
                 long receivedAtMillis = context.node().loop().getWallClockMillis();
                 deadlines.startTerm(session, context.getMonotonicNanos());

@@ -31,6 +31,9 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
 
     @Override
     public void onMessage(EditProtocol.Requests message) {
+        if (message.requests().isEmpty()) {
+            replyPacer.requestRun();
+        }
         Session session = servingSession.get().orElse(null);
         long nowNanos = loop.getMonotonicNanos();
         for (PlayerRequest request : message.requests()) {

@@ -48,6 +48,7 @@ public final class Worker implements Server {
                 clients.resourceReader(),
                 clients.placement(),
                 new WorkerMetrics(context.metrics()));
+        reportStorageReachability();
         var clock = new TickClock(context.loop());
         machines = new MachineScheduler(services, clock, clients.machineIndex());
         lastReportTick = clock.getCurrentTick();
@@ -91,6 +92,7 @@ public final class Worker implements Server {
 
     private void runTick(long tick) {
         services.metrics().ticks.increment();
+        reportStorageReachability();
         services.lockSession().renewIfDue();
         machines.startDueSteps(tick, services.lockSession().isValid() ? session : null);
         if (session == null) {
@@ -106,6 +108,13 @@ public final class Worker implements Server {
                             Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick)));
             lastReportTick = tick;
         }
+    }
+
+    /** A worker that can neither commit nor read must not keep areas and leases from workers that can. */
+    private void reportStorageReachability() {
+        services.lockSession()
+                .setStorageReachable(services.commitStream().isConnected()
+                        && services.resourceReader().isConnected());
     }
 
     private void dropSession() {

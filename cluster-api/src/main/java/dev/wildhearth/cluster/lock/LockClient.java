@@ -48,6 +48,7 @@ public final class LockClient implements LockSession {
     private long lastSessionId;
     private boolean isSuperseded;
     private boolean isDraining;
+    private boolean isStorageReachable = true;
     private boolean isClosing;
 
     /** Starts opening a session. */
@@ -98,6 +99,11 @@ public final class LockClient implements LockSession {
     }
 
     @Override
+    public void setStorageReachable(boolean isReachable) {
+        isStorageReachable = isReachable;
+    }
+
+    @Override
     public boolean isValid() {
         return context.loop().getMonotonicNanos() < validUntilNanos;
     }
@@ -143,9 +149,9 @@ public final class LockClient implements LockSession {
             sessionConnection.send(new SessionProtocol.Close(processId));
         } else if (stream.isPresent()) {
             nextRequestNanos = nowNanos + termNanos / RENEWALS_PER_TERM;
-            sessionConnection.send(
-                    new SessionProtocol.Renew(processId, stream.get().getSessionId(), nowNanos, isDraining));
-        } else {
+            sessionConnection.send(new SessionProtocol.Renew(
+                    processId, stream.get().getSessionId(), nowNanos, isDraining, isStorageReachable));
+        } else if (isStorageReachable) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
             sessionConnection.send(new SessionProtocol.Open(processId, lastSessionId == 0, isDraining));
         }

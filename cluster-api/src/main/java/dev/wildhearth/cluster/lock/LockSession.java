@@ -37,6 +37,12 @@ public interface LockSession {
     /** Sends a renewal if one is due. Only the tick loop calls this, so a stuck worker loses its leases. */
     void renewIfDue();
 
+    /**
+     * States whether this worker reaches the commit log and a chunk store; initially true. While it does not, it opens no
+     * session, and its session is renewed only if most other workers do not reach them either.
+     */
+    void setStorageReachable(boolean isReachable);
+
     /** Returns whether a session is open and its local deadline has not passed. */
     boolean isValid();
 

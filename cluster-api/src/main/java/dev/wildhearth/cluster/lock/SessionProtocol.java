@@ -26,7 +26,8 @@ public final class SessionProtocol {
 
     /** {@code sentAtNanos} is a reading of the worker's clock, which the leader only echoes. */
     @Tag(2)
-    public record Renew(long processId, SessionId sessionId, long sentAtNanos, boolean isDraining)
+    public record Renew(
+            long processId, SessionId sessionId, long sentAtNanos, boolean isDraining, boolean isStorageReachable)
             implements Request, Idempotent {}
 
     /** Ends the process's session, if it has one. */

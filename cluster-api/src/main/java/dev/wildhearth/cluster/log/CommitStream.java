@@ -42,4 +42,7 @@ public interface CommitStream {
 
     /** Returns whether the log retains so much for {@code partition} that new edits to it must wait. */
     boolean isPartitionBlocked(int partition);
+
+    /** Returns whether a connection to the latest known leader is open. */
+    boolean isConnected();
 }

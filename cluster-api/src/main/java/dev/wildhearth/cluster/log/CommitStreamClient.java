@@ -93,6 +93,11 @@ public final class CommitStreamClient implements CommitStream {
         return blockedPartitions.get(partition);
     }
 
+    @Override
+    public boolean isConnected() {
+        return leader.findLeader().isPresent();
+    }
+
     public void close() {
         retirementTimer.cancel();
         leader.close();

@@ -15,4 +15,7 @@ public interface ResourceReader {
      * until it succeeds, and never calls {@code callback} inside this call.
      */
     void readResource(ResourceId resourceId, long minPosition, boolean includesTerrain, Callback callback);
+
+    /** Returns whether a connection to any chunk store is open. */
+    boolean isConnected();
 }

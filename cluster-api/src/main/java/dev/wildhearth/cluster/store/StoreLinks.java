@@ -78,6 +78,10 @@ final class StoreLinks<Q, R, S> {
         return null;
     }
 
+    boolean hasConnectedStore() {
+        return links.values().stream().anyMatch(link -> link.state != null);
+    }
+
     void forEachStore(Consumer<S> action) {
         for (Link link : links.values()) {
             if (link.state != null) {

@@ -89,6 +89,11 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         links.forEachStore(store -> store.connection.send(new ReadProtocol.WatchAreas()));
     }
 
+    @Override
+    public boolean isConnected() {
+        return links.hasConnectedStore();
+    }
+
     /** Disconnects and abandons all calls. */
     public void close() {
         links.close();

@@ -32,6 +32,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private boolean hasSentSinceCheck;
     private boolean hasCompletedSinceCheck;
 
+    /** Whether the current connection has delivered a message. A suspension lasts until it has. */
+    private boolean hasAnswered;
+
     WorkerLink(RequestRouter router, NodeId workerId) {
         this.router = router;
         this.workerId = workerId;
@@ -54,12 +57,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         if (batch.isEmpty() || isReconnectDelayed) {
             return;
         }
-        if (connection == null) {
-            connection = router.getContext().network().connect(workerId, EditProtocol.PROTOCOL, this);
-        }
+
         for (int start = 0; start < batch.size(); start += MAX_BATCH_REQUESTS) {
-            connection.send(new EditProtocol.Requests(
-                    batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_REQUESTS))));
+            ensureConnected()
+                    .send(new EditProtocol.Requests(
+                            batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_REQUESTS))));
         }
         batch = new ArrayList<>();
     }
@@ -67,7 +69,12 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     void checkProgress() {
         boolean isStalled = (unansweredCount > 0 || hasSentSinceCheck) && !hasCompletedSinceCheck;
         stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
-        suspendedCheckCount = Math.max(0, suspendedCheckCount - 1);
+        if (suspendedCheckCount > 0 && !hasAnswered) {
+            ensureConnected().send(new EditProtocol.Requests(List.of()));
+            suspendedCheckCount = Math.max(1, suspendedCheckCount - 1);
+        } else {
+            suspendedCheckCount = Math.max(0, suspendedCheckCount - 1);
+        }
         hasSentSinceCheck = false;
         hasCompletedSinceCheck = false;
     }
@@ -79,6 +86,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             connection = null;
         }
         batch.clear();
+        hasAnswered = false;
         unansweredCount = 0;
     }
 
@@ -90,6 +98,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     @Override
     public void onMessage(EditProtocol.Replies message) {
+        hasAnswered = true;
         unansweredCount -= message.replies().size();
         for (PlayerReply reply : message.replies()) {
             hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);
@@ -106,5 +115,12 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             flushBatch();
         });
         router.resetLink(this);
+    }
+
+    private Connection<EditProtocol.Requests> ensureConnected() {
+        if (connection == null) {
+            connection = router.getContext().network().connect(workerId, EditProtocol.PROTOCOL, this);
+        }
+        return connection;
     }
 }
