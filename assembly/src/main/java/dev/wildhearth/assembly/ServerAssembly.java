@@ -39,6 +39,10 @@ public class ServerAssembly {
         this.world = world;
     }
 
+    public NodeContext getContext() {
+        return context;
+    }
+
     public Server createLockServer(LockSettings settings, ConsensusSettings consensus) {
         return new LockServer(context, world, settings, new RaftReplicaFactory(context, consensus));
     }

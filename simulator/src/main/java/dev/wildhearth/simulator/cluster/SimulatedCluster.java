@@ -191,7 +191,7 @@ public final class SimulatedCluster {
             case WORKER -> assembly.createWorker(settings.worker(), rules);
             case GATEWAY -> {
                 Gateway gateway = assembly.createGateway(settings.gateway(), PlayerTransport::parseToken);
-                PlayerTransport.acceptPlayers(context, gateway);
+                PlayerTransport.acceptPlayers(assembly.getContext(), gateway);
                 yield gateway;
             }
             case ADMIN -> throw new IllegalArgumentException("role has no server: nodeId=" + context.nodeId());

@@ -26,8 +26,8 @@ public record SimulationSettings(
         ChunkStoreSettings chunkStore,
         WorkerSettings worker,
         GatewaySettings gateway) {
-    /** Four areas, which meet at the center of the world. */
-    public static final int WORLD_SIDE_CHUNKS = 2 * AreaId.SIDE_CHUNKS;
+    /** An even number of areas, so that four of them meet at the center of the world. */
+    public static final int WORLD_SIDE_CHUNKS = 8 * AreaId.SIDE_CHUNKS;
 
     private static final int GATEWAY_COUNT = 2;
 
@@ -93,7 +93,7 @@ public record SimulationSettings(
     private static SimulationSettings create(Selector selector) {
         return new SimulationSettings(
                 selector.selectValue(List.of(3, 3, 5)),
-                selector.selectValue(List.of(3, 4, 5)),
+                selector.selectValue(List.of(4, 3, 5)),
                 selector.selectValue(List.of(3, 2, 4)),
                 new WorldSettings(1, 1, WORLD_SIDE_CHUNKS, selector.selectValue(List.of(4, 1, 6)), 0, 1),
                 selector.selectValue(List.of(
