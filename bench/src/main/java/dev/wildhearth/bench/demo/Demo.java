@@ -10,6 +10,7 @@ import dev.wildhearth.bench.report.TextReport;
 import dev.wildhearth.bench.run.BenchOptions;
 import dev.wildhearth.bench.run.BenchRun;
 import dev.wildhearth.bench.run.Verification;
+import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.bench.scenario.Size;
 import java.io.IOException;
@@ -36,7 +37,9 @@ public final class Demo {
                 new BenchRun(options, log).runScenario(sessions -> new ScriptedPlayers(sessions, log).playScript());
         Report report = verification.report();
         output.accept("\nLatency from the scheduled send to the acknowledgement, during the faults:");
-        TextReport.formatClasses(report).forEach(output);
+        TextReport.formatClasses(report).stream()
+                .filter(line -> !line.contains(Action.MACHINE_STEP))
+                .forEach(output);
         output.accept("\nPromises, checked against the players' histories and the restarted storage:");
         output.accept(verification.verdict().toString());
         if (verification.verdict().isPassed()) {

@@ -7,7 +7,6 @@ import dev.wildhearth.bench.cluster.RunLog;
 import dev.wildhearth.bench.setup.PlayerSession;
 import dev.wildhearth.bench.setup.PlayerSessions;
 import dev.wildhearth.client.Actions;
-import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WorldView;
 import dev.wildhearth.game.Materials;
@@ -32,7 +31,6 @@ record ScriptedPlayers(PlayerSessions sessions, RunLog log) {
     private static final long CRAFTER_ID = 1_000_001;
     private static final long BUYER_ID = 1_000_002;
     private static final List<String> PERMISSIONS = List.of(Actor.TELEPORT_PERMISSION);
-    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS.withViewRadiusChunks(1);
     private static final Duration VIEW_TIMEOUT = Duration.ofSeconds(30);
 
     /** Above the terrain, on the border of two areas, so that the edits can span two workers. */
@@ -55,21 +53,17 @@ record ScriptedPlayers(PlayerSessions sessions, RunLog log) {
         grantItems(BUYER_ID, List.of(createItems(NaturalBlocks.COPPER_ORE, 32)));
         var crafterView = new WorldView();
         var buyerView = new WorldView();
-        try (PlayerSession crafter = sessions.openSession(CRAFTER_ID, PERMISSIONS, CENTER, SETTINGS, crafterView);
-                PlayerSession buyer = sessions.openSession(BUYER_ID, PERMISSIONS, CENTER, SETTINGS, buyerView)) {
-            craftItems(crafter);
-            linkChests(crafter, buyer, buyerView);
-            tradeAmulet(crafter, crafterView, buyer, buyerView);
-            igniteChain(crafter, buyer, buyerView);
-        }
+        PlayerSession crafter = sessions.openViewer(CRAFTER_ID, PERMISSIONS, CENTER, crafterView);
+        PlayerSession buyer = sessions.openViewer(BUYER_ID, PERMISSIONS, CENTER, buyerView);
+        craftItems(crafter);
+        linkChests(crafter, buyer, buyerView);
+        tradeAmulet(crafter, crafterView, buyer, buyerView);
+        igniteChain(crafter, buyer, buyerView);
     }
 
     private void grantItems(long playerId, List<Items> items) {
-        try (PlayerSession session = sessions.openSession(
-                playerId,
-                List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION),
-                CENTER,
-                SETTINGS.withoutViews())) {
+        try (PlayerSession session =
+                sessions.openSession(playerId, List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION), CENTER)) {
             session.saveEdit(Actions.grantItems(items, 0, 0));
         }
     }
@@ -106,6 +100,7 @@ record ScriptedPlayers(PlayerSessions sessions, RunLog log) {
                         .getContainer(target)
                         .filter(slots -> slots.stream().anyMatch(items -> items.getCount() > 0)));
         buyer.saveEdit(Actions.exchangeItems(target, null, createItems(NaturalBlocks.STONE, 1)));
+        buyer.loop().execute(() -> buyer.client().closeContainer(target));
         log.printProgress(
                 "The player's conveyor moves stone between chests in two chunks, and a second player took some");
     }

@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** Draws acknowledgement latency over time as SVG, on a logarithmic axis, with phases and faults marked. */
 final class LatencyChart {
     private static final double LEFT = 70;
-    private static final double TOP = 30;
+    private static final double TOP = 40;
     private static final double WIDTH = 1000;
     private static final double HEIGHT = 280;
     private static final int MAX_EXPONENT = 4;
@@ -48,7 +48,7 @@ final class LatencyChart {
                 type,
                 HtmlReport.escapeText(String.join(" ", fault.nodes())),
                 startX,
-                TOP - 4 - index % 2 * 12,
+                TOP - 4 - index % 3 * 12,
                 type));
     }
 

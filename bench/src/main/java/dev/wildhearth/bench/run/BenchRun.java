@@ -186,7 +186,13 @@ public final class BenchRun {
 
     /** In the run's own cluster, workers and gateways end first, so that no machine step competes with the audit. */
     private void auditCluster(Cluster cluster) {
-        NodeRestarter.startAndAwait(cluster, cluster.getLocalNodes());
+        List<NodeId> downNodes = cluster.getLocalNodes().stream()
+                .filter(nodeId -> cluster.findPid(nodeId).isEmpty())
+                .toList();
+        if (!downNodes.isEmpty()) {
+            log.addError("nodes were down after all faults had been reverted: ids=" + downNodes);
+            NodeRestarter.startAndAwait(cluster, downNodes);
+        }
         if (options.runningCluster().isEmpty()) {
             cluster.killNodes(cluster.getLocalNodes().stream()
                     .filter(nodeId -> nodeId.role() == Role.WORKER || nodeId.role() == Role.GATEWAY)

@@ -5,9 +5,11 @@ import dev.wildhearth.bench.result.ReferenceClock;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.client.WorldView;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.client.netty.ClientRuntime;
 import dev.wildhearth.evidence.HistoryRecorder;
+import dev.wildhearth.evidence.PlayerRecorder;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.world.BlockPosition;
@@ -16,8 +18,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Opens blocking sessions for scripted players, and records their history. Thread-safe. */
 public final class PlayerSessions implements AutoCloseable {
@@ -28,6 +31,7 @@ public final class PlayerSessions implements AutoCloseable {
     private final TokenIssuer tokenIssuer;
     private final HistoryRecorder history;
     private final ClientRuntime runtime;
+    private final Map<PlayerSession, PlayerRecorder> viewers = new ConcurrentHashMap<>();
 
     /** The history has the index after those of the {@code shardCount} bot shards. */
     public PlayerSessions(Cluster cluster, Path historyDirectory, int shardCount) throws IOException {
@@ -39,7 +43,26 @@ public final class PlayerSessions implements AutoCloseable {
         history = new HistoryRecorder(historyDirectory, shardCount, shardCount + 1, 1, ReferenceClock::getUnixMillis);
     }
 
-    public PlayerSession openSession(
+    /** Opens a session without views, which the caller closes. */
+    public PlayerSession openSession(long playerId, List<String> permissions, BlockPosition position) {
+        return startSession(
+                playerId,
+                permissions,
+                position,
+                ClientSettings.DEFAULTS.withoutViews(),
+                history.createListener(playerId));
+    }
+
+    /** Opens a session that lasts until {@link #close}, so that its view can be compared with the final state. */
+    public PlayerSession openViewer(long playerId, List<String> permissions, BlockPosition position, WorldView view) {
+        PlayerRecorder recorder = history.createListener(playerId);
+        PlayerSession session = startSession(
+                playerId, permissions, position, ClientSettings.DEFAULTS.withViewRadiusChunks(1), recorder, view);
+        viewers.put(session, recorder);
+        return session;
+    }
+
+    private PlayerSession startSession(
             long playerId,
             List<String> permissions,
             BlockPosition position,
@@ -48,10 +71,8 @@ public final class PlayerSessions implements AutoCloseable {
         String token =
                 tokenIssuer.issueToken(playerId, permissions, Instant.now().plus(TOKEN_LIFETIME));
         ClientLoop loop = runtime.selectLoop();
-        ClientListener[] allListeners = Stream.concat(Stream.of(history.createListener(playerId)), Stream.of(listeners))
-                .toArray(ClientListener[]::new);
         var client = new WildhearthClient(
-                loop, loop, new SplittableRandom(), () -> token, settings.withEditTimeout(EDIT_TIMEOUT), allListeners);
+                loop, loop, new SplittableRandom(), () -> token, settings.withEditTimeout(EDIT_TIMEOUT), listeners);
         var session = new PlayerSession(playerId, loop, client);
         session.moveTo(position);
         client.start();
@@ -60,6 +81,10 @@ public final class PlayerSessions implements AutoCloseable {
 
     @Override
     public void close() {
+        viewers.forEach((session, recorder) -> {
+            session.loop().execute(() -> session.client().getPosition().ifPresent(recorder::recordFinalView));
+            session.close();
+        });
         runtime.close();
         history.close();
     }

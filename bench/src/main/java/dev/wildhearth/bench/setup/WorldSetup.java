@@ -8,7 +8,6 @@ import dev.wildhearth.bench.layout.WorldLayout;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.client.Action;
-import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
@@ -27,7 +26,6 @@ import java.util.stream.Stream;
 /** Stocks inventories and installs containers and machines, through the player protocol with administrators' tokens. */
 public record WorldSetup(Population population, PlayerSessions sessions, RunLog log) {
     private static final List<String> PERMISSIONS = List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION);
-    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS.withoutViews();
     private static final int SESSIONS_PER_WORKER = 16;
     private static final int MAX_PIPELINED_EDITS = 1024;
 
@@ -46,7 +44,7 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
         processConcurrently(population.getPlayers(), (_, players) -> {
             for (Player player = players.poll(); player != null; player = players.poll()) {
                 try (PlayerSession session =
-                        sessions.openSession(player.getId(), PERMISSIONS, locateInitially(player), SETTINGS)) {
+                        sessions.openSession(player.getId(), PERMISSIONS, locateInitially(player))) {
                     session.saveEdit(actions.createGrant(player, layout.computeInventory(player.index())));
                 }
             }
@@ -73,10 +71,7 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
                         site -> AreaId.ofChunk(getPosition.apply(site).getChunkId())));
         processConcurrently(sitesByArea.values(), (sessionIndex, areas) -> {
             try (PlayerSession session = sessions.openSession(
-                    FIRST_PLAYER_ID + sessionIndex,
-                    PERMISSIONS,
-                    getPosition.apply(sites.get(sessionIndex)),
-                    SETTINGS)) {
+                    FIRST_PLAYER_ID + sessionIndex, PERMISSIONS, getPosition.apply(sites.get(sessionIndex)))) {
                 for (List<T> area = areas.poll(); area != null; area = areas.poll()) {
                     session.moveTo(getPosition.apply(area.getFirst()));
                     area.stream()
