@@ -47,9 +47,7 @@ public final class TrialMain {
             System.out.println("Started " + driver.describeDeployment());
             driver.applyLoad(
                     driver.listLevels().getFirst(),
-                    new MeasurementWindow(
-                            System.nanoTime(),
-                            Duration.ofMillis(context.settings().warmUpMillis())));
+                    new MeasurementWindow(System.nanoTime(), context.getWarmUpDuration()));
             var results = new ArrayList<LevelResult>();
             for (LoadLevel level : driver.listLevels()) {
                 results.add(measureLevel(

@@ -54,8 +54,8 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(
             names = "--warm-up",
             paramLabel = "TIME",
-            defaultValue = "8s",
-            description = "Unmeasured load on each new cluster.")
+            defaultValue = "16s",
+            description = "Unmeasured load on a new cluster; a quarter of it for native servers.")
     private Duration warmUpDuration = Duration.ZERO;
 
     @Option(

@@ -26,7 +26,7 @@ import java.util.List;
 
 /** Grants leases as keys: one transaction creates a batch of them if none exists, and a second deletes it. */
 public final class EtcdDriver implements LoadDriver {
-    private static final int MAX_CLIENT_COUNT = 32;
+    private static final int MAX_CLIENT_COUNT = 16;
     private static final int CONNECTION_COUNT = 8;
 
     /** Longer than a trial, so that no client needs to renew. */
@@ -55,10 +55,10 @@ public final class EtcdDriver implements LoadDriver {
     @Override
     public List<LoadLevel> listLevels() {
         return List.of(
-                LoadLevel.ofBatches(16, 100),
-                LoadLevel.ofBatches(8, 100),
                 LoadLevel.ofBatches(MAX_CLIENT_COUNT, 100),
-                LoadLevel.ofBatches(4, 500));
+                LoadLevel.ofBatches(3, 500),
+                LoadLevel.ofBatches(6, 500),
+                LoadLevel.ofBatches(2, 1000));
     }
 
     @Override

@@ -121,7 +121,7 @@ public final class PostgresqlDriver implements LoadDriver {
     private void addTownLevels() {
         addLevels(SqlVariant.EARLY_RELEASE, 1, 16, 48);
         addLevels(SqlVariant.PLAIN, 1, 4, 8);
-        addLevels(SqlVariant.BATCHED, 1000, 8);
+        addLevels(SqlVariant.BATCHED, 1000, 4);
         addLevels(SqlVariant.BATCHED_EARLY_RELEASE, 100, 12);
         addLevels(SqlVariant.BATCHED_EARLY_RELEASE, 1000, 6, 12);
         addLevels(SqlVariant.BATCHED_COALESCED, 4000, 16);

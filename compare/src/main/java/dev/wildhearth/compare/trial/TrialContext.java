@@ -26,6 +26,15 @@ public record TrialContext(
         return requireNonNull(programs.get(trial.system()));
     }
 
+    /** Most of the warm-up is for JIT compilation, which native servers do not need. */
+    public Duration getWarmUpDuration() {
+        Duration duration = Duration.ofMillis(settings.warmUpMillis());
+        return switch (trial.system()) {
+            case WILDHEARTH, ZOOKEEPER -> duration;
+            case POSTGRESQL, ETCD -> duration.dividedBy(4);
+        };
+    }
+
     public Path getResultFile() {
         return logDirectory.resolve("result.json");
     }

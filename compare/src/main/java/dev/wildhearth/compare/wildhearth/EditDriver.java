@@ -7,6 +7,7 @@ import dev.wildhearth.compare.load.ExpectedWorld;
 import dev.wildhearth.compare.load.LoadDriver;
 import dev.wildhearth.compare.load.LoadLevel;
 import dev.wildhearth.compare.load.MeasurementWindow;
+import dev.wildhearth.compare.load.Workload;
 import dev.wildhearth.compare.process.ResourceStack;
 import dev.wildhearth.compare.trial.TrialContext;
 import dev.wildhearth.launcher.Cluster;
@@ -30,7 +31,6 @@ import java.util.stream.Stream;
 public final class EditDriver implements LoadDriver {
     private static final int CORES_PER_CLIENT_THREAD = 4;
     private static final int CONCURRENT_LOGIN_COUNT = 256;
-    private static final int PIPELINE_DEPTH = 16;
 
     private final TrialContext context;
     private final Cluster cluster;
@@ -61,15 +61,22 @@ public final class EditDriver implements LoadDriver {
 
     @Override
     public List<LoadLevel> listLevels() {
-        return Stream.of(
+        Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
+                ? Stream.of(
                         createLevel(2048, 1),
                         createLevel(512, 1),
-                        createLevel(128, PIPELINE_DEPTH),
-                        createLevel(256, PIPELINE_DEPTH),
-                        createLevel(512, PIPELINE_DEPTH),
-                        createLevel(1024, PIPELINE_DEPTH))
-                .distinct()
-                .toList();
+                        createLevel(64, 16),
+                        createLevel(256, 16),
+                        createLevel(512, 16),
+                        createLevel(1024, 16))
+                : Stream.of(
+                        createLevel(2048, 1),
+                        createLevel(1024, 1),
+                        createLevel(256, 1),
+                        createLevel(512, 4),
+                        createLevel(1024, 4),
+                        createLevel(512, 16));
+        return levels.distinct().toList();
     }
 
     @Override

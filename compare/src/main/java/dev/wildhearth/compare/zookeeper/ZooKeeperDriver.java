@@ -22,7 +22,7 @@ import org.apache.zookeeper.data.Stat;
 
 /** Grants leases as ephemeral nodes: one transaction creates a batch of them, and a second deletes it. */
 public final class ZooKeeperDriver implements LoadDriver {
-    private static final int MAX_CLIENT_COUNT = 96;
+    private static final int MAX_CLIENT_COUNT = 48;
 
     private final List<LeaseClient> clients = new ArrayList<>();
 
@@ -42,11 +42,11 @@ public final class ZooKeeperDriver implements LoadDriver {
     @Override
     public List<LoadLevel> listLevels() {
         return List.of(
-                LoadLevel.ofBatches(16, 100),
-                LoadLevel.ofBatches(48, 100),
                 LoadLevel.ofBatches(MAX_CLIENT_COUNT, 100),
                 LoadLevel.ofBatches(3, 1000),
-                LoadLevel.ofBatches(8, 1000));
+                LoadLevel.ofBatches(6, 1000),
+                LoadLevel.ofBatches(12, 1000),
+                LoadLevel.ofBatches(3, 4000));
     }
 
     @Override
