@@ -32,6 +32,7 @@
     <module>bench</module>
     <module>compare</module>
     <module>examples/player-shop</module>
+    <module>console</module>
     <module>cli</module>
   </modules>
 

@@ -37,6 +37,7 @@ import picocli.CommandLine.Command;
             CompareCommand.class,
             ClusterCommand.class,
             NodeCommand.class,
+            ConsoleCommand.class,
             WorldCommand.class,
             KeysCommand.class,
             TokenCommand.class,

@@ -27,7 +27,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
 
-    private static final List<String> COMMON_OPTIONS = List.of(
+    static final List<String> COMMON_OPTIONS = List.of(
             "--enable-native-access=ALL-UNNAMED",
             "--sun-misc-unsafe-memory-access=allow",
             "-XX:+UseCompactObjectHeaders",

@@ -22,6 +22,10 @@ record AdminHandler(
         switch (request) {
             case LockAdminProtocol.InspectLease inspect ->
                 respondAsLeader(_ -> inspectLease(inspect.resourceId().value()));
+            case LockAdminProtocol.InspectLeases inspect ->
+                respondAsLeader(_ -> new LockAdminProtocol.LeaseList(inspect.resourceIds().stream()
+                        .map(resourceId -> inspectLease(resourceId.value()))
+                        .toList()));
             case LockAdminProtocol.ListSessions _ ->
                 respondAsLeader(_ -> new LockAdminProtocol.SessionList(
                         summarizeSessions(context.state().sessions.getSessions())));
@@ -42,7 +46,7 @@ record AdminHandler(
                         () -> connection.send(new LockAdminProtocol.Refused("not the leader")));
     }
 
-    private Response inspectLease(long resourceId) {
+    private LockAdminProtocol.LeaseDetails inspectLease(long resourceId) {
         LeaseTable leases = context.state().leases;
         Optional<LockAdminProtocol.Holder> holder = Optional.ofNullable(leases.findHolder(resourceId))
                 .map(session -> new LockAdminProtocol.Holder(

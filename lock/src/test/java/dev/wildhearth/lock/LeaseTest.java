@@ -11,6 +11,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +36,17 @@ class LeaseTest {
         second.releaseLease(CHUNK);
         assertThat(cluster.awaitLease(third, CHUNK)).isGreaterThan(secondToken);
         assertThat(third.revokedResources).isEmpty();
+    }
+
+    @Test
+    void inspectsSeveralLeasesInRequestOrder() {
+        FencingToken token = cluster.acquireLease(first, CHUNK);
+
+        var leases = cluster.awaitResult(cluster.admin.inspectLeases(List.of(ResourceId.ofChunk(900, 900), CHUNK)));
+
+        assertThat(leases)
+                .map(lease -> lease.holder().map(LockAdminProtocol.Holder::token))
+                .containsExactly(Optional.empty(), Optional.of(token));
     }
 
     @Test

@@ -11,7 +11,6 @@ import static dev.wildhearth.world.NaturalBlocks.LEAVES;
 import static dev.wildhearth.world.NaturalBlocks.LOG;
 import static dev.wildhearth.world.NaturalBlocks.SAND;
 import static dev.wildhearth.world.NaturalBlocks.SLATE;
-import static dev.wildhearth.world.NaturalBlocks.SNOW;
 import static dev.wildhearth.world.NaturalBlocks.STONE;
 import static dev.wildhearth.world.TerrainGenerator.SEA_LEVEL;
 
@@ -23,7 +22,6 @@ import java.util.stream.IntStream;
 final class TerrainBuilder {
     private static final int COLUMN_COUNT = 256;
     private static final int SLATE_HEIGHT = 56;
-    private static final int SNOW_HEIGHT = 193;
     private static final int SOIL_DEPTH = 4;
     /** Chosen so that a chunk compresses to the 5-6 KB of chunks in played worlds. */
     private static final int ORE_VEIN_COUNT = 505;
@@ -91,11 +89,10 @@ final class TerrainBuilder {
 
     private void addSurface(int columnIndex) {
         int height = surfaceHeights[columnIndex];
-        boolean isShore = height <= SEA_LEVEL + 1;
-        int topType = height >= SNOW_HEIGHT ? SNOW : GRASS;
+        int groundType = TerrainGenerator.getGroundType(height);
         fillColumn(columnIndex, rockHeight, height - SOIL_DEPTH, STONE);
-        fillColumn(columnIndex, height - SOIL_DEPTH + 1, height - 1, isShore ? SAND : DIRT);
-        fillColumn(columnIndex, height, height, isShore ? SAND : topType);
+        fillColumn(columnIndex, height - SOIL_DEPTH + 1, height - 1, groundType == SAND ? SAND : DIRT);
+        fillColumn(columnIndex, height, height, groundType);
         fillColumn(columnIndex, height + 1, SEA_LEVEL, WATER_INDEX);
         maxOccupiedHeight = Math.max(maxOccupiedHeight, height);
     }

@@ -14,6 +14,7 @@ public final class TerrainGenerator {
     public static final int SEA_LEVEL = 176;
 
     private static final int MIN_SURFACE_HEIGHT = 160;
+    private static final int SNOW_HEIGHT = 193;
     private static final int NOISE_BITS = 12;
 
     private final long seed;
@@ -37,6 +38,14 @@ public final class TerrainGenerator {
                 + 11 * sampleNoise(blockX, blockZ, 6)
                 + 4 * sampleNoise(blockX, blockZ, 4);
         return MIN_SURFACE_HEIGHT + (noise >> NOISE_BITS);
+    }
+
+    /** Returns the type of a column's highest ground block. */
+    public static int getGroundType(int surfaceHeight) {
+        if (surfaceHeight <= SEA_LEVEL + 1) {
+            return NaturalBlocks.SAND;
+        }
+        return surfaceHeight >= SNOW_HEIGHT ? NaturalBlocks.SNOW : NaturalBlocks.GRASS;
     }
 
     /** Returns value noise in {@code [0, 2^NOISE_BITS)} on a lattice whose cells are {@code 2^cellBits} blocks wide. */

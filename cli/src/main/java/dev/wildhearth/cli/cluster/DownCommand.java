@@ -2,6 +2,7 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ConsoleProcess;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import java.nio.file.Files;
@@ -29,6 +30,9 @@ final class DownCommand implements Runnable {
                     .filter(runningNodes::contains)
                     .toList();
             cluster.stopNodes(nodeIds);
+            if (nodeIds.containsAll(runningNodes)) {
+                new ConsoleProcess(cluster.getDirectory()).stopProcess();
+            }
             directoryOption.getOutput().printf("Stopped %d nodes.%n", nodeIds.size());
         }
     }

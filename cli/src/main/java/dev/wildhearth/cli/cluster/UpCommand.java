@@ -3,6 +3,7 @@ package dev.wildhearth.cli.cluster;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ConsoleProcess;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
@@ -40,6 +41,15 @@ final class UpCommand implements Runnable {
     @Option(names = "--no-wait", description = "Returns once the processes are started.")
     private boolean skipsWait;
 
+    @Option(
+            names = "--console-port",
+            paramLabel = "PORT",
+            description = "The web console's port; 0 selects an unused one.")
+    private int consolePort;
+
+    @Option(names = "--no-console", description = "Does not start the web console.")
+    private boolean skipsConsole;
+
     @Override
     public void run() {
         ClusterDirectory directory = directoryOption.getDirectory();
@@ -69,6 +79,10 @@ final class UpCommand implements Runnable {
                     .forEach(gatewayId -> output.println(
                             "Gateway: " + config.getNode(gatewayId).getPlayerUri()));
             output.println("Certificate for clients: " + directory.getTrustedCertificatesFile());
+            var console = new ConsoleProcess(directory);
+            if (!skipsConsole && console.hasCredential()) {
+                output.println("Console: " + console.startInBackground(consolePort));
+            }
         }
     }
 }

@@ -48,6 +48,11 @@ public final class LockAdminClient {
         return queryLeader(new LockAdminProtocol.InspectLease(resourceId)).thenApply(LeaseDetails.class::cast);
     }
 
+    public CompletableFuture<List<LeaseDetails>> inspectLeases(List<ResourceId> resourceIds) {
+        return queryLeader(new LockAdminProtocol.InspectLeases(resourceIds))
+                .thenApply(response -> ((LockAdminProtocol.LeaseList) response).leases());
+    }
+
     public CompletableFuture<List<SessionSummary>> listSessions() {
         return queryLeader(new LockAdminProtocol.ListSessions())
                 .thenApply(response -> ((SessionList) response).sessions());

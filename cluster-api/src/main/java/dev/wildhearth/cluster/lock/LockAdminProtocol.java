@@ -15,6 +15,7 @@ public final class LockAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
             Protocol.of("lock-admin", 1, Request.class, Response.class, Role.ADMIN);
     public static final int MAX_AREA_LIMIT = 10_000;
+    public static final int MAX_INSPECTED_LEASES = 2048;
 
     private LockAdminProtocol() {}
 
@@ -52,6 +53,17 @@ public final class LockAdminProtocol {
         }
     }
 
+    /** Asks for a {@link LeaseList}. */
+    @Tag(5)
+    public record InspectLeases(List<ResourceId> resourceIds) implements Request {
+        public InspectLeases {
+            if (resourceIds.size() > MAX_INSPECTED_LEASES) {
+                throw new IllegalArgumentException(
+                        "too many resourceIds: count=%d limit=%d".formatted(resourceIds.size(), MAX_INSPECTED_LEASES));
+            }
+        }
+    }
+
     /** A message from a replica. */
     public sealed interface Response {}
 
@@ -74,6 +86,10 @@ public final class LockAdminProtocol {
     /** The replica cannot answer. */
     @Tag(5)
     public record Refused(String reason) implements Response {}
+
+    /** One entry for each resource of an {@link InspectLeases}, in its order. */
+    @Tag(6)
+    public record LeaseList(List<LeaseDetails> leases) implements Response {}
 
     /** The session that holds a lease, and the lease's token. */
     public record Holder(SessionSummary session, FencingToken token) {}

@@ -1,0 +1,99 @@
+package dev.wildhearth.console;
+
+import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.PartitionViewClient;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.store.Census;
+import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.cluster.store.StoreReadClient;
+import dev.wildhearth.console.map.CurrentTerrain;
+import dev.wildhearth.console.map.LeaseLayer;
+import dev.wildhearth.console.map.PlayerLayer;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.MetricSamples;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.node.NodeRuntime;
+import dev.wildhearth.world.WorldSettings;
+import java.io.Closeable;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/** Owns every connection to the cluster except players' own. It exists only while a page is requesting data. */
+final class ClusterObserver implements Closeable {
+    record NodeSummary(String id, String role, String zone, String state, boolean leader) {}
+
+    private static final Duration MAX_AGE = Duration.ofMillis(800);
+
+    final SharedQuery<List<NodeSummary>> nodes;
+    final SharedQuery<MetricHistory.Summary> metrics;
+    final SharedQuery<Census> census;
+    final PlayerLayer players;
+    final LeaseLayer leases;
+    final CurrentTerrain terrain;
+
+    private final Cluster cluster;
+
+    ClusterObserver(ClusterDirectory directory, WorldSettings world, MetricHistory history) {
+        cluster = new Cluster(directory);
+        NodeRuntime runtime = cluster.getAdminRuntime();
+        NodeContext context = runtime.getContext();
+        var partitions =
+                runtime.submitTask(() -> new PartitionViewClient(context)).join();
+        var log = runtime.submitTask(() -> new LogAdminClient(context)).join();
+        var placement = runtime.submitTask(() -> new PlacementClient(context)).join();
+        var reader = runtime.submitTask(() -> new StoreReadClient(context, world, partitions))
+                .join();
+        var stores = new StoreAdminClient(context, world, partitions);
+        nodes = new SharedQuery<>(MAX_AGE, this::fetchNodes);
+        metrics = new SharedQuery<>(MAX_AGE, () -> history.recordScrapes(System.currentTimeMillis(), scrapeMetrics()));
+        census = new SharedQuery<>(Duration.ZERO, () -> {
+            var marker = new CompletableFuture<Long>();
+            context.loop().execute(() -> log.appendMarker(marker::complete));
+            return stores.takeCensus(marker.get(15, TimeUnit.SECONDS)).get();
+        });
+        players = new PlayerLayer(context);
+        leases = new LeaseLayer(context, placement);
+        terrain = new CurrentTerrain(world, context.loop()::execute, reader::readResource);
+    }
+
+    @Override
+    public void close() {
+        cluster.close();
+    }
+
+    private List<NodeSummary> fetchNodes() {
+        ClusterConfig config = cluster.getConfig();
+        return cluster.fetchStatuses(config.getAllNodes()).stream()
+                .map(status -> new NodeSummary(
+                        status.id().toString(),
+                        status.id().role().toString(),
+                        config.getZone(status.id()),
+                        status.state().toString(),
+                        status.leader()))
+                .toList();
+    }
+
+    /** Omits the nodes that do not answer promptly, so that a paused one does not interrupt the charts. */
+    private Map<NodeId, MetricSamples> scrapeMetrics() {
+        var requests = new HashMap<NodeId, CompletableFuture<Optional<MetricSamples>>>();
+        for (Role role : List.of(Role.GATEWAY, Role.COMMITLOG, Role.LOCK)) {
+            for (NodeId nodeId : cluster.getConfig().getNodes(role)) {
+                var request =
+                        CompletableFuture.supplyAsync(() -> cluster.scrapeMetrics(nodeId), Thread::startVirtualThread);
+                requests.put(nodeId, request.completeOnTimeout(Optional.empty(), 1, TimeUnit.SECONDS));
+            }
+        }
+        var scrapes = new HashMap<NodeId, MetricSamples>();
+        requests.forEach((nodeId, request) -> request.join().ifPresent(samples -> scrapes.put(nodeId, samples)));
+        return scrapes;
+    }
+}

@@ -1,0 +1,193 @@
+import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import {
+  ClientFrameSchema,
+  Disconnect_Code,
+  Outcome,
+  ServerFrameSchema,
+  type Disconnect,
+  type ServerFrame,
+  type Welcome,
+} from "../../generated/wildhearth/player_pb";
+import { EditWindow, type Action, type EditResult } from "./edit-window";
+import type { Connection, ConnectionHandler } from "./transport";
+import { WorldView, type Position } from "./world-view";
+
+export interface ClientOptions {
+  /** Opens a connection. Successive values of `attemptIndex` should select different gateways. */
+  connect: (attemptIndex: number, handler: ConnectionHandler) => Connection;
+  /** Called before every login, so tokens may be short-lived. */
+  fetchToken: () => Promise<string>;
+  viewRadiusChunks: number;
+  /** Called after the client's state or view has changed. */
+  onChange: () => void;
+}
+
+const PROTOCOL_VERSION = 1;
+const TICK_MILLIS = 1000;
+const MAX_SILENT_TICKS = 5;
+const MIN_BACKOFF_MILLIS = 100;
+const MAX_BACKOFF_MILLIS = 3000;
+
+/** A client of docs/protocol.md. It reconnects until it is closed, and each submitted edit runs at most once. */
+export class PlayerClient {
+  readonly view = new WorldView();
+  state: "connecting" | "connected" | "closed" = "connecting";
+  closeReason = "";
+  playerId?: bigint;
+  position?: Position;
+
+  private clientId = (crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n) >> 1n;
+  private readonly edits = new EditWindow();
+  private readonly tickTimer = setInterval(() => this.runTick(), TICK_MILLIS);
+  private reconnectTimer?: ReturnType<typeof setTimeout>;
+  private connection?: Connection;
+  private cursor?: Uint8Array;
+  private attemptIndex = Math.floor(Math.random() * 1000);
+  private backoffMillis = MIN_BACKOFF_MILLIS;
+  private silentTickCount = 0;
+  private needsResend = false;
+
+  constructor(private readonly options: ClientOptions) {
+    this.startLogin();
+  }
+
+  submitEdit(action: Action): Promise<EditResult> {
+    const result = this.edits.addEdit(action);
+    if (this.state === "closed") this.edits.abandonEdits(this.closeReason);
+    this.sendEdits();
+    return result;
+  }
+
+  moveTo(position: Position): void {
+    this.position = position;
+    this.sendIfConnected({ move: position });
+  }
+
+  openContainer(position: Position): void {
+    this.view.addContainer(position);
+    this.sendIfConnected({ openContainers: [position] });
+  }
+
+  closeContainer(position: Position): void {
+    this.view.removeContainer(position);
+    this.sendIfConnected({ closeContainers: [position] });
+  }
+
+  close(reason = ""): void {
+    this.state = "closed";
+    this.closeReason = reason;
+    clearInterval(this.tickTimer);
+    clearTimeout(this.reconnectTimer);
+    this.connection?.close();
+    this.edits.abandonEdits(reason);
+    this.options.onChange();
+  }
+
+  private startLogin(): void {
+    this.options
+      .fetchToken()
+      .then((token) => this.openConnection(token))
+      .catch(() => this.scheduleReconnect());
+  }
+
+  private openConnection(token: string): void {
+    if (this.state === "closed") return;
+    this.silentTickCount = 0;
+    this.connection = this.options.connect(this.attemptIndex++, {
+      onOpen: () => this.sendHello(token),
+      onFrame: (bytes) => {
+        try {
+          this.applyFrame(fromBinary(ServerFrameSchema, bytes));
+        } catch (error) {
+          this.close(`invalid frame: cause=${String(error)}`);
+        }
+        this.options.onChange();
+      },
+      onClose: () => this.scheduleReconnect(),
+    });
+  }
+
+  private sendHello(token: string): void {
+    const resume = this.playerId !== undefined;
+    // An abandoned first Hello may still arrive, and must not be mistaken for this client's current login.
+    if (!resume) this.clientId++;
+    this.sendFrame({
+      hello: {
+        protocolVersion: PROTOCOL_VERSION,
+        token,
+        clientId: this.clientId,
+        resume,
+        cursor: this.cursor,
+        viewRadiusChunks: this.options.viewRadiusChunks,
+        knownChunks: this.view.listChunkVersions(),
+        position: this.position,
+      },
+    });
+  }
+
+  private applyFrame(frame: ServerFrame): void {
+    this.silentTickCount = 0;
+    if (frame.welcome) this.applyWelcome(frame.welcome);
+    this.view.applyFrame(frame);
+    for (const reply of frame.editReplies) {
+      this.needsResend ||= reply.outcome === Outcome.RETRY;
+      this.edits.applyReply(reply);
+    }
+    if (frame.cursor.length > 0) this.cursor = frame.cursor;
+    if (frame.disconnect) this.applyDisconnect(frame.disconnect);
+    this.position = frame.correctedPosition ?? this.position;
+    this.sendEdits();
+  }
+
+  private applyWelcome(welcome: Welcome): void {
+    this.state = "connected";
+    this.playerId = welcome.playerId;
+    this.backoffMillis = MIN_BACKOFF_MILLIS;
+    this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
+    // The player may have moved since the Hello.
+    this.sendFrame({
+      move: this.position,
+      openContainers: this.view.listContainers().map((container) => container.position),
+    });
+    this.position ??= welcome.position;
+  }
+
+  private applyDisconnect(disconnect: Disconnect): void {
+    if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect();
+    else this.close(`${Disconnect_Code[disconnect.code]}: ${disconnect.message}`);
+  }
+
+  private scheduleReconnect(): void {
+    if (this.state === "closed") return;
+    this.connection?.close();
+    this.connection = undefined;
+    this.state = "connecting";
+    this.reconnectTimer = setTimeout(() => this.startLogin(), Math.random() * this.backoffMillis);
+    this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
+    this.options.onChange();
+  }
+
+  private runTick(): void {
+    if (this.connection && ++this.silentTickCount > MAX_SILENT_TICKS) this.scheduleReconnect();
+    this.sendIfConnected({ ping: true });
+    if (this.needsResend) {
+      this.needsResend = false;
+      this.edits.markAllUnsent();
+      this.sendEdits();
+    }
+  }
+
+  /** Uses one frame per edit, so that a resend cannot exceed the frame size limit. */
+  private sendEdits(): void {
+    if (this.state !== "connected" || this.needsResend) return;
+    for (const edit of this.edits.takeSendableEdits()) this.sendFrame({ edits: [edit] });
+  }
+
+  private sendIfConnected(frame: MessageInitShape<typeof ClientFrameSchema>): void {
+    if (this.state === "connected") this.sendFrame(frame);
+  }
+
+  private sendFrame(frame: MessageInitShape<typeof ClientFrameSchema>): void {
+    this.connection?.send(toBinary(ClientFrameSchema, create(ClientFrameSchema, frame)));
+  }
+}

@@ -1,0 +1,26 @@
+export interface Connection {
+  send(frame: Uint8Array<ArrayBuffer>): void;
+  /** The handler receives no event afterwards. */
+  close(): void;
+}
+
+export interface ConnectionHandler {
+  onOpen(): void;
+  onFrame(frame: Uint8Array): void;
+  onClose(): void;
+}
+
+export function connectWebSocket(url: string, handler: ConnectionHandler): Connection {
+  const socket = new WebSocket(url);
+  socket.binaryType = "arraybuffer";
+  socket.onopen = () => handler.onOpen();
+  socket.onmessage = (event: MessageEvent<ArrayBuffer>) => handler.onFrame(new Uint8Array(event.data));
+  socket.onclose = () => handler.onClose();
+  return {
+    send: (frame) => socket.send(frame),
+    close() {
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.close();
+    },
+  };
+}

@@ -1,0 +1,109 @@
+import { fetchJson, pollWhileVisible, type Leases, type Players, type WorldSummary } from "../api";
+import { CHUNK_SIDE } from "../client/terrain";
+import { createElement, createSwatch, formatCount, getElement, getTypedElement, setText } from "../dom";
+import { reportResult } from "../panels/errors";
+import { Camera } from "./camera";
+import { MapView, type Layer } from "./map-view";
+import {
+  createContentionLayer,
+  createGridLayer,
+  createOwnerLayer,
+  createPlayerLayer,
+  getWorkerColor,
+} from "./overlays";
+import { TerrainLayer } from "./terrain-layer";
+
+/** A browser opens six connections to a host, and four other requests are polled. */
+const TILE_LOADER_COUNT = 2;
+const MAX_LEGEND_WORKERS = 12;
+const MAX_SCALE_BAR_PIXELS = 120;
+
+/** Creates the map and keeps it current. `findOwnPlayerId` names a player whom another layer draws. */
+export function startLiveMap(world: WorldSummary, findOwnPlayerId: () => string | undefined): MapView {
+  const canvas = getTypedElement("map", HTMLCanvasElement);
+  const camera = new Camera(world.sideChunks * CHUNK_SIDE, canvas);
+  const map = new MapView(canvas, camera);
+  const terrain = new TerrainLayer(camera);
+  let leases: Leases = { chunks: [], areas: [], edits: [], revocations: [] };
+  let players: Players["players"] = [];
+
+  map.layers.push(terrain, createGridLayer(camera), { draw: () => renderScale(camera, terrain.showsEdits()) });
+  addOptionalLayer(
+    map,
+    "show-owners",
+    createOwnerLayer(camera, () => leases),
+  );
+  addOptionalLayer(
+    map,
+    "show-players",
+    createPlayerLayer(camera, () => players),
+  );
+  addOptionalLayer(
+    map,
+    "show-contention",
+    createContentionLayer(camera, () => leases),
+  );
+  bindNavigation(map);
+
+  const createReporter = (source: string) => (error: string) => {
+    reportResult(source, error);
+    map.requestDraw();
+  };
+  for (let index = 0; index < TILE_LOADER_COUNT; index++) void terrain.runLoader(createReporter("terrain"));
+  void pollWhileVisible(async () => {
+    const result = await fetchJson<Players>("players", camera.getVisibleRange(CHUNK_SIDE));
+    const ownPlayerId = findOwnPlayerId();
+    players = result.players.filter((player) => player.id !== ownPlayerId);
+    setText("player-count", formatCount(result.onlineCount));
+  }, createReporter("players"));
+  void pollWhileVisible(async () => {
+    leases = await fetchJson<Leases>("leases", camera.getVisibleRange(CHUNK_SIDE));
+    renderLegend(leases);
+  }, createReporter("leases"));
+  return map;
+}
+
+function addOptionalLayer(map: MapView, checkboxId: string, layer: Layer): void {
+  const checkbox = getTypedElement(checkboxId, HTMLInputElement);
+  map.layers.push(layer);
+  checkbox.checked = true;
+  checkbox.addEventListener("change", () => {
+    if (checkbox.checked) map.hiddenLayers.delete(layer);
+    else map.hiddenLayers.add(layer);
+    map.requestDraw();
+  });
+}
+
+function bindNavigation(map: MapView): void {
+  const bindEvent = (id: string, type: string, moveCamera: () => void) =>
+    getElement(id).addEventListener(type, (event) => {
+      event.preventDefault();
+      moveCamera();
+      map.requestDraw();
+    });
+  bindEvent("zoom-in", "click", () => map.camera.zoomBy(2));
+  bindEvent("zoom-out", "click", () => map.camera.zoomBy(0.5));
+  bindEvent("fit-world", "click", () => map.camera.fitWorld());
+  bindEvent("location-form", "submit", () => {
+    const [x = 0, z = 0] = getTypedElement("location", HTMLInputElement).value.split(",").map(Number);
+    map.camera.moveTo({ x: x + 0.5, z: z + 0.5 });
+  });
+}
+
+function renderLegend(leases: Leases): void {
+  const workers = [...new Set([...leases.areas, ...leases.chunks].map((cell) => cell.worker))];
+  workers.sort((first, second) => first.localeCompare(second, "en", { numeric: true }));
+  const entries = workers.map((worker) => createElement("span", "", createSwatch(getWorkerColor(worker)), worker));
+  getElement("legend").replaceChildren(
+    ...(workers.length > MAX_LEGEND_WORKERS ? [`${workers.length} workers`] : entries),
+  );
+}
+
+function renderScale(camera: Camera, showsEdits: boolean): void {
+  const blockCount = 2 ** Math.floor(Math.log2(MAX_SCALE_BAR_PIXELS / camera.scale));
+  getElement("scale-bar").style.width = `${blockCount * camera.scale}px`;
+  setText(
+    "scale-text",
+    `${formatCount(blockCount)} ${blockCount === 1 ? "block" : "blocks"}${showsEdits ? "" : " · zoom in to see edits"}`,
+  );
+}

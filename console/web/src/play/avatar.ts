@@ -1,0 +1,47 @@
+import type { Point } from "../api";
+import type { PlayerClient } from "../client/player-client";
+import { CHUNK_SIDE, WORLD_HEIGHT } from "../client/terrain";
+import type { Position } from "../client/world-view";
+import { findTopBlock, SEA_LEVEL, type Column } from "../map/surface";
+import { WATER } from "../materials";
+
+export const REACH_BLOCKS = 8;
+export const VIEW_RADIUS_CHUNKS = 2;
+
+/** Returns whether the gateway sends this chunk's changes. A chunk outside the view is retained, but may be stale. */
+export function isChunkInView(position: Point, chunkX: number, chunkZ: number): boolean {
+  const distance = Math.max(
+    Math.abs(chunkX - Math.floor(position.x / CHUNK_SIDE)),
+    Math.abs(chunkZ - Math.floor(position.z / CHUNK_SIDE)),
+  );
+  return distance <= VIEW_RADIUS_CHUNKS;
+}
+
+/** Ignores height, so the server may still refuse a column that is far above or below the player. */
+export function isWithinReach(position: Point, target: Point): boolean {
+  return Math.hypot(target.x - position.x, target.z - position.z) < REACH_BLOCKS;
+}
+
+export function findColumn(client: PlayerClient, { x, z }: Point): Column | undefined {
+  const chunk = client.view.findChunk(Math.floor(x / CHUNK_SIDE), Math.floor(z / CHUNK_SIDE));
+  return chunk && findTopBlock(chunk.blocks, x, z);
+}
+
+/** Returns where a player stands or a new block goes: on the ground, or in the water's top layer. */
+export function getFreePosition({ x, z }: Point, column: Column): Position {
+  return { x, z, y: column.type === WATER ? SEA_LEVEL : Math.min(column.y + 1, WORLD_HEIGHT - 1) };
+}
+
+/** Moves the player to the surface at `target`, or at the current height if that chunk has not arrived. */
+export function moveToSurface(client: PlayerClient, target: Point): void {
+  const current = client.position;
+  if (!current) return;
+  const column = findColumn(client, target);
+  const next = column ? getFreePosition(target, column) : { x: target.x, y: current.y, z: target.z };
+  if (next.x !== current.x || next.y !== current.y || next.z !== current.z) client.moveTo(next);
+}
+
+export function describePosition(client: PlayerClient): string {
+  const { position } = client;
+  return position && findColumn(client, position) ? `${position.x}, ${position.y}, ${position.z}` : "loading";
+}

@@ -1,0 +1,178 @@
+import type { Items } from "../../generated/wildhearth/player_pb";
+import { fetchJson, getRelayUrl, type Point } from "../api";
+import { breakBlock, exchangeItems, grantItems, placeBlock } from "../client/actions";
+import type { Action } from "../client/edit-window";
+import { PlayerClient } from "../client/player-client";
+import { connectWebSocket } from "../client/transport";
+import type { Container } from "../client/world-view";
+import { getElement, getTypedElement, setText } from "../dom";
+import type { MapView } from "../map/map-view";
+import { getMaterialName, isContainer, STARTER_ITEMS } from "../materials";
+import {
+  describePosition,
+  findColumn,
+  getFreePosition,
+  isWithinReach,
+  moveToSurface,
+  VIEW_RADIUS_CHUNKS,
+} from "./avatar";
+import { createAvatarLayer, createViewLayer } from "./play-layers";
+import { SlotGrid } from "./slot-grid";
+
+const PLAY_SCALE = 24;
+const DIRECTIONS = [
+  { keys: ["KeyW", "ArrowUp"], x: 0, z: -1 },
+  { keys: ["KeyA", "ArrowLeft"], x: -1, z: 0 },
+  { keys: ["KeyS", "ArrowDown"], x: 0, z: 1 },
+  { keys: ["KeyD", "ArrowRight"], x: 1, z: 0 },
+];
+
+/** Turns the user's input into a guest player's moves and edits, and shows the player's items. */
+export class PlayController {
+  client?: PlayerClient;
+  private selectedType?: number;
+  private readonly inventoryGrid = new SlotGrid(getElement("inventory"), (items, event) =>
+    this.handleInventoryClick(items, event),
+  );
+  private readonly containerGrid = new SlotGrid(getElement("container"), (items, event) =>
+    this.moveItems("withdrawal", items, event),
+  );
+
+  constructor(private readonly map: MapView) {
+    map.layers.splice(
+      1,
+      0,
+      createViewLayer(map, () => this.client),
+    );
+    map.layers.push(createAvatarLayer(map, () => this.client));
+    map.onClick = (column, isSecondary) => this.handleMapClick(column, isSecondary);
+    document.addEventListener("keydown", (event) => this.handleKey(event));
+    getElement("join-form").addEventListener("submit", (event) => {
+      event.preventDefault();
+      this.joinWorld(getTypedElement("guest-number", HTMLInputElement).valueAsNumber);
+    });
+    getElement("leave").addEventListener("click", () => this.client?.close());
+    getElement("close-container").addEventListener("click", () => this.closeContainer());
+    getElement("grant-items").addEventListener("click", () =>
+      this.submitEdit("Get starter items", grantItems({ items: STARTER_ITEMS })),
+    );
+    this.render();
+  }
+
+  private joinWorld(guestNumber: number): void {
+    const { camera } = this.map;
+    let start: Point | undefined = { x: Math.floor(camera.center.x), z: Math.floor(camera.center.z) };
+    const client = new PlayerClient({
+      connect: (attemptIndex, handler) => connectWebSocket(getRelayUrl(attemptIndex), handler),
+      fetchToken: () => fetchJson<string>("guest-token", { number: guestNumber }, "POST"),
+      viewRadiusChunks: VIEW_RADIUS_CHUNKS,
+      onChange: () => {
+        if (client.state === "closed") {
+          this.client = undefined;
+          setText("play-message", client.closeReason);
+        } else if (client.position && start) {
+          camera.scale = PLAY_SCALE;
+          this.walkTo(start);
+          start = undefined;
+        } else if (client.position) {
+          moveToSurface(client, client.position);
+        }
+        this.render();
+      },
+    });
+    this.client = client;
+    setText("guest-name", `Guest ${guestNumber}`);
+    setText("play-message", "");
+    this.render();
+  }
+
+  private walkTo(target: Point): void {
+    const { x, z } = this.map.camera.clampPoint(target);
+    if (this.client) moveToSurface(this.client, { x, z });
+    this.map.camera.moveTo({ x: x + 0.5, z: z + 0.5 });
+    this.map.requestDraw();
+  }
+
+  private handleKey(event: KeyboardEvent): void {
+    const isTyping = event.target instanceof HTMLInputElement && event.target.type === "text";
+    const position = this.client?.position;
+    if (!position || isTyping || event.ctrlKey || event.metaKey || event.altKey) return;
+    if (event.code === "Escape") this.closeContainer();
+    const direction = DIRECTIONS.find(({ keys }) => keys.includes(event.code));
+    if (direction) {
+      event.preventDefault();
+      this.walkTo({ x: position.x + direction.x, z: position.z + direction.z });
+    }
+  }
+
+  private handleMapClick(target: Point, isSecondary: boolean): void {
+    const { client, selectedType } = this;
+    if (!client?.position) return;
+    const column = findColumn(client, target);
+    if (!isWithinReach(client.position, target)) {
+      this.walkTo(target);
+    } else if (!column) {
+      setText("play-message", "The chunk has not arrived yet.");
+    } else if (isSecondary) {
+      this.submitEdit("Break block", breakBlock({ position: { ...target, y: column.y } }));
+    } else if (isContainer(column.type)) {
+      this.closeContainer();
+      client.openContainer({ ...target, y: column.y });
+    } else if (selectedType === undefined) {
+      setText("play-message", "Get starter items, or break a block first.");
+    } else {
+      this.submitEdit(
+        `Place ${getMaterialName(selectedType)}`,
+        placeBlock({ position: getFreePosition(target, column), blockType: selectedType }),
+      );
+    }
+  }
+
+  private handleInventoryClick(items: Items, event: MouseEvent): void {
+    if (this.findContainer()?.closeReason === "") this.moveItems("deposit", items, event);
+    else this.selectedType = items.type;
+    this.render();
+  }
+
+  private moveItems(direction: "deposit" | "withdrawal", stack: Items, event: MouseEvent): void {
+    const items = { ...stack, count: event.shiftKey ? 1 : stack.count };
+    const description = `${direction === "deposit" ? "Deposit" : "Withdraw"} ${items.count} ${getMaterialName(items.type)}`;
+    this.submitEdit(description, exchangeItems({ container: this.findContainer()?.position, [direction]: items }));
+  }
+
+  private submitEdit(description: string, action: Action): void {
+    const startMillis = performance.now();
+    setText("play-message", `${description}: pending`);
+    void this.client?.submitEdit(action).then(({ status, reason }) => {
+      const detail = status === "saved" ? `in ${Math.round(performance.now() - startMillis)} ms` : `(${reason})`;
+      setText("play-message", `${description}: ${status} ${detail}`);
+    });
+  }
+
+  private findContainer(): Container | undefined {
+    return this.client?.view.listContainers()[0];
+  }
+
+  private closeContainer(): void {
+    const container = this.findContainer();
+    if (container) this.client?.closeContainer(container.position);
+    this.render();
+  }
+
+  private render(): void {
+    const inventory = this.client?.view.inventory ?? [];
+    const container = this.findContainer();
+    if (!inventory.some((items) => items && items.type === this.selectedType))
+      this.selectedType = inventory.find((items) => items)?.type;
+    getElement("join-form").hidden = this.client !== undefined;
+    getElement("player-panel").hidden = !this.client;
+    getElement("container-panel").hidden = !container;
+    getElement("connection-state").dataset.state = this.client?.state === "connected" ? "serving" : "recovering";
+    setText("connection-state", this.client?.state ?? "");
+    setText("container-hint", container?.closeReason || "Click moves a stack, Shift one item");
+    setText("guest-position", this.client ? describePosition(this.client) : "");
+    this.inventoryGrid.renderSlots(inventory, this.selectedType);
+    this.containerGrid.renderSlots(container?.slots ?? []);
+    this.map.requestDraw();
+  }
+}

@@ -1,0 +1,157 @@
+// Starts a cluster with `wildhearth cluster up`, and uses its console in Chromium.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { mkdtemp, rm } from "node:fs/promises";
+import { tmpdir } from "node:os";
+import { join } from "node:path";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { promisify } from "node:util";
+import { chromium, type Page } from "playwright-core";
+
+const COMMAND = fileURLToPath(new URL("../../../../wildhearth", import.meta.url));
+const WORLD_NAME = "<b>world";
+const TIMEOUT_MILLIS = 90_000;
+const PIXELS_PER_BLOCK = 24;
+
+async function waitForText(page: Page, selector: string, expectedText: string | RegExp): Promise<void> {
+  try {
+    await page.locator(selector, { hasText: expectedText }).waitFor();
+  } catch (cause) {
+    const actualText = (await page.locator(selector).allTextContents()).join();
+    throw new Error(`timeout: selector=${selector} expected=${String(expectedText)} actual=${actualText}`, { cause });
+  }
+}
+
+/** Moves the pointer to the column that is `offsetX` blocks from the map's center. */
+async function hoverColumn(page: Page, offsetX: number): Promise<void> {
+  const box = await page.locator("#map").boundingBox();
+  assert.ok(box);
+  await page.mouse.move(box.x + box.width / 2 + offsetX * PIXELS_PER_BLOCK, box.y + box.height / 2);
+}
+
+async function clickColumn(page: Page, offsetX: number, button: "left" | "right" = "left"): Promise<void> {
+  await hoverColumn(page, offsetX);
+  await page.mouse.down({ button });
+  await page.mouse.up({ button });
+}
+
+function findStack(page: Page, selector: string, name: string) {
+  return page.locator(selector).getByRole("button", { name, exact: true });
+}
+
+test("console", async (context) => {
+  const parentDirectory = await mkdtemp(join(tmpdir(), "wildhearth-console-"));
+  const runCommand = async (command: string) =>
+    (await promisify(execFile)(COMMAND, [...command.split(" "), "--dir", join(parentDirectory, WORLD_NAME)])).stdout;
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  context.after(async () => {
+    await browser.close();
+    await runCommand("cluster down");
+    await rm(parentDirectory, { recursive: true });
+  });
+  const output = await runCommand(`cluster up --workers 1 --gateways 2 ${process.env.CLUSTER_OPTIONS ?? ""}`.trim());
+  const address = /^Console: (.+)$/m.exec(output)?.[1];
+  assert.ok(address, output);
+
+  const pageErrors: string[] = [];
+  const createPage = async () => {
+    const page = await browser.newPage({ viewport: { width: 1400, height: 1000 } });
+    page.setDefaultTimeout(TIMEOUT_MILLIS);
+    page.on("pageerror", (error) => pageErrors.push(error.message));
+    return page;
+  };
+  const page = await createPage();
+  let dropsServerFrames = false;
+  await page.routeWebSocket(/\/play/, (socket) => {
+    const server = socket.connectToServer();
+    server.onMessage((frame) => {
+      if (!dropsServerFrames) socket.send(frame);
+    });
+  });
+  await page.goto(address);
+  const takeCensus = async () => {
+    await page.click("#take-census");
+    await waitForText(page, "#census-details", "Log position");
+    return page.textContent("#census-total");
+  };
+
+  await context.test("shows health, leaders and the census, and keeps the world's name as text", async () => {
+    await waitForText(page, "#health", "12 of 12 nodes serving");
+    assert.equal(await page.locator(".node.leader").count(), 2);
+    assert.equal(await page.textContent("#world-name"), WORLD_NAME);
+    await waitForText(page, "#census-total", /^0 items$/);
+    assert.equal(await runCommand("console"), `Console: ${address}\n`);
+    assert.doesNotMatch(await runCommand("cluster status --json"), /"(console|admin)/);
+  });
+
+  await context.test("shows nothing without the access key", async () => {
+    const anonymousPage = await createPage();
+    await anonymousPage.goto(new URL(address).origin);
+    await waitForText(anonymousPage, "#errors", "the access key is missing or wrong");
+    assert.equal(await anonymousPage.textContent("#world-name"), "");
+    await anonymousPage.close();
+  });
+
+  await context.test("applies an edit once although its reply was lost", async () => {
+    await page.getByRole("button", { name: "Join here" }).click();
+    await page.locator("#inventory button").first().waitFor();
+    dropsServerFrames = true;
+    await page.click("#grant-items");
+    await waitForText(page, "#connection-state", "connecting");
+    dropsServerFrames = false;
+    await waitForText(page, "#play-message", "Get starter items: saved");
+    assert.equal(await takeCensus(), "216 items");
+  });
+
+  await context.test("places and breaks blocks, which the map and the metrics show", async () => {
+    await waitForText(page, "#guest-position", /\d+, \d+, \d+/);
+    await findStack(page, "#inventory", "Bricks × 64").click();
+    await clickColumn(page, 2);
+    await waitForText(page, "#p99", /\d ms/);
+    await findStack(page, "#inventory", "Bricks × 63").waitFor();
+    await waitForText(page, "#pointer-details", /Bricks, y \d+.*leased by worker-0, token \d+/s);
+    await waitForText(page, "#player-count", /^1$/);
+    await clickColumn(page, 2, "right");
+    await findStack(page, "#inventory", "Bricks × 64").waitFor();
+    await page.locator("#pointer-details", { hasNotText: "Bricks" }).waitFor();
+  });
+
+  await context.test("moves items between the inventory and a chest", async () => {
+    await findStack(page, "#inventory", "Chest × 4").click();
+    await clickColumn(page, -2);
+    await waitForText(page, "#pointer-details", "Chest, y");
+    await clickColumn(page, -2);
+    await findStack(page, "#inventory", "Planks × 64").click();
+    await findStack(page, "#container", "Planks × 64").click({ modifiers: ["Shift"] });
+    await findStack(page, "#container", "Planks × 63").waitFor();
+    await findStack(page, "#inventory", "Planks × 1").waitFor();
+  });
+
+  await context.test("reports stopped gateways, and saves a pending edit once one returns", async () => {
+    await runCommand("cluster down --id gateway-0,gateway-1");
+    await waitForText(page, "#unhealthy-nodes", "gateway-0 is down, gateway-1 is down");
+    await findStack(page, "#container", "Planks × 63").click({ modifiers: ["Shift"] });
+    await runCommand("cluster up --id gateway-1");
+    await findStack(page, "#container", "Planks × 62").waitFor();
+    await findStack(page, "#inventory", "Planks × 2").waitFor();
+    assert.equal(await takeCensus(), "215 items");
+  });
+
+  await context.test("zooms out to the whole world with a bounded number of tiles", async () => {
+    const tileUrls = new Set<string>();
+    page.on("response", (response) => {
+      if (response.url().includes("generated") && response.ok()) tileUrls.add(response.url());
+    });
+    await Promise.all([page.waitForResponse(/generated\?level=8&x=3&z=3/), page.click("#fit-world")]);
+    await waitForText(page, "#scale-text", "zoom in to see edits");
+    assert.equal(tileUrls.size, 16);
+    assert.deepEqual(pageErrors, []);
+  });
+
+  await context.test("stops with the cluster", async () => {
+    await runCommand("cluster down");
+    await assert.rejects(fetch(address));
+    await waitForText(page, "#errors", "Cannot load");
+  });
+});

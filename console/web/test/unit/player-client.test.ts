@@ -1,0 +1,164 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import {
+  ClientFrameSchema,
+  Disconnect_Code,
+  Outcome,
+  ServerFrameSchema,
+  type ClientFrame,
+} from "../../generated/wildhearth/player_pb";
+import { placeBlock } from "../../src/client/actions";
+import { PlayerClient } from "../../src/client/player-client";
+import type { ConnectionHandler } from "../../src/client/transport";
+
+/** The gateway's side of a client's latest connection, on simulated time. */
+class FakeGateway {
+  frames: ClientFrame[] = [];
+  readonly attemptIndexes: number[] = [];
+  readonly client: PlayerClient;
+  handler?: ConnectionHandler;
+
+  constructor(private readonly context: TestContext) {
+    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    this.client = new PlayerClient({
+      connect: (attemptIndex, handler) => {
+        this.attemptIndexes.push(attemptIndex);
+        this.handler = handler;
+        this.frames = [];
+        return {
+          send: (bytes) => this.frames.push(fromBinary(ClientFrameSchema, bytes)),
+          close: () => (this.handler = undefined),
+        };
+      },
+      fetchToken: () => Promise.resolve("token"),
+      viewRadiusChunks: 2,
+      onChange: () => undefined,
+    });
+  }
+
+  async advanceSeconds(seconds: number): Promise<void> {
+    for (let index = 0; index < seconds; index++) {
+      this.context.mock.timers.tick(1000);
+      await setImmediate();
+    }
+  }
+
+  async acceptLogin(lastSequenceNumber: bigint, maxOutstandingEdits = 128): Promise<void> {
+    await this.advanceSeconds(1);
+    this.handler?.onOpen();
+    this.sendFrame({
+      welcome: { playerId: 7n, lastSequenceNumber, maxOutstandingEdits, position: { x: 1, y: 2, z: 3 } },
+    });
+  }
+
+  sendFrame(frame: MessageInitShape<typeof ServerFrameSchema>): void {
+    assert.ok(this.handler);
+    this.handler.onFrame(toBinary(ServerFrameSchema, create(ServerFrameSchema, frame)));
+  }
+
+  sendReply(sequenceNumber: bigint, outcome = Outcome.SAVED): void {
+    this.sendFrame({ editReplies: [{ sequenceNumber, outcome }] });
+  }
+
+  submitEdits(editCount: number): Promise<string[]> {
+    return Promise.all(
+      Array.from(
+        { length: editCount },
+        async (_, index) => (await this.client.submitEdit(placeBlock({ blockType: index + 1 }))).status,
+      ),
+    );
+  }
+
+  listEdits() {
+    return this.frames.flatMap((frame) => frame.edits);
+  }
+
+  listSequenceNumbers(): bigint[] {
+    return this.listEdits().map((edit) => edit.sequenceNumber);
+  }
+}
+
+test("resends unanswered edits unchanged, even if the server has applied them", async (context) => {
+  const gateway = new FakeGateway(context);
+  const statuses = gateway.submitEdits(3);
+  await gateway.acceptLogin(10n);
+  const unansweredEdits = gateway.listEdits().slice(1);
+  gateway.sendReply(11n);
+
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(12n);
+
+  assert.deepEqual(gateway.listEdits(), unansweredEdits);
+  gateway.sendReply(12n);
+  gateway.sendReply(12n);
+  gateway.sendReply(13n, Outcome.REJECTED);
+  assert.deepEqual(await statuses, ["saved", "saved", "rejected"]);
+  void gateway.submitEdits(1);
+  assert.deepEqual(gateway.listSequenceNumbers(), [12n, 13n, 14n]);
+});
+
+test("resumes on another gateway after silence, with its cursor, chunks and containers", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n);
+  const firstHello = gateway.frames[0]?.hello;
+  gateway.client.openContainer({ x: 4, y: 5, z: 6 });
+  gateway.sendFrame({ cursor: Uint8Array.of(9), chunkSnapshots: [{ version: 3n, terrain: new Uint8Array(16) }] });
+  gateway.sendFrame({ chunkDeltas: [{ version: 5n, blockChanges: [0xffff_0102] }] });
+
+  await gateway.advanceSeconds(6);
+  await gateway.acceptLogin(0n);
+
+  const hello = gateway.frames[0]?.hello;
+  assert.ok(firstHello && hello);
+  assert.equal(new Set(gateway.attemptIndexes).size, 2);
+  assert.deepEqual([firstHello.resume, hello.resume], [false, true]);
+  assert.equal(hello.clientId, firstHello.clientId);
+  assert.deepEqual(hello.cursor, Uint8Array.of(9));
+  assert.equal(hello.knownChunks[0]?.version, 5n);
+  assert.equal(gateway.frames[1]?.openContainers[0]?.z, 6);
+  assert.equal(gateway.client.view.findChunk(0, 0)?.blocks[0x0102], 0xffff);
+});
+
+test("advances the window only when the oldest edit is answered", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n, 2);
+  void gateway.submitEdits(5);
+  gateway.sendReply(2n);
+  assert.deepEqual(gateway.listSequenceNumbers(), [1n, 2n]);
+  gateway.sendReply(1n);
+  assert.deepEqual(gateway.listSequenceNumbers(), [1n, 2n, 3n, 4n]);
+});
+
+test("waits after RETRY, then resends in order", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n);
+  void gateway.submitEdits(2);
+  gateway.sendReply(1n, Outcome.RETRY);
+  void gateway.submitEdits(1);
+  assert.deepEqual(gateway.listSequenceNumbers(), [1n, 2n]);
+  await gateway.advanceSeconds(1);
+  assert.deepEqual(gateway.listSequenceNumbers(), [1n, 2n, 1n, 2n, 3n]);
+});
+
+test("stops after a final disconnect, and reports sent edits as unknown", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n, 1);
+  const statuses = gateway.submitEdits(2);
+  gateway.sendFrame({ disconnect: { code: Disconnect_Code.SUPERSEDED } });
+  await gateway.advanceSeconds(10);
+  assert.deepEqual(await statuses, ["unknown", "rejected"]);
+  assert.equal(gateway.attemptIndexes.length, 1);
+});
+
+test("uses a new client id for each Hello before the first Welcome", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.advanceSeconds(1);
+  gateway.handler?.onOpen();
+  const firstClientId = gateway.frames[0]?.hello?.clientId;
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+  assert.ok(firstClientId);
+  assert.equal(gateway.frames[0]?.hello?.clientId, firstClientId + 1n);
+});
