@@ -220,6 +220,18 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         if (shouldPause != isPaused) {
             isPaused = shouldPause;
             feed.setPaused(isPaused);
+            if (!isPaused) {
+                repeatCatchUpChecks();
+            }
+        }
+    }
+
+    /** A check that failed only because of the pause gets no later event to repeat it while the log is idle. */
+    private void repeatCatchUpChecks() {
+        for (Cursor cursor : cursors) {
+            if (cursor != null && cursor.catchUpPosition >= 0) {
+                checkCatchUp(cursor);
+            }
         }
     }
 }
