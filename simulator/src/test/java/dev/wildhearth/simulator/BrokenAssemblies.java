@@ -1,0 +1,155 @@
+package dev.wildhearth.simulator;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.commitlog.CommitLogServer;
+import dev.wildhearth.commitlog.CommitLogSettings;
+import dev.wildhearth.consensus.ConsensusSettings;
+import dev.wildhearth.consensus.RaftReplicaFactory;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.Disk;
+import dev.wildhearth.runtime.Network;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Each method assembles servers that break exactly one safety rule. */
+final class BrokenAssemblies {
+    private BrokenAssemblies() {}
+
+    /** The commit log accepts a batch whatever its tokens. */
+    static ServerAssembly breakFenceCheck(NodeContext node, WorldSettings worldSettings) {
+        return new ServerAssembly(node, worldSettings) {
+            @Override
+            public Server createCommitLog(CommitLogSettings settings, ConsensusSettings consensus) {
+                return new CommitLogServer(
+                        context,
+                        world,
+                        settings,
+                        new RaftReplicaFactory(context, consensus),
+                        new PlacementClient(context),
+                        _ -> true);
+            }
+        };
+    }
+
+    /** A worker uses the copy that it read before its fence, however old that is. */
+    static ServerAssembly breakFenceBeforeRead(NodeContext node, WorldSettings world) {
+        return new FenceInterceptingAssembly(
+                node, world, (worker, resourceId, token, _) -> worker.onFenced(resourceId, token, 0));
+    }
+
+    /** A gateway's resends carry the next sequence number, so a worker cannot recognize them. */
+    static ServerAssembly breakDeduplication(NodeContext node, WorldSettings world) {
+        var sentEdits = new HashSet<List<Long>>();
+        Network network = Proxies.replaceMethod(Network.class, node.network(), "connect", arguments -> {
+            @SuppressWarnings("unchecked")
+            Connection<Object> connection = node.network()
+                    .connect((NodeId) arguments[0], (Protocol<Object, Object>) arguments[1], (ConnectionHandler<Object>)
+                            arguments[2]);
+            return Proxies.replaceVoidMethod(
+                    Connection.class,
+                    connection,
+                    "send",
+                    messages -> connection.send(
+                            messages[0] instanceof EditProtocol.Requests batch
+                                    ? new EditProtocol.Requests(batch.requests().stream()
+                                            .map(request -> renumberResend(request, sentEdits))
+                                            .toList())
+                                    : messages[0]));
+        });
+        return new ServerAssembly(Proxies.replaceDevices(node, network, node.disk()), world);
+    }
+
+    /** A commit log replica acknowledges each write at once, and syncs it only before the next. */
+    static ServerAssembly breakFsync(NodeContext node, WorldSettings world) {
+        Disk disk = Proxies.replaceMethod(
+                Disk.class,
+                node.disk(),
+                "openFile",
+                arguments -> deferSyncs(node.disk().openFile((String) arguments[0])));
+        return new ServerAssembly(
+                node.nodeId().role() == Role.COMMITLOG ? Proxies.replaceDevices(node, node.network(), disk) : node,
+                world);
+    }
+
+    /** A restarted commit log replica votes at once. */
+    static ServerAssembly breakRejoin(NodeContext node, WorldSettings world) {
+        if (node.nodeId().role() == Role.COMMITLOG) {
+            try {
+                RaftReplicaFactory.overrideRejoin(node.disk());
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return new ServerAssembly(node, world);
+    }
+
+    /** A gateway treats every copy of a chunk as at least as recent as the client's cursor. */
+    static ServerAssembly breakViewCursor(NodeContext node, WorldSettings worldSettings) {
+        return new ServerAssembly(node, worldSettings) {
+            @Override
+            protected ViewSource createViewSource(ViewSource.Listener listener) {
+                return new CursorIgnoringViewSource(super.createViewSource(listener));
+            }
+        };
+    }
+
+    private static Disk.File deferSyncs(Disk.File file) {
+        return Proxies.replaceMethod(
+                Disk.File.class,
+                Proxies.replaceVoidMethod(Disk.File.class, file, "sync", _ -> {}),
+                "write",
+                arguments -> {
+                    file.sync();
+                    file.write((long) arguments[0], (ByteBuffer) arguments[1]);
+                    return null;
+                });
+    }
+
+    private static PlayerRequest renumberResend(PlayerRequest request, Set<List<Long>> sentEdits) {
+        return request instanceof PlayerRequest.Edit edit
+                        && !sentEdits.add(List.of(edit.playerId(), edit.sequenceNumber()))
+                ? new PlayerRequest.Edit(
+                        edit.requestId(),
+                        edit.actor(),
+                        edit.epoch(),
+                        edit.sequenceNumber() + 1,
+                        edit.actionId(),
+                        edit.payload(),
+                        edit.anchorChunk(),
+                        edit.isRedirected())
+                : request;
+    }
+
+    private record CursorIgnoringViewSource(ViewSource source) implements ViewSource {
+        @Override
+        public void subscribe(ResourceId resourceId, long minPosition) {
+            source.subscribe(resourceId, resourceId.isChunk() ? 0 : minPosition);
+        }
+
+        @Override
+        public void unsubscribe(ResourceId resourceId) {
+            source.unsubscribe(resourceId);
+        }
+
+        @Override
+        public long getWatermark(ResourceId resourceId) {
+            return resourceId.isChunk() ? Long.MAX_VALUE : source.getWatermark(resourceId);
+        }
+    }
+}

@@ -1,0 +1,181 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.simulator.TestCluster.createStone;
+import static dev.wildhearth.simulator.TestCluster.getWorkerId;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.checker.Invariant;
+import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.fault.DiskDamage;
+import dev.wildhearth.simulator.fault.Fault;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Runs each scenario twice. The checker must pass the production servers, and fail those with one broken rule. */
+class BrokenRuleTest {
+    private static final Position CHEST = Town.CHESTS.getFirst();
+    private static final Action WITHDRAWAL = Actions.exchangeItems(CHEST, null, createStone(1));
+
+    @Test
+    void detectsMissingFenceCheck() {
+        assertForkedHistory(BrokenAssemblies::breakFenceCheck, cluster -> {
+            PlayerClient first = cluster.logIn(1);
+            PlayerClient second = cluster.logIn(2);
+            cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
+            Fault delay =
+                    cluster.links.blockOneWay(List.of(getWorkerId(0)), cluster.servers.getNodeIds(Role.COMMITLOG));
+            var zombieResult = cluster.startEdit(first, cluster.routeToWorker(0, WITHDRAWAL));
+            cluster.getWorker(0).pauseProcess();
+            cluster.waitForResult(cluster.startEdit(second, cluster.routeToWorker(1, WITHDRAWAL)));
+            cluster.waitForResult(zombieResult);
+            delay.reversal().run();
+            cluster.getWorker(0).ensureRunning();
+        });
+    }
+
+    @Test
+    void detectsReadBeforeFence() {
+        assertForkedHistory(BrokenAssemblies::breakFenceBeforeRead, cluster -> {
+            PlayerClient first = cluster.logIn(1);
+            PlayerClient second = cluster.logIn(2);
+            cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
+            cluster.runMillis(200);
+            // The second worker reads from the second store, which is in its zone.
+            Fault lag = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.COMMITLOG), List.of(new NodeId(Role.CHUNKSTORE, 1)));
+            cluster.saveEdit(first, cluster.routeToWorker(0, WITHDRAWAL));
+            // While the log has the chunk's entry, its version check also refuses a write from an old copy.
+            cluster.servers.waitUntil(
+                    () -> cluster.servers.sumMetric("log_fence_entries") > 0, () -> "no fence entry is reported");
+            cluster.servers.waitUntil(
+                    () -> cluster.servers.sumMetric("log_fence_entries") == 0, () -> "fence entries are not evicted");
+            cluster.waitForResult(cluster.startEdit(second, cluster.routeToWorker(1, WITHDRAWAL)));
+            lag.reversal().run();
+        });
+    }
+
+    @Test
+    void detectsMissingDeduplication() {
+        assertViolation(BrokenAssemblies::breakDeduplication, Invariant.EXACTLY_ONCE, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            cluster.saveEdit(player, cluster.routeToWorker(0, Town.installChest(CHEST, 2, 0)));
+            Fault replyLoss =
+                    cluster.links.blockOneWay(List.of(getWorkerId(0)), cluster.servers.getNodeIds(Role.GATEWAY));
+            cluster.saveEdit(player, cluster.routeToWorker(0, WITHDRAWAL));
+            replyLoss.reversal().run();
+        });
+    }
+
+    @Test
+    void detectsAcknowledgementBeforeFsync() {
+        assertViolation(BrokenAssemblies::breakFsync, Invariant.DURABILITY, cluster -> {
+            // A power loss may keep any one unsynced write, so there are several.
+            for (int playerId = 2; playerId < 12; playerId++) {
+                PlayerClient player = cluster.logIn(playerId);
+
+                cluster.saveEdit(player, Town.changeAllChunks());
+                player.getSdk().close();
+                cluster.restartAfterPowerLoss();
+            }
+            cluster.logIn(1);
+        });
+    }
+
+    @Test
+    void detectsVoteBeforeRejoin() {
+        assertViolation(BrokenAssemblies::breakRejoin, Invariant.DURABILITY, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            cluster.saveEdit(player, Town.changeAllChunks());
+            List<ClusterNode> replicas = cluster.servers.getNodes(Role.COMMITLOG).stream()
+                    .sorted(Comparator.comparing(ClusterNode::isLeader))
+                    .toList();
+            var disks = new DiskDamage(cluster.servers);
+            cluster.servers.getNodes(Role.CHUNKSTORE).forEach(ClusterNode::crashProcess);
+            replicas.getFirst().crashProcess();
+            cluster.saveEdit(player, Town.changeAllChunks());
+            player.getSdk().close();
+
+            // Only the crashed leader still has the edit.
+            cluster.servers.getNodes().forEach(ClusterNode::crashProcess);
+            disks.rollBackDisk(replicas.get(1));
+            replicas.subList(0, 2).forEach(ClusterNode::ensureRunning);
+            cluster.runMillis(3000);
+            cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+            cluster.logIn(2);
+        });
+    }
+
+    @Test
+    void detectsIgnoredViewCursor() {
+        assertViolation(BrokenAssemblies::breakViewCursor, Invariant.MONOTONIC_VIEWS, cluster -> {
+            List<NodeId> chunkStores =
+                    listStores(cluster, new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId());
+            PlayerClient player = cluster.logIn(LongStream.range(2, 100)
+                    .filter(playerId -> !chunkStores.containsAll(listStores(cluster, ResourceId.ofPlayer(playerId))))
+                    .findFirst()
+                    .orElseThrow());
+            cluster.startClient(1, 1);
+            cluster.runMillis(200);
+            // The second gateway keeps an old copy of the chunk, but can still read the player's record for the login.
+            Fault lag = cluster.links.blockOneWay(chunkStores, List.of(new NodeId(Role.GATEWAY, 1)));
+            cluster.saveEdit(player, Town.changeAllChunks());
+            cluster.runMillis(100);
+            player.getSdk().reconnect();
+            cluster.saveEdit(player, Town.changeAllChunks());
+            lag.reversal().run();
+        });
+    }
+
+    private static List<NodeId> listStores(TestCluster cluster, ResourceId resourceId) {
+        WorldSettings world = cluster.servers.getSettings().world();
+        return PartitionMap.createInitial(cluster.simulation.getTopology(), world.partitionCount())
+                .assignments()
+                .get(world.getPartition(resourceId))
+                .servingStores();
+    }
+
+    private static void assertViolation(
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
+            Invariant expectedInvariant,
+            Consumer<TestCluster> scenario) {
+        assertThat(runScenario(ServerAssembly::new, scenario).violations()).isEmpty();
+        assertThat(runScenario(brokenAssembly, scenario).violationCounts()).containsKey(expectedInvariant);
+    }
+
+    /** A second write of one version stops the stores, so the run fails before the checker sees it. */
+    private static void assertForkedHistory(
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly, Consumer<TestCluster> scenario) {
+        assertThat(runScenario(ServerAssembly::new, scenario).violations()).isEmpty();
+        assertThatThrownBy(() -> runScenario(brokenAssembly, scenario))
+                .hasMessageContainingAll("nodeId=chunkstore", "delta is not the next version");
+    }
+
+    private static Verdict runScenario(
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory, Consumer<TestCluster> scenario) {
+        try (var cluster = new TestCluster(
+                TestCluster.createSettings(1, WorkerSettings.DEFAULTS.maxQueuedRequests()), assemblyFactory)) {
+            scenario.accept(cluster);
+            return cluster.verifyRun();
+        }
+    }
+}

@@ -1,0 +1,209 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.simulator.cluster.SimulatedCluster.LIVENESS_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.RunEvidence;
+import dev.wildhearth.simulator.cluster.SimulatedCluster;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.fault.LinkFaults;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/** A serving simulated cluster for scripted scenarios, whose history the checker can verify. */
+final class TestCluster implements AutoCloseable {
+    final Simulation simulation = new Simulation(1);
+    final SimulatedCluster servers;
+    final LinkFaults links;
+
+    private final RunEvidence evidence;
+    private final PlacementView placement;
+    private final List<PlayerClient> clients = new ArrayList<>();
+
+    TestCluster() {
+        this(SimulationSettings.DEFAULTS);
+    }
+
+    TestCluster(SimulationSettings settings) {
+        this(settings, ServerAssembly::new);
+    }
+
+    TestCluster(SimulationSettings settings, BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+        servers = new SimulatedCluster(simulation, settings, assemblyFactory);
+        links = new LinkFaults(servers);
+        evidence = new RunEvidence(servers);
+        placement = new PlacementClient(servers.getAdminContext());
+        servers.startNodes();
+        servers.getNodeIds(Role.WORKER).forEach(this::waitUntilOwningAreas);
+    }
+
+    static NodeId getWorkerId(int workerIndex) {
+        return new NodeId(Role.WORKER, workerIndex);
+    }
+
+    static Items createStone(int count) {
+        return Actions.createItems(NaturalBlocks.STONE, count);
+    }
+
+    static SimulationSettings createSettings(int idleLeaseTimeoutSeconds, int maxQueuedRequests) {
+        WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
+        return SimulationSettings.DEFAULTS.withWorker(new WorkerSettings(
+                defaults.partitionCheck(),
+                defaults.execution(),
+                defaults.batchIntervalMs(),
+                defaults.editDeadlineMs(),
+                idleLeaseTimeoutSeconds,
+                maxQueuedRequests,
+                defaults.cacheBytes()));
+    }
+
+    /** Logs in through the first gateway. */
+    PlayerClient logIn(long playerId) {
+        PlayerClient client = startClient(playerId, 0);
+        waitUntil(client.getSdk()::isConnected);
+        return client;
+    }
+
+    PlayerClient startClient(long playerId, int gatewayIndex) {
+        ClientSettings settings = ClientSettings.DEFAULTS
+                .withViewRadiusChunks(1)
+                .withInitialGatewayIndex(gatewayIndex)
+                .withEditTimeout(LIVENESS_TIMEOUT);
+        clients.add(new PlayerClient(servers, evidence.getHistory(), playerId, settings));
+        return clients.getLast();
+    }
+
+    ClusterNode getWorker(int workerIndex) {
+        return servers.getNode(getWorkerId(workerIndex));
+    }
+
+    NodeId findOwner(Position position) {
+        return placement
+                .findOwner(AreaId.ofChunk(new BlockPosition(position.getX(), 0, position.getZ()).getChunkId()))
+                .orElse(null);
+    }
+
+    /** Returns a position above the terrain in an area that {@code workerId} owns. */
+    Optional<Position> findOwnedPosition(NodeId workerId) {
+        int sideAreas = SimulationSettings.WORLD_SIDE_CHUNKS / AreaId.SIDE_CHUNKS;
+        int areaSideBlocks = AreaId.SIDE_CHUNKS * BlockPosition.CHUNK_SIDE;
+        return IntStream.range(0, sideAreas * sideAreas)
+                .mapToObj(index -> Actions.createPosition(
+                        index % sideAreas * areaSideBlocks, Town.BUILDING_HEIGHT, index / sideAreas * areaSideBlocks))
+                .filter(position -> workerId.equals(findOwner(position)))
+                .findFirst();
+    }
+
+    /** Changes the anchor of {@code action}, so that gateways send it to the given worker. */
+    Action routeToWorker(int workerIndex, Action action) {
+        return new Action(
+                action.actionId(),
+                action.payload(),
+                findOwnedPosition(getWorkerId(workerIndex)).orElseThrow());
+    }
+
+    /** Submits {@code action}, and runs for long enough that it completes unless it must wait. */
+    CompletableFuture<EditResult> startEdit(PlayerClient client, Action action) {
+        CompletableFuture<EditResult> result = client.getSdk().submitAsync(action);
+        runMillis(50);
+        return result;
+    }
+
+    void saveEdit(PlayerClient client, Action action) {
+        waitUntilSaved(client.getSdk().submitAsync(action));
+    }
+
+    void waitUntilSaved(CompletableFuture<EditResult> result) {
+        assertThat(waitForResult(result)).matches(EditResult::isSaved, "is saved");
+    }
+
+    EditResult waitForResult(CompletableFuture<EditResult> result) {
+        waitUntil(result::isDone);
+        return result.join();
+    }
+
+    /** Returns the number of items that {@code viewer} sees in a container. */
+    int countItems(PlayerClient viewer, Position container) {
+        viewer.getSdk().openContainer(container);
+        waitUntil(() -> viewer.getView().getContainer(container).isPresent());
+        runMillis(200);
+        int itemCount = viewer.getView().getContainer(container).orElseThrow().stream()
+                .mapToInt(Items::getCount)
+                .sum();
+        viewer.getSdk().closeContainer(container);
+        return itemCount;
+    }
+
+    void restartAfterPowerLoss() {
+        servers.getNodes().forEach(ClusterNode::losePower);
+        servers.getNodes().forEach(ClusterNode::ensureRunning);
+        servers.waitUntilServing();
+        runMillis(3000);
+    }
+
+    void waitUntilOwningAreas(NodeId workerId) {
+        servers.waitUntil(
+                () -> findOwnedPosition(workerId).isPresent(), () -> "worker owns no area: workerId=" + workerId);
+    }
+
+    void waitUntil(BooleanSupplier condition) {
+        simulation.waitUntil(condition, LIVENESS_TIMEOUT);
+    }
+
+    void runMillis(long millis) {
+        simulation.runFor(Duration.ofMillis(millis));
+    }
+
+    /** Returns the simulated time that {@code action} takes. */
+    Duration measureDuration(Runnable action) {
+        long startNanos = simulation.getNowNanos();
+        action.run();
+        return Duration.ofNanos(simulation.getNowNanos() - startNanos);
+    }
+
+    /** Ends the run. Every fault must have been reversed. */
+    Verdict verifyRun() {
+        servers.waitUntilServing();
+        servers.waitUntilReplicated();
+        runMillis(3000);
+        clients.stream().filter(client -> !client.isClosed()).forEach(PlayerClient::recordFinalView);
+        return evidence.verifyRun();
+    }
+
+    void assertInvariantsHold() {
+        assertThat(verifyRun().violations()).isEmpty();
+    }
+
+    @Override
+    public void close() {
+        evidence.close();
+    }
+}

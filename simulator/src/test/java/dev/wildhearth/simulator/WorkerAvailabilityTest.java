@@ -1,0 +1,174 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.simulator.TestCluster.createStone;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.SimulatedMetrics;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.fault.Fault;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Partial partitions, expiry, overload and graceful stops. All durations are simulated. */
+class WorkerAvailabilityTest {
+    private static final Duration MAX_HEALTHY_LATENCY = Duration.ofMillis(200);
+
+    /** The transport's keepalive timeout plus one session term. */
+    private static final Duration MAX_TAKEOVER_TIME = Duration.ofSeconds(8);
+
+    @ParameterizedTest
+    @EnumSource(names = {"COMMITLOG", "CHUNKSTORE", "GATEWAY"})
+    void areasOfPartitionedWorkerBecomeAndStayAvailable(Role unreachableRole) {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = buildTown(cluster);
+            NodeId owner = cluster.findOwner(Town.MACHINE_CHESTS.getFirst());
+            Action neighborEdit = cluster.routeToWorker((owner.index() + 1) % 3, Town.changeAllChunks());
+            Fault partition = cluster.links.blockBothWays(List.of(owner), cluster.servers.getNodeIds(unreachableRole));
+            // The neighbor takes the owner's cached chunks, so that the owner must read them again.
+            Runnable saveBothEdits = () ->
+                    List.of(neighborEdit, Town.changeAllChunks()).forEach(action -> cluster.saveEdit(player, action));
+
+            Duration stall = cluster.measureDuration(saveBothEdits);
+            assertThat(stall).isBetween(Duration.ofSeconds(1), MAX_TAKEOVER_TIME);
+            cluster.simulation.runFor(MAX_TAKEOVER_TIME.minus(stall));
+
+            for (int second = 0; second < 30; second++) {
+                long stepCount = cluster.servers.sumMetric("machine_steps_total", "outcome", "saved");
+                assertThat(cluster.measureDuration(saveBothEdits))
+                        .as("second=%d", second)
+                        .isLessThan(MAX_HEALTHY_LATENCY);
+                cluster.runMillis(1000);
+                assertThat(cluster.servers.sumMetric("machine_steps_total", "outcome", "saved"))
+                        .isGreaterThan(stepCount);
+            }
+            partition.reversal().run();
+            cluster.runMillis(5000);
+            cluster.waitUntilOwningAreas(owner);
+            SimulatedMetrics metrics =
+                    cluster.servers.getNode(owner).getMachine().getMetrics();
+            long editCount = metrics.getValue("worker_edits_total");
+            cluster.saveEdit(player, cluster.routeToWorker(owner.index(), Town.changeAllChunks()));
+            assertThat(metrics.getValue("worker_edits_total")).isEqualTo(editCount + 1);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"COMMITLOG", "CHUNKSTORE"})
+    void storageOutageExpiresNoSession(Role failedRole) {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = buildTown(cluster);
+            cluster.servers.getNodes(failedRole).forEach(ClusterNode::losePower);
+            cluster.runMillis(12_000);
+            cluster.servers.getNodes(failedRole).forEach(ClusterNode::ensureRunning);
+            cluster.saveEdit(player, Town.changeAllChunks());
+
+            cluster.assertInvariantsHold();
+            assertThat(cluster.servers.sumMetric("lock_expired_sessions_total")).isZero();
+        }
+    }
+
+    @Test
+    void editExpiresWithoutEffectAndItsResendsDelayNoLaterEdit() {
+        Position chest = Town.CHESTS.getFirst();
+        var isChunkUnavailable = new AtomicBoolean();
+        BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory = (context, world) ->
+                new FenceInterceptingAssembly(context, world, (worker, resourceId, token, position) -> {
+                    if (!resourceId.isChunk() || !isChunkUnavailable.get()) {
+                        worker.onFenced(resourceId, token, position);
+                    }
+                });
+        try (var cluster = new TestCluster(SimulationSettings.DEFAULTS, assemblyFactory)) {
+            PlayerClient player = cluster.logIn(1);
+            PlayerClient otherPlayer = cluster.logIn(2);
+            Action grant = cluster.routeToWorker(0, Actions.grantItems(List.of(createStone(1)), 0, 0));
+            cluster.saveEdit(player, cluster.routeToWorker(1, Town.installChest(chest, 5, 0)));
+            isChunkUnavailable.set(true);
+
+            var withdrawal = cluster.startEdit(
+                    player, cluster.routeToWorker(0, Actions.exchangeItems(chest, null, createStone(5))));
+            // These edits keep the gateway from substituting the worker.
+            while (!cluster.simulation.runUntil(withdrawal::isDone, MAX_HEALTHY_LATENCY)) {
+                cluster.saveEdit(otherPlayer, grant);
+            }
+
+            assertThat(withdrawal.join().status()).isEqualTo(EditResult.Status.EXPIRED);
+            assertThat(cluster.servers.sumMetric("gateway_resends_total")).isPositive();
+            assertThat(cluster.measureDuration(() -> cluster.saveEdit(player, grant)))
+                    .isLessThan(MAX_HEALTHY_LATENCY);
+            assertThat(cluster.countItems(player, chest)).isEqualTo(5);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    @Test
+    void overloadedWorkerAnswersRetryAndEveryEditIsSavedOnce() {
+        try (var cluster =
+                new TestCluster(TestCluster.createSettings(WorkerSettings.DEFAULTS.idleLeaseTimeoutS(), 4))) {
+            List<PlayerClient> players =
+                    LongStream.rangeClosed(1, 8).mapToObj(cluster::logIn).toList();
+            Position chest = Town.CHESTS.getFirst();
+            cluster.saveEdit(players.getFirst(), Town.installChest(chest, 100, 0));
+            assertThat(cluster.servers.sumMetric("worker_retries_total")).isZero();
+
+            players.stream()
+                    .flatMap(player -> Collections.nCopies(10, player).stream())
+                    .map(player -> player.getSdk().submitAsync(Actions.exchangeItems(chest, null, createStone(1))))
+                    .toList()
+                    .forEach(cluster::waitUntilSaved);
+
+            assertThat(cluster.servers.sumMetric("worker_retries_total")).isPositive();
+            assertThat(cluster.countItems(players.getFirst(), chest)).isEqualTo(20);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    @Test
+    void stoppingWorkerHandsOverItsLeasesWithoutExpiryOrStall() {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = buildTown(cluster);
+            ClusterNode owner = cluster.servers.getNode(cluster.findOwner(Town.MACHINE_CHESTS.getFirst()));
+
+            owner.stopProcess();
+            for (int count = 0; count < 100; count++) {
+                assertThat(cluster.measureDuration(() -> cluster.saveEdit(player, Town.changeAllChunks())))
+                        .isLessThan(MAX_HEALTHY_LATENCY);
+            }
+
+            assertThat(owner.getMachine().isRunning()).isFalse();
+            cluster.runMillis(3000);
+            assertThat(cluster.servers.sumMetric("lock_expired_sessions_total")).isZero();
+            owner.ensureRunning();
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    /** Installs a conveyor whose worker leases all four chunks in every step. */
+    private static PlayerClient buildTown(TestCluster cluster) {
+        PlayerClient player = cluster.logIn(1);
+        Town.MACHINE_CHESTS.forEach(position -> cluster.saveEdit(player, Town.installChest(position, 0, 2)));
+        cluster.saveEdit(player, Town.installConveyor("ring", Town.MACHINE_CHESTS, true, 4));
+        cluster.runMillis(1000);
+        return player;
+    }
+}
