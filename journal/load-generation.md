@@ -37,3 +37,10 @@ withdrawals, 90% of one group's were rejected. Scarce containers are now opened 
 any class was rejected by a rule. 60% of the edits failed, with all three chunk stores at 0.92-0.97 cores. Twelve shards
 used 5.2 cores, with a generator lag of 0.6 ms at p50 and 46 ms at p99, so the run was invalid as a measurement. The
 evidence took 268 MB.
+
+## Final views must wait for the repair
+
+On a machine at load average 125, `all-fields.yaml` reported a convergence violation. The shard had given up on its
+pending edits and recorded its views at 138 s, but storage was repaired only at 162 s, so edits could still land
+afterwards. Shards now start their timeout only once the coordinator reports every fault repaired, and a shard that
+still has pending edits makes the run invalid. A second run with an equally long outage held all invariants.

@@ -97,7 +97,12 @@ public final class BotShard {
         Duration initialCpuTime = getCpuTime();
         sleepUntil(startUnixMillis + (long) (durationSeconds * 1e3));
         double cpuCores = getCpuTime().minus(initialCpuTime).toMillis() / 1e3 / durationSeconds;
-        Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), DRAIN_TIMEOUT);
+        control.awaitRepair();
+        if (!Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), DRAIN_TIMEOUT)) {
+            loop.execute(() -> fleet.getRecorder()
+                    .recordError("players were offline or had pending edits or incomplete views at the end: timeout_s="
+                            + DRAIN_TIMEOUT.toSeconds()));
+        }
         control.awaitDrain();
         double clockDriftRatio = (double) (control.measureClockOffsetNanos() - clockOffsetNanos)
                 / (System.nanoTime() - offsetMeasurementNanos);

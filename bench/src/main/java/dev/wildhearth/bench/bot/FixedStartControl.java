@@ -26,6 +26,10 @@ public record FixedStartControl(ShardCredentials credentials, Optional<Instant> 
         return startTime.orElseGet(() -> Instant.now().plusSeconds(1)).toEpochMilli();
     }
 
+    /** Returns at once, since no coordinator injects faults. */
+    @Override
+    public void awaitRepair() {}
+
     @Override
     public void awaitDrain() {
         ReferenceClock.sleepFor(SampleRecorder.EDIT_TIMEOUT);

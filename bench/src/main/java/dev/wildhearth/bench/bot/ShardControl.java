@@ -13,6 +13,9 @@ public interface ShardControl {
     /** Reports that the shard has logged in, and returns the start of the first phase. */
     long awaitStartUnixMillis();
 
+    /** Returns when every node that a fault stopped serves again, so that pending edits can be resolved. */
+    void awaitRepair();
+
     /** Reports that the shard has no pending edit, and returns when no shard has. */
     void awaitDrain();
 }

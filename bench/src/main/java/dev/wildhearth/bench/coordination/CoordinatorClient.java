@@ -92,6 +92,11 @@ public final class CoordinatorClient implements ShardControl, AutoCloseable {
     }
 
     @Override
+    public void awaitRepair() {
+        sendRequest(createRequest("repair"), String.class);
+    }
+
+    @Override
     public void awaitDrain() {
         reportStage(ShardProgress.Stage.DRAINED);
     }

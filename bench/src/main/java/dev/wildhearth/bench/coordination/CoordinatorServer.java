@@ -52,6 +52,7 @@ public final class CoordinatorServer implements AutoCloseable {
     private final CoordinatorAccess access;
 
     private volatile boolean isWorldReady;
+    private volatile boolean isRepaired;
 
     /** Starts listening on {@code address}, and writes {@code accessFile}, which only its owner can read. */
     public CoordinatorServer(
@@ -83,6 +84,11 @@ public final class CoordinatorServer implements AutoCloseable {
     /** Lets shards fetch their tokens, and so log in. */
     public void admitShards() {
         isWorldReady = true;
+    }
+
+    /** Reports that all faults are repaired, which starts the shards' timeout for their pending edits. */
+    public void reportRepair() {
+        isRepaired = true;
     }
 
     public ShardProgress getProgress() {
@@ -119,6 +125,8 @@ public final class CoordinatorServer implements AutoCloseable {
                 sendReply(exchange, HTTP_UNAUTHORIZED, "the secret belongs to another run");
             } else if (request.equals("GET /v1/time")) {
                 sendReply(exchange, HTTP_OK, ReferenceClock.getUnixNanos());
+            } else if (request.equals("GET /v1/repair")) {
+                sendReply(exchange, isRepaired ? HTTP_OK : HTTP_ACCEPTED, "");
             } else if (request.equals("GET /v1/definition")) {
                 sendReply(exchange, HTTP_OK, definition);
             } else if (shardRequest.matches() && Integer.parseInt(shardRequest.group(2)) < definition.shardCount()) {

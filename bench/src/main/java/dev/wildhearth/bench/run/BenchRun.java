@@ -172,6 +172,7 @@ public final class BenchRun {
                         start.sleepUntil(0);
                         script.accept(sessions);
                     })));
+            coordinator.reportRepair();
             awaitResults(coordinator.getProgress(), shards);
         } finally {
             Files.deleteIfExists(options.output().getAccessFile());
