@@ -43,23 +43,21 @@ final class ActionTask extends PlayerTask {
         if (request.isRedirected() || isInHotArea) {
             return false;
         }
-        Services services = session.services;
         ResourceSet resources = getResources();
         for (int index = 0;
                 index < resources.size() && resources.getResourceId(index).isChunk();
                 index++) {
-            AreaId area = AreaId.ofChunk(resources.getResourceId(index));
-            if (services.placement().isHot(area)
-                    && !services.placement()
-                            .findOwner(area)
-                            .orElse(services.nodeId())
-                            .equals(services.nodeId())) {
-                services.metrics().redirects.increment();
-                sendReply(new PlayerReply.Redirect(request.requestId(), resources.getResourceId(index)));
+            ResourceId chunkId = resources.getResourceId(index);
+            if (session.services.placement().isHot(AreaId.ofChunk(chunkId)) && tryRedirectToOwnerOf(chunkId)) {
                 return true;
             }
         }
         return false;
+    }
+
+    @Override
+    boolean tryRedirectToOwner() {
+        return !request.isRedirected() && tryRedirectToOwnerOf(request.anchorChunk());
     }
 
     @Override
@@ -114,6 +112,19 @@ final class ActionTask extends PlayerTask {
 
     private PreparedEdit prepareEmptyEdit() {
         return session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
+    }
+
+    private boolean tryRedirectToOwnerOf(ResourceId chunkId) {
+        Services services = session.services;
+        if (services.placement()
+                .findOwner(AreaId.ofChunk(chunkId))
+                .orElse(services.nodeId())
+                .equals(services.nodeId())) {
+            return false;
+        }
+        services.metrics().redirects.increment();
+        sendReply(new PlayerReply.Redirect(request.requestId(), chunkId));
+        return true;
     }
 
     private PreparedEdit getEdit() {

@@ -47,11 +47,19 @@ final class PlayerQueues {
         }
     }
 
-    /** Starts the player's next request, now that the first has left the scheduler. */
+    /**
+     * Starts the player's next request, now that the first has left the scheduler. A backlog for an area that has moved
+     * goes back to the gateway, since each of its edits would take a lease from the new owner.
+     */
     void advanceQueue(long playerId) {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
         queue.removeFirst();
         queuedCount--;
+        if (!queue.isEmpty() && queue.getFirst().tryRedirectToOwner()) {
+            queue.stream().skip(1).forEach(PlayerTask::onAborted);
+            queuedCount -= queue.size();
+            queue.clear();
+        }
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
         } else {

@@ -37,6 +37,11 @@ abstract class PlayerTask extends PendingEdit {
         return Priority.PLAYER;
     }
 
+    /** Returns the request to the gateway if another worker owns its area, and reports whether it did. */
+    boolean tryRedirectToOwner() {
+        return false;
+    }
+
     @Override
     void onUnscheduled() {
         session.players.advanceQueue(getPlayerId());

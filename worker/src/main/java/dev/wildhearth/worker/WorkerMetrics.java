@@ -44,7 +44,7 @@ final class WorkerMetrics {
         this.metrics = metrics;
         ticks = metrics.getCounter("worker_ticks_total", "Ticks run");
         retries = metrics.getCounter("worker_retries_total", "Requests answered with a retry");
-        redirects = metrics.getCounter("worker_redirects_total", "Edits redirected to the owner of a hot area");
+        redirects = metrics.getCounter("worker_redirects_total", "Edits redirected to the owner of an area");
         leaseGrants = metrics.getCounter("worker_lease_grants_total", "Leases received");
         staleReads =
                 metrics.getCounter("worker_stale_reads_total", "Reads repeated because they preceded the last write");

@@ -106,7 +106,9 @@ public final class RequestQueue {
             int transmission = request.transmissionCount++ & ((1 << PendingRequest.TRANSMISSION_BITS) - 1);
             request.currentRequestId = (request.key << PendingRequest.TRANSMISSION_BITS) | transmission;
             target.send(request.createRequest(
-                    request.currentRequestId, request.anchorChunk, request.isRedirected || !router.allowsRedirects()));
+                    request.currentRequestId,
+                    request.anchorChunk,
+                    request.isRedirected || !router.allowsRedirect(request.anchorChunk)));
         }
     }
 

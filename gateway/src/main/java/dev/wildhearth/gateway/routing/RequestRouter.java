@@ -50,6 +50,7 @@ public final class RequestRouter {
     private final Long2ObjectMap<PendingRequest> requestsByKey = new Long2ObjectOpenHashMap<>(4096);
     private final Metrics.Counter resendCounter;
     private long lastRequestKey;
+    private boolean hasSuspendedWorker;
 
     public RequestRouter(NodeContext context, PlacementView placement, RoutingMode mode, Duration batchInterval) {
         this.mode = mode;
@@ -72,8 +73,13 @@ public final class RequestRouter {
         return context;
     }
 
-    boolean allowsRedirects() {
-        return mode == RoutingMode.PLACEMENT;
+    /** A substitute, like a worker that was drawn at random, must not return a request to the area's owner. */
+    boolean allowsRedirect(ResourceId chunkId) {
+        return mode == RoutingMode.PLACEMENT
+                && !(hasSuspendedWorker
+                        && findOwner(chunkId)
+                                .filter(ownerId -> getLink(ownerId).suspendedCheckCount > 0)
+                                .isPresent());
     }
 
     void removeQueue(RequestQueue queue) {
@@ -178,5 +184,6 @@ public final class RequestRouter {
                 resetLink(link);
             }
         });
+        hasSuspendedWorker = links.values().stream().anyMatch(link -> link.suspendedCheckCount > 0);
     }
 }
