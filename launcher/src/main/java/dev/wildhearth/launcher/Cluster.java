@@ -1,5 +1,7 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -28,6 +30,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +40,7 @@ import org.slf4j.LoggerFactory;
 /** Controls the nodes of a cluster directory on this machine, and observes all of them. Thread-safe and blocking. */
 public final class Cluster implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
+    private static final int LOG_STATUS_TIMEOUT_SECONDS = 10;
 
     private final ClusterDirectory directory;
     private final boolean isTemporary;
@@ -46,6 +50,9 @@ public final class Cluster implements Closeable {
     private @Nullable Supplier<OperationsClient> operationsClients;
     private @Nullable NodeRuntime adminRuntime;
     private @Nullable FaultController faults;
+
+    /** Used only on the administrator's event loop. */
+    private @Nullable LogAdminClient logClient;
 
     /** Opens a cluster whose nodes outlive this process. */
     public Cluster(ClusterDirectory directory) {
@@ -193,6 +200,20 @@ public final class Cluster implements Closeable {
                 .findNode(nodeId)
                 .filter(node -> !isDown(node))
                 .flatMap(node -> getOperationsClient().scrapeMetrics(node).join());
+    }
+
+    /** Returns empty if no commit log leader answers in time. */
+    public Optional<LogStatus> fetchLogStatus() {
+        var status = new CompletableFuture<Optional<LogStatus>>();
+        NodeContext context = getAdminContext();
+        context.loop().execute(() -> {
+            if (logClient == null) {
+                logClient = new LogAdminClient(context);
+            }
+            logClient.fetchStatus(result -> status.complete(Optional.of(result)));
+        });
+        return status.completeOnTimeout(Optional.empty(), LOG_STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+                .join();
     }
 
     /** Returns a context with the administrator's credential. Its objects must be used on its event loop. */

@@ -14,13 +14,11 @@ import dev.wildhearth.bench.scenario.Fault;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.checker.format.FaultTimeline;
-import dev.wildhearth.cluster.log.LogAdminClient;
-import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Polling;
-import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
@@ -33,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Gatherers;
 
 /** Injects faults at their times, reverts them and times the repair of lost data. */
@@ -131,18 +128,9 @@ public final class FaultRunner implements TargetSelector.ClusterView {
 
     @Override
     public List<List<NodeId>> fetchStoresByPartition() {
-        var status = new CompletableFuture<LogStatus>();
-        NodeContext context = cluster.getAdminContext();
-        context.loop().execute(() -> {
-            var client = new LogAdminClient(context);
-            client.fetchStatus(result -> {
-                client.close();
-                status.complete(result);
-            });
-        });
-        return status
-                .orTimeout(LEADER_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
-                .join()
+        return cluster
+                .fetchLogStatus()
+                .orElseThrow(() -> new ClusterException("no leader: role=" + Role.COMMITLOG))
                 .partitionMap()
                 .assignments()
                 .stream()

@@ -3,7 +3,6 @@ package dev.wildhearth.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.NodeListEditor;
 import dev.wildhearth.launcher.Polling;
@@ -13,8 +12,6 @@ import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -26,8 +23,6 @@ import picocli.CommandLine.Option;
         description =
                 "Unlists a node, waits until the cluster no longer needs it, and stops it if it runs on this machine.")
 final class RemoveCommand implements Runnable {
-    private static final int STATUS_TIMEOUT_SECONDS = 10;
-
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
 
@@ -68,12 +63,10 @@ final class RemoveCommand implements Runnable {
     private static BooleanSupplier createDrainCheck(Cluster cluster, NodeId nodeId) {
         return switch (nodeId.role()) {
             case LOCK, COMMITLOG -> () -> hasListedMembers(cluster, nodeId.role());
-            case CHUNKSTORE -> {
-                LogAdminClient log = cluster.getAdminRuntime()
-                        .submitTask(() -> new LogAdminClient(cluster.getAdminContext()))
-                        .join();
-                yield () -> isStoreDrained(cluster, log, nodeId);
-            }
+            case CHUNKSTORE ->
+                () -> cluster.fetchLogStatus()
+                        .filter(status -> status.isDrained(nodeId))
+                        .isPresent();
             case WORKER, GATEWAY, ADMIN -> () -> true;
         };
     }
@@ -87,17 +80,5 @@ final class RemoveCommand implements Runnable {
                                 && metrics.getSum("wildhearth_raft_membership_mismatch") == 0
                                 && metrics.getSum("wildhearth_raft_recovering") == 0)
                         .isPresent());
-    }
-
-    private static boolean isStoreDrained(Cluster cluster, LogAdminClient log, NodeId storeId) {
-        var isDrained = new CompletableFuture<Boolean>();
-        cluster.getAdminContext()
-                .loop()
-                .execute(() -> log.fetchStatus(status -> isDrained.complete(status.isFullyReplicated()
-                        && status.stores().stream()
-                                .noneMatch(store -> store.nodeId().equals(storeId) && store.copyCount() > 0))));
-        return isDrained
-                .completeOnTimeout(false, STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .join();
     }
 }

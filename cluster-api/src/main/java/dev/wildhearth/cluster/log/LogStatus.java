@@ -27,6 +27,12 @@ public record LogStatus(
      */
     public record Store(NodeId nodeId, boolean isLive, int copyCount, int completeCopyCount, long flushedPosition) {}
 
+    /** Returns whether all partitions have their copies, and none of them is on {@code storeId}. */
+    public boolean isDrained(NodeId storeId) {
+        return isFullyReplicated()
+                && stores.stream().noneMatch(store -> store.nodeId().equals(storeId) && store.copyCount() > 0);
+    }
+
     public boolean isFullyReplicated() {
         return underReplicatedPartitionCount == 0;
     }
