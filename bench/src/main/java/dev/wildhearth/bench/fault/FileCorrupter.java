@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -35,7 +36,12 @@ final class FileCorrupter {
                         && STATE_FILE
                                 .matcher(dataDirectory.relativize(path).toString())
                                 .matches())) {
-            List<Path> files = paths.sorted().toList();
+            // Most table files hold only generated terrain, so the choice is among the newest files of each kind.
+            var filesByKind = new TreeMap<String, Path>();
+            paths.sorted()
+                    .forEach(path ->
+                            filesByKind.put(path.getFileName().toString().replaceAll("\\d", ""), path));
+            List<Path> files = List.copyOf(filesByKind.values());
             if (files.isEmpty()) {
                 log.addUnsupported("faults: disk_corruption found no stored state: directory=" + dataDirectory);
                 return;
