@@ -46,7 +46,11 @@ public final class Gateway implements Server {
                 new Authenticator(loop, tokenVerifier),
                 new RecentLogins(loop),
                 new RequestRouter(
-                        context, placement, settings.routing(), Duration.ofMillis(settings.batchIntervalMillis())),
+                        context,
+                        placement,
+                        settings.routing(),
+                        Duration.ofMillis(settings.batchIntervalMillis()),
+                        this::disconnectForIsolation),
                 new ViewService(context, settings.views(), world, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
                 new FlushScheduler(loop, Duration.ofMillis(settings.views().flushDelayMillis())),
@@ -85,6 +89,13 @@ public final class Gateway implements Server {
         stopCallbacks.add(onStopped);
         List.copyOf(sessions).forEach(Gateway::disconnectForStop);
         completeStopIfIdle();
+    }
+
+    /** A client cannot detect a partition behind its gateway, which still answers pings. */
+    private void disconnectForIsolation() {
+        List.copyOf(sessions)
+                .forEach(session ->
+                        session.disconnect(RefusalException.createUnavailable("the gateway reaches no worker")));
     }
 
     private void removeSession(PlayerSession session) {

@@ -36,6 +36,47 @@ class WorkerAvailabilityTest {
     /** The transport's keepalive timeout plus one session term. */
     private static final Duration MAX_TAKEOVER_TIME = Duration.ofSeconds(8);
 
+    @Test
+    void playersLeaveGatewayThatReachesNoWorker() {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            Fault partition = cluster.links.blockBothWays(
+                    List.of(new NodeId(Role.GATEWAY, 0)), cluster.servers.getNodeIds(Role.WORKER));
+
+            assertThat(cluster.measureDuration(() -> cluster.saveEdit(player, Town.changeAllChunks())))
+                    .isLessThan(MAX_TAKEOVER_TIME.multipliedBy(2));
+
+            partition.reversal().run();
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    @Test
+    void backlogFollowsItsAreaToNewOwner() {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            NodeId owner = TestCluster.getWorkerId(0);
+            Action edit = cluster.routeToWorker(owner.index(), Town.changeAllChunks());
+            var position = cluster.findOwnedPosition(owner).orElseThrow();
+            cluster.getWorker(0).crashProcess();
+            cluster.waitUntil(() -> !owner.equals(cluster.findOwner(position)));
+            Fault slowReads = cluster.links.blockOneWay(
+                    List.of(cluster.findOwner(position)), cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            var results = Collections.nCopies(10, edit).stream()
+                    .map(action -> cluster.startEdit(player, action))
+                    .toList();
+
+            cluster.getWorker(0).ensureRunning();
+            cluster.waitUntil(() -> owner.equals(cluster.findOwner(position)));
+            slowReads.reversal().run();
+
+            results.forEach(cluster::waitUntilSaved);
+            assertThat(cluster.getWorker(0).getMachine().getMetrics().getValue("worker_edits_total"))
+                    .isEqualTo(results.size() - 1L);
+            cluster.assertInvariantsHold();
+        }
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"COMMITLOG", "CHUNKSTORE", "GATEWAY"})
     void areasOfPartitionedWorkerBecomeAndStayAvailable(Role unreachableRole) {

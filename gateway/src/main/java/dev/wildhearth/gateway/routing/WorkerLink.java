@@ -27,6 +27,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private List<PlayerRequest> batch = new ArrayList<>();
     private @Nullable Connection<EditProtocol.Requests> connection;
     private boolean isLive = true;
+    private boolean isReachable = true;
     private boolean isReconnectDelayed;
     private int unansweredCount;
     private boolean hasSentSinceCheck;
@@ -42,6 +43,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     boolean isLive() {
         return isLive;
+    }
+
+    /** Returns false from the loss of a connection until the next reply. */
+    boolean isReachable() {
+        return isReachable;
     }
 
     void send(PlayerRequest request) {
@@ -85,6 +91,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             connection.close();
             connection = null;
         }
+        isReachable = false;
         batch.clear();
         hasAnswered = false;
         unansweredCount = 0;
@@ -99,6 +106,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     @Override
     public void onMessage(EditProtocol.Replies message) {
         hasAnswered = true;
+        isReachable = true;
         unansweredCount -= message.replies().size();
         for (PlayerReply reply : message.replies()) {
             hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);
