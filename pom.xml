@@ -22,6 +22,7 @@
     <module>checker</module>
     <module>evidence</module>
     <module>launcher</module>
+    <module>backup</module>
     <module>lock</module>
     <module>commitlog</module>
     <module>chunkstore</module>

@@ -36,6 +36,11 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-backup</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-lock</artifactId>
       <version>${project.version}</version>
     </dependency>
@@ -75,6 +80,14 @@
     <dependency>
       <groupId>com.tngtech.archunit</groupId>
       <artifactId>archunit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <!-- Builds the example before the tests that install its jar, without adding it to the class path. -->
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-player-shop</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
       <scope>test</scope>
     </dependency>
   </dependencies>
@@ -132,6 +145,11 @@
         <!-- Runs the *IT tests, which start nodes as separate processes. -->
         <artifactId>maven-failsafe-plugin</artifactId>
         <version>3.5.6</version>
+        <configuration>
+          <systemPropertyVariables>
+            <playerShop.jar>${project.basedir}/../examples/player-shop/target/wildhearth-player-shop-${project.version}.jar</playerShop.jar>
+          </systemPropertyVariables>
+        </configuration>
         <executions>
           <execution>
             <goals>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-cluster-api</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

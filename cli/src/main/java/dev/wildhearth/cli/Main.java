@@ -1,11 +1,14 @@
 package dev.wildhearth.cli;
 
+import dev.wildhearth.cli.backup.BackupCommand;
 import dev.wildhearth.cli.bench.BenchCommand;
 import dev.wildhearth.cli.bench.BotsCommand;
 import dev.wildhearth.cli.bench.DemoCommand;
 import dev.wildhearth.cli.bench.VerifyCommand;
 import dev.wildhearth.cli.cluster.ClusterCommand;
 import dev.wildhearth.cli.compare.CompareCommand;
+import dev.wildhearth.cli.inspect.AuditCommand;
+import dev.wildhearth.cli.inspect.InspectCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
@@ -39,6 +42,9 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             ConsoleCommand.class,
             WorldCommand.class,
+            BackupCommand.class,
+            AuditCommand.class,
+            InspectCommand.class,
             KeysCommand.class,
             TokenCommand.class,
             SimulateCommand.class,

@@ -77,13 +77,12 @@ public final class StoreAdminClient {
      */
     public CompletableFuture<Long> readAuditTrail(
             NodeId store, int partition, AuditQuery query, Consumer<AuditRecord> consumer) {
-        return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class)
-                .thenCompose(page -> {
-                    page.records().forEach(consumer);
-                    return page.nextQuery()
-                            .map(nextQuery -> readAuditTrail(store, partition, nextQuery, consumer))
-                            .orElseGet(() -> CompletableFuture.completedFuture(page.trimmedPosition()));
-                });
+        return readAuditPage(store, partition, query).thenCompose(page -> {
+            page.records().forEach(consumer);
+            return page.nextQuery()
+                    .map(nextQuery -> readAuditTrail(store, partition, nextQuery, consumer))
+                    .orElseGet(() -> CompletableFuture.completedFuture(page.trimmedPosition()));
+        });
     }
 
     /**
@@ -110,6 +109,33 @@ public final class StoreAdminClient {
                             ? CompletableFuture.completedFuture(progress)
                             : runAfter(POLL_INTERVAL, () -> generateWorld(plan, progressConsumer));
                 });
+    }
+
+    /** Reads one page of {@link #exportPartition}. The next page may come from another copy. */
+    public CompletableFuture<ExportPage> exportPage(NodeId store, int partition, long markerPosition, long startKey) {
+        return sendRequest(
+                store, new StoreAdminProtocol.ExportResources(partition, markerPosition, startKey), ExportPage.class);
+    }
+
+    /** Reads one page of {@link #readAuditTrail}. The next page may come from another copy. */
+    public CompletableFuture<AuditPage> readAuditPage(NodeId store, int partition, AuditQuery query) {
+        return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class);
+    }
+
+    /** Counts the items of one copy at a marker. */
+    public CompletableFuture<ItemCounter> countPartition(NodeId store, int partition, long markerPosition) {
+        return countItems(store, partition, markerPosition, 0, new ItemCounter());
+    }
+
+    /** Restarts a marker's idle timeout on every reachable copy. */
+    public void renewMarker(long markerPosition) {
+        context.loop().execute(() -> {
+            for (int partition = 0; partition < world.partitionCount(); partition++) {
+                for (NodeId store : partitionView.getServingStores(partition)) {
+                    var _ = exportPage(store, partition, markerPosition, Long.MAX_VALUE);
+                }
+            }
+        });
     }
 
     /** Disconnects and abandons all operations. */
@@ -157,8 +183,7 @@ public final class StoreAdminClient {
 
     private CompletableFuture<Void> exportResources(
             NodeId store, int partition, long markerPosition, long startKey, Consumer<ResourceImage> consumer) {
-        var request = new StoreAdminProtocol.ExportResources(partition, markerPosition, startKey);
-        return sendRequest(store, request, ExportPage.class).thenCompose(page -> {
+        return exportPage(store, partition, markerPosition, startKey).thenCompose(page -> {
             page.images().forEach(consumer);
             return page.nextKey()
                     .map(nextKey -> exportResources(store, partition, markerPosition, nextKey, consumer))

@@ -2,8 +2,11 @@ package dev.wildhearth.runtime.disk;
 
 import static java.util.Objects.requireNonNull;
 
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -28,15 +31,18 @@ public final class DurableFiles {
 
     /** Atomically creates or replaces {@code file}, which only its owner may read. */
     public static void replaceFile(Path file, String contents) {
-        replaceFile(file, contents.getBytes(StandardCharsets.UTF_8));
+        replaceFile(file, new ByteArrayInputStream(contents.getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static void replaceFile(Path file, byte[] contents) {
+    private static void replaceFile(Path file, InputStream contents) {
         Path directory = getParent(file);
         createDirectories(directory);
         try {
             Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
-            Files.write(temporaryFile, contents, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+            try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
+                contents.transferTo(Channels.newOutputStream(channel));
+                channel.force(true);
+            }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             syncDirectory(directory);
         } catch (IOException e) {
@@ -44,22 +50,22 @@ public final class DurableFiles {
         }
     }
 
-    /** Atomically copies a small file. */
+    /** Atomically copies a file. */
     public static void copyFile(Path source, Path target) {
-        try {
-            replaceFile(target, Files.readAllBytes(source));
+        try (InputStream contents = Files.newInputStream(source)) {
+            replaceFile(target, contents);
         } catch (IOException e) {
             throw createFailure("read", source, e);
         }
     }
 
-    /** Moves a flat directory of small files: atomically where a rename is possible, and otherwise by copying. */
+    /** Moves a directory: atomically where a rename is possible, and otherwise by copying each entry atomically. */
     public static void moveDirectory(Path source, Path target) {
         createDirectories(getParent(target));
         try {
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
         } catch (IOException _) {
-            listDirectory(source).forEach(file -> copyFile(file, target.resolve(file.getFileName())));
+            listDirectory(source).forEach(entry -> copyEntry(entry, target.resolve(entry.getFileName())));
             deleteRecursively(source);
         }
         try {
@@ -67,6 +73,28 @@ public final class DurableFiles {
             syncDirectory(getParent(source));
         } catch (IOException e) {
             throw createFailure("move", source, e);
+        }
+    }
+
+    /** An existing {@code target} directory is the complete copy that an interrupted move has left. */
+    private static void copyEntry(Path source, Path target) {
+        if (!Files.isDirectory(source)) {
+            copyFile(source, target);
+        } else if (!Files.exists(target)) {
+            Path temporaryDirectory = target.resolveSibling("." + target.getFileName() + ".tmp");
+            createDirectories(temporaryDirectory);
+            listDirectory(source).forEach(entry -> copyEntry(entry, temporaryDirectory.resolve(entry.getFileName())));
+            renameDirectory(temporaryDirectory, target);
+        }
+    }
+
+    /** Atomically renames a directory within one file system. It fails if {@code target} has any entry. */
+    public static void renameDirectory(Path source, Path target) {
+        try {
+            Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
+            syncDirectory(getParent(target));
+        } catch (IOException e) {
+            throw createFailure("rename", source, e);
         }
     }
 

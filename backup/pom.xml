@@ -1,0 +1,27 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>dev.wildhearth</groupId>
+    <artifactId>wildhearth-parent</artifactId>
+    <version>0.1.0</version>
+  </parent>
+  <artifactId>wildhearth-backup</artifactId>
+  <description>Live backup, offline verification and restore of a world</description>
+  <dependencies>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-chunkstore</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-launcher</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,55 @@
+package dev.wildhearth.backup;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MapperFeature;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.json.JsonMapper;
+import dev.wildhearth.cluster.store.Census;
+import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * Describes a backup.
+ *
+ * @param createdAt the time of the marker, in ISO 8601 form
+ * @param census the stores' own count at the marker, which is not derived from the backup's files
+ */
+public record Manifest(int formatVersion, String createdAt, WorldSettings world, Census census) {
+    static final String FILE_NAME = "manifest.json";
+    static final int FORMAT_VERSION = 1;
+
+    /** Writes record components only, and no derived property. */
+    private static final ObjectMapper MAPPER = JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .enable(MapperFeature.REQUIRE_SETTERS_FOR_GETTERS)
+            .build();
+
+    static Manifest readFrom(Path directory) throws IOException {
+        JsonNode document = MAPPER.readTree(Files.readString(directory.resolve(FILE_NAME)));
+        int version = document.path("format_version").asInt();
+        if (version != FORMAT_VERSION) {
+            throw new BackupException("unsupported backup format: format_version=%d supported_version=%d"
+                    .formatted(version, FORMAT_VERSION));
+        }
+        return MAPPER.treeToValue(document, Manifest.class);
+    }
+
+    void writeTo(Path directory) throws IOException {
+        DurableFiles.replaceFile(
+                directory.resolve(FILE_NAME),
+                MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this) + "\n");
+    }
+
+    void verifyCensus(ItemCounter counter) throws BackupException {
+        Census actual = counter.toCensus(census.position());
+        if (!actual.equals(census)) {
+            throw new BackupException(
+                    "census differs from the manifest: expected=%s actual=%s".formatted(census, actual));
+        }
+    }
+}

@@ -1,0 +1,16 @@
+package dev.wildhearth.backup;
+
+import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.world.WorldSettings;
+
+/** A world at one log position. All methods may block. */
+public interface WorldSnapshot {
+    WorldSettings world();
+
+    long position();
+
+    StoreAdminProtocol.ExportPage exportPage(int partition, long startKey);
+
+    ItemCounter.Subtotal countItems(int partition);
+}

@@ -1,0 +1,149 @@
+package dev.wildhearth.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class BackupTest {
+    private static final WorldSettings WORLD = new WorldSettings(7, 1, 64, 4, 2, 99);
+    private static final ProgressListener NO_PROGRESS = (_, _, _) -> {};
+
+    @TempDir
+    private Path root;
+
+    private Path backupDirectory;
+    private ClusterDirectory source;
+    private ClusterDirectory target;
+    private ClusterConfig config;
+
+    @BeforeEach
+    void writeBackup() throws Exception {
+        backupDirectory = root.resolve("backup");
+        source = new ClusterDirectory(root.resolve("source"));
+        target = new ClusterDirectory(root.resolve("target"));
+        config = new ClusterSpec(3, 5, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile());
+        source.saveConfig(config);
+        DurableFiles.replaceFile(source.root().resolve("plugins/rules.jar"), "rules");
+        new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, NO_PROGRESS)
+                .writeBackup(backupDirectory);
+    }
+
+    @Test
+    void detectsDamageToAnyFile() throws IOException {
+        List<Path> files;
+        try (Stream<Path> paths = Files.walk(backupDirectory)) {
+            files = paths.filter(Files::isRegularFile).toList();
+        }
+        assertThat(files).hasSize(8);
+        for (Path file : files) {
+            byte[] original = Files.readAllBytes(file);
+            byte[] modified = original.clone();
+            modified[modified.length / 2] ^= 1;
+            for (byte[] damaged : List.of(modified, Arrays.copyOf(original, original.length / 2))) {
+                Files.write(file, damaged);
+                assertThatThrownBy(this::verifyBackup, "file=%s", file).isInstanceOf(IOException.class);
+            }
+            Files.delete(file);
+            assertThatThrownBy(this::verifyBackup, "file=%s", file).isInstanceOf(IOException.class);
+            Files.write(file, original);
+        }
+        verifyBackup();
+        assertThat(Backup.open(backupDirectory).getManifest().census().totalsByType())
+                .isEqualTo(Map.of(1, 100L));
+    }
+
+    @Test
+    void refusesUnknownFormatVersion() throws IOException {
+        Manifest manifest = Manifest.readFrom(backupDirectory);
+        replaceManifest(new Manifest(2, manifest.createdAt(), WORLD, manifest.census()));
+
+        assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=2");
+    }
+
+    @Test
+    void leavesBackupIncompleteIfExportAndCensusDiffer() {
+        var writer = new BackupWriter(new InMemorySnapshot(WORLD, 10, 19, 20), source, 1 << 20, NO_PROGRESS);
+
+        assertThatThrownBy(() -> writer.writeBackup(root.resolve("second"))).hasMessageContaining("census differs");
+        assertThatThrownBy(() -> Backup.open(root.resolve("second"))).hasMessageContaining("not a complete backup");
+    }
+
+    @Test
+    void givesEachRestoreItsOwnInstanceId() throws IOException {
+        WorldSettings first = restoreCluster(config);
+        DurableFiles.deleteRecursively(target.root());
+        WorldSettings second = restoreCluster(config);
+
+        assertThat(first).isEqualTo(new WorldSettings(7, 1, 64, 4, 3, first.instanceId()));
+        assertThat(List.of(WORLD.instanceId(), first.instanceId(), second.instanceId()))
+                .doesNotHaveDuplicates();
+        assertThat(target.root().resolve("plugins/rules.jar")).hasContent("rules");
+    }
+
+    @Test
+    void leavesNothingIfRestoredCensusDiffers() throws IOException {
+        replaceManifest(new Manifest(1, Instant.EPOCH.toString(), WORLD, new ItemCounter().toCensus(10)));
+
+        assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("census differs");
+        assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root());
+    }
+
+    @Test
+    void replacesOnlyStagingDirectoryOfInterruptedRestore() throws IOException {
+        DurableFiles.replaceFile(root.resolve("target.restoring/cluster/keys/ca.crt"), "partial");
+        assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("holds other files");
+        assertThat(root.resolve("target.restoring/cluster/keys/ca.crt")).exists();
+
+        DurableFiles.replaceFile(root.resolve("target.restoring/restore.lock"), "1");
+        restoreCluster(config);
+
+        assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root(), target.root());
+    }
+
+    @Test
+    void refusesOtherWorldSettingsAndExistingDirectory() throws IOException {
+        assertThatThrownBy(() -> restoreCluster(config.withField("world.seed", "8")))
+                .hasMessageContaining("seed=8");
+
+        Files.createDirectory(target.root());
+        assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("does not exist");
+    }
+
+    private void replaceManifest(Manifest manifest) throws IOException {
+        manifest.writeTo(backupDirectory);
+        ChecksumList.computeFor(
+                        backupDirectory,
+                        List.copyOf(ChecksumList.readFrom(backupDirectory)
+                                .digestsByFileName()
+                                .keySet()))
+                .writeFile();
+    }
+
+    private void verifyBackup() throws IOException {
+        Backup.open(backupDirectory).verifyContents(NO_PROGRESS);
+    }
+
+    private WorldSettings restoreCluster(ClusterConfig newConfig) throws IOException {
+        return new Restorer(
+                        Backup.open(backupDirectory),
+                        (_, _, _) -> assertThat(target.root()).doesNotExist())
+                .restoreCluster(target, newConfig);
+    }
+}

@@ -1,0 +1,91 @@
+package dev.wildhearth.cli.inspect;
+
+import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.ChunkRectangle;
+import dev.wildhearth.launcher.AdminSession;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.world.ResourceId;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Searches the audit trail of a running cluster. */
+@Command(name = "audit", description = "Lists who changed what, by player, area and time.")
+public final class AuditCommand implements Callable<Integer> {
+    @Mixin
+    private final DirectoryOption directoryOption = new DirectoryOption();
+
+    @Option(
+            names = "--player",
+            paramLabel = "ID",
+            converter = Arguments.PlayerId.class,
+            description = "Selects this player's edits, and all changes to the player's record.")
+    private @Nullable ResourceId player;
+
+    @Option(
+            names = "--area",
+            paramLabel = "X,Z,WIDTH,DEPTH",
+            converter = Arguments.Rectangle.class,
+            description = "Selects changes to a rectangle of chunks.")
+    private @Nullable ChunkRectangle area;
+
+    @Option(
+            names = "--since",
+            paramLabel = "TIME",
+            converter = Arguments.Time.class,
+            description = "The inclusive start: a time such as 2027-01-31T18:00:00Z, or an age such as 2h.")
+    private Instant startTime = Instant.EPOCH;
+
+    @Option(
+            names = "--until",
+            paramLabel = "TIME",
+            converter = Arguments.Time.class,
+            description = "The exclusive end.")
+    private @Nullable Instant endTime;
+
+    @Option(
+            names = "--limit",
+            paramLabel = "N",
+            converter = Arguments.Limit.class,
+            description = "Prints the newest N matches.")
+    private int limit = 1000;
+
+    @Mixin
+    private final FormatOption format = new FormatOption();
+
+    @Override
+    public Integer call() throws IOException {
+        try (Cluster cluster = directoryOption.openCluster()) {
+            AdminSession session = AdminSession.open(cluster);
+            var query = new AuditQuery(
+                    0,
+                    session.fetchLogStatus().position(),
+                    startTime.toEpochMilli(),
+                    endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli(),
+                    player == null ? 0 : player.getPlayerId(),
+                    Optional.ofNullable(area));
+            printResult(new AuditSearch(session, query, limit).findEntries(), directoryOption.getOutput());
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private void printResult(AuditSearch.Result result, PrintWriter output) throws IOException {
+        if (format.printsJson) {
+            output.println(format.formatReport(result));
+            return;
+        }
+        result.entries().forEach(entry -> output.println(entry.formatText()));
+        output.printf("Listed the newest %d of %d matches.%n", result.entries().size(), result.matchCount());
+        if (result.trimmedUntil() != null) {
+            output.printf("Incomplete: retention may have deleted matches up to %s.%n", result.trimmedUntil());
+        }
+    }
+}

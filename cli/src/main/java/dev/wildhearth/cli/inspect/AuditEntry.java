@@ -1,0 +1,88 @@
+package dev.wildhearth.cli.inspect;
+
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import java.time.Instant;
+import java.util.List;
+
+/** One edit's changes to one resource, as {@code audit} prints them. Each change has a kind and the new values. */
+record AuditEntry(
+        String time,
+        long position,
+        long playerId,
+        long sequenceNumber,
+        int ruleId,
+        String resource,
+        long version,
+        List<ObjectNode> changes) {
+    static AuditEntry of(long position, long wallClockMillis, ResourceDelta delta) {
+        ResourceDelta.Cause cause = delta.cause();
+        return new AuditEntry(
+                Instant.ofEpochMilli(wallClockMillis).toString(),
+                position,
+                cause.playerId(),
+                cause.sequenceNumber(),
+                cause.ruleId(),
+                delta.resourceId().toString(),
+                delta.version(),
+                delta.mutations().stream()
+                        .map(mutation -> describeMutation(delta.resourceId(), mutation))
+                        .toList());
+    }
+
+    String formatText() {
+        var text = new StringBuilder("%s %s changed %s: rule_id=%d version=%d position=%d"
+                .formatted(
+                        time, playerId == 0 ? "a machine" : "player " + playerId, resource, ruleId, version, position));
+        for (ObjectNode change : changes) {
+            text.append("\n   ");
+            change.properties().forEach(field -> text.append(" " + field.getKey() + "=" + field.getValue()));
+        }
+        return text.toString();
+    }
+
+    private static ObjectNode describeMutation(ResourceId id, Mutation mutation) {
+        return switch (mutation) {
+            case Mutation.SetBlock set ->
+                createChange("block", id, set.blockIndex()).put("block_type", set.blockType());
+            case Mutation.SetSlot set ->
+                createChange("slot", id, set.containerKey())
+                        .put("slot_index", set.slotIndex())
+                        .put("item_type", set.stack().type())
+                        .put("count", set.stack().count())
+                        .put("unique_id", set.stack().uniqueId());
+            case Mutation.SetContainer set ->
+                set.spec()
+                        .map(spec -> createChange("container", id, set.containerKey())
+                                .put("slot_count", spec.slotCount())
+                                .put("owner_id", spec.ownerId()))
+                        .orElseGet(() -> createChange("container_removed", id, set.containerKey()));
+            case Mutation.SetMachine set ->
+                set.machine()
+                        .map(machine -> createChange("machine", id, set.blockIndex())
+                                .put("rule_id", machine.ruleId())
+                                .put("label", machine.label()))
+                        .orElseGet(() -> createChange("machine_removed", id, set.blockIndex()));
+            case Mutation.SetCustomData set ->
+                createChange("custom_data").put("key", set.key()).put("value", set.value());
+            case Mutation.SetConnection set -> createChange("login").put("epoch", set.epoch());
+            case Mutation.SetPosition set ->
+                createChange("position").put("location", set.position().toString());
+            case Mutation.RecordOutcome recorded ->
+                createChange("outcome")
+                        .put("status", recorded.outcome().status().name())
+                        .put("reason", recorded.outcome().reason());
+        };
+    }
+
+    private static ObjectNode createChange(String kind, ResourceId id, int blockIndex) {
+        return createChange(kind).put("location", ResourceReport.formatLocation(id, blockIndex));
+    }
+
+    private static ObjectNode createChange(String kind) {
+        return JsonNodeFactory.instance.objectNode().put("kind", kind);
+    }
+}

@@ -1,0 +1,89 @@
+package dev.wildhearth.cli.inspect;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** The saved contents of a chunk or player record. */
+record ResourceReport(
+        String resource,
+        int partition,
+        long version,
+        @JsonUnwrapped Details details,
+        List<ContainerReport> containers,
+        SortedMap<String, byte[]> customData) {
+    sealed interface Details {}
+
+    record ChunkDetails(long blockVersion, List<MachineReport> machines) implements Details {}
+
+    record PlayerDetails(@Nullable String location, long loginCount, long lastSequenceNumber) implements Details {}
+
+    record MachineReport(String location, int ruleId, String label, Machine.Schedule schedule) {}
+
+    /** {@code slots} holds the non-empty slots by index. */
+    record ContainerReport(String location, @JsonUnwrapped ContainerSpec spec, SortedMap<Integer, SlotReport> slots) {}
+
+    record SlotReport(int itemType, int count, long uniqueId) {}
+
+    static ResourceReport of(Resource resource, WorldSettings world) {
+        ResourceId id = resource.getId();
+        var containers = new ArrayList<ContainerReport>();
+        resource.getContainers()
+                .forEach((key, container) -> containers.add(
+                        new ContainerReport(formatLocation(id, key), container.getSpec(), describeSlots(container))));
+        Details details = switch (resource) {
+            case Chunk chunk -> new ChunkDetails(chunk.getBlockVersion(), describeMachines(chunk));
+            case PlayerRecord player ->
+                new PlayerDetails(
+                        player.getPosition().map(BlockPosition::toString).orElse(null),
+                        player.getEpoch(),
+                        player.getLastSequenceNumber());
+        };
+        return new ResourceReport(
+                id.toString(),
+                world.getPartition(id),
+                resource.getVersion(),
+                details,
+                containers,
+                resource.getCustomData());
+    }
+
+    static String formatLocation(ResourceId id, int blockIndex) {
+        return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
+    }
+
+    private static List<MachineReport> describeMachines(Chunk chunk) {
+        var machines = new ArrayList<MachineReport>();
+        chunk.getMachines()
+                .forEach((blockIndex, machine) -> machines.add(new MachineReport(
+                        formatLocation(chunk.getId(), blockIndex),
+                        machine.ruleId(),
+                        machine.label(),
+                        machine.schedule())));
+        return machines;
+    }
+
+    private static SortedMap<Integer, SlotReport> describeSlots(Container container) {
+        var slots = new TreeMap<Integer, SlotReport>();
+        for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {
+            ItemStack stack = container.getSlot(slotIndex);
+            if (!stack.isEmpty()) {
+                slots.put(slotIndex, new SlotReport(stack.type(), stack.count(), stack.uniqueId()));
+            }
+        }
+        return slots;
+    }
+}

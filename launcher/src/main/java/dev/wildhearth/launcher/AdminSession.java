@@ -1,0 +1,184 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.cluster.lock.LockAdminClient;
+import dev.wildhearth.cluster.lock.LockAdminProtocol.LeaseDetails;
+import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.LogStatus;
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.cluster.log.PartitionViewClient;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.cluster.store.ResourceReader;
+import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.AuditPage;
+import dev.wildhearth.cluster.store.StoreAdminProtocol.ExportPage;
+import dev.wildhearth.cluster.store.StoreReadClient;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/**
+ * Blocking queries of a running cluster, for one thread. A query of a partition fails over between its copies. Failures
+ * throw {@link ClusterException}. The connections close with the {@link Cluster}.
+ */
+public final class AdminSession {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration MARKER_RENEWAL_INTERVAL = Duration.ofSeconds(10);
+
+    private final EventLoop loop;
+    private final WorldSettings world;
+    private final LogAdminClient log;
+    private final LockAdminClient locks;
+    private final PartitionView partitionView;
+    private final StoreAdminClient stores;
+    private final ResourceReader reader;
+
+    /** The stores whose last request failed, least recent failure first. They are asked last. */
+    private final List<NodeId> failedStores = new ArrayList<>();
+
+    private String lastFailure = "no serving store is known";
+
+    private AdminSession(NodeContext context, WorldSettings world) {
+        this.world = world;
+        loop = context.loop();
+        log = new LogAdminClient(context);
+        locks = new LockAdminClient(context);
+        partitionView = new PartitionViewClient(context);
+        stores = new StoreAdminClient(context, world, partitionView);
+        reader = new StoreReadClient(context, world, partitionView);
+    }
+
+    public static AdminSession open(Cluster cluster) {
+        NodeContext context = cluster.getAdminContext();
+        WorldSettings world = cluster.getWorldSettings();
+        return cluster.getAdminRuntime()
+                .submitTask(() -> new AdminSession(context, world))
+                .join();
+    }
+
+    public WorldSettings getWorld() {
+        return world;
+    }
+
+    public LogStatus fetchLogStatus() {
+        return awaitResponse("the commit log", response -> log.fetchStatus(response::complete));
+    }
+
+    /** Appends a marker and returns its position. Stores keep their snapshots at it while this session is open. */
+    public long holdMarker() {
+        return this.<Long>awaitResponse(
+                "the commit log",
+                response -> log.appendMarker(position -> {
+                    loop.scheduleRepeating(MARKER_RENEWAL_INTERVAL, () -> stores.renewMarker(position));
+                    response.complete(position);
+                }));
+    }
+
+    public LeaseDetails inspectLease(ResourceId resourceId) {
+        return joinWithTimeout("the lock service", locks.inspectLease(resourceId));
+    }
+
+    /** Returns a resource, including its terrain, with every edit that was saved before this call. */
+    public Resource readResource(ResourceId resourceId) {
+        long position = fetchLogStatus().position();
+        ResourceImage image = awaitResponse(
+                "the chunk stores",
+                response -> reader.readResource(
+                        resourceId, position, resourceId.isChunk(), (result, _) -> response.complete(result)));
+        return image.toResource();
+    }
+
+    public ExportPage exportPage(int partition, long markerPosition, long startKey) {
+        return queryAnyCopy(partition, 0, store -> stores.exportPage(store, partition, markerPosition, startKey));
+    }
+
+    /** Prefers another copy than {@link #exportPage} does, so that comparing their results compares two copies. */
+    public ItemCounter.Subtotal countItems(int partition, long markerPosition) {
+        return queryAnyCopy(partition, 1, store -> stores.countPartition(store, partition, markerPosition))
+                .toSubtotal();
+    }
+
+    public AuditPage readAuditPage(int partition, AuditQuery query) {
+        return queryAnyCopy(partition, 0, store -> stores.readAuditPage(store, partition, query));
+    }
+
+    /** Reads the matching records in order, and returns the position up to which retention has deleted any, or 0. */
+    public long readAuditTrail(int partition, AuditQuery query, Consumer<AuditRecord> consumer) {
+        long trimmedPosition = 0;
+        Optional<AuditQuery> nextQuery = Optional.of(query);
+        while (nextQuery.isPresent()) {
+            AuditPage page = readAuditPage(partition, nextQuery.get());
+            page.records().forEach(consumer);
+            trimmedPosition = Math.max(trimmedPosition, page.trimmedPosition());
+            nextQuery = page.nextQuery();
+        }
+        return trimmedPosition;
+    }
+
+    private <T> T queryAnyCopy(int partition, int copyOffset, Function<NodeId, CompletableFuture<T>> query) {
+        var result = new CompletableFuture<T>();
+        Polling.waitUntil(
+                () -> listCopies(partition, copyOffset).stream().anyMatch(store -> tryQuery(store, query, result)),
+                FAILOVER_TIMEOUT,
+                () -> "no copy answered: partition=%d last_failure=%s".formatted(partition, lastFailure));
+        return result.join();
+    }
+
+    private <T> boolean tryQuery(
+            NodeId store, Function<NodeId, CompletableFuture<T>> query, CompletableFuture<T> result) {
+        failedStores.remove(store);
+        try {
+            return result.complete(query.apply(store).join());
+        } catch (CompletionException e) {
+            failedStores.add(store);
+            lastFailure = String.valueOf(e.getCause());
+            return false;
+        }
+    }
+
+    private List<NodeId> listCopies(int partition, int copyOffset) {
+        List<NodeId> copies = awaitResponse(
+                "the event loop",
+                response -> response.complete(new ArrayList<>(partitionView.getServingStores(partition))));
+        Collections.sort(copies);
+        Collections.rotate(copies, -(partition + copyOffset));
+        copies.sort(Comparator.comparingInt(failedStores::indexOf));
+        return copies;
+    }
+
+    private <T> T awaitResponse(String service, Consumer<CompletableFuture<T>> request) {
+        var response = new CompletableFuture<T>();
+        loop.execute(() -> request.accept(response));
+        return joinWithTimeout(service, response);
+    }
+
+    private static <T> T joinWithTimeout(String service, CompletableFuture<T> response) {
+        try {
+            return response.orTimeout(REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+                    .join();
+        } catch (CompletionException e) {
+            String detail = e.getCause() instanceof TimeoutException
+                    ? "timeout_s=" + REQUEST_TIMEOUT.toSeconds()
+                    : "cause=" + e.getCause();
+            throw new ClusterException("%s did not answer; check `cluster status`: %s".formatted(service, detail));
+        }
+    }
+}
