@@ -22,7 +22,7 @@ public record ClientSettings(
         Duration silenceTimeout,
         int maxQueuedEdits) {
     public static final ClientSettings DEFAULTS = new ClientSettings(
-            6, false, OptionalInt.empty(), Duration.ofSeconds(10), Duration.ofSeconds(5), Duration.ofSeconds(3), 4096);
+            6, false, OptionalInt.empty(), Duration.ofSeconds(10), Duration.ofSeconds(5), Duration.ofSeconds(6), 4096);
 
     public ClientSettings {
         if (viewRadiusChunks < 0 || maxQueuedEdits < 1) {

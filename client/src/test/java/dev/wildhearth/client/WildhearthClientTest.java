@@ -30,7 +30,8 @@ class WildhearthClientTest {
     private static final int WINDOW_SIZE = 3;
     private static final long LAST_SEQUENCE_NUMBER = 10;
     private static final Position POSITION = Actions.createPosition(1, 2, 3);
-    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS.withEditTimeout(Duration.ofSeconds(2));
+    private static final ClientSettings SETTINGS =
+            ClientSettings.DEFAULTS.withEditTimeout(Duration.ofSeconds(2)).withSilenceTimeout(Duration.ofSeconds(3));
 
     private final FakeNetwork network = new FakeNetwork();
     private final List<EditResult> results = new ArrayList<>();

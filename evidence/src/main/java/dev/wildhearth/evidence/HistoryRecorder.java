@@ -6,6 +6,7 @@ import dev.wildhearth.checker.format.HistoryRecord;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
@@ -31,10 +32,21 @@ public final class HistoryRecorder implements AutoCloseable {
      * @param clockMillis the clock of the fault timeline
      */
     public HistoryRecorder(Path directory, int shardIndex, int shardCount, int playerCount, LongSupplier clockMillis) {
+        this(directory, shardIndex, shardCount, playerCount, clockMillis, Optional.empty());
+    }
+
+    /** With {@code sharedDigests}, the shards of one machine decode each distinct terrain once between them. */
+    public HistoryRecorder(
+            Path directory,
+            int shardIndex,
+            int shardCount,
+            int playerCount,
+            LongSupplier clockMillis,
+            Optional<DigestCache> sharedDigests) {
         this.clockMillis = clockMillis;
         int cacheSize =
                 Math.clamp((long) playerCount * CACHE_ENTRIES_PER_PLAYER, CACHE_ENTRIES_PER_PLAYER, MAX_CACHE_ENTRIES);
-        blockDigester = new BlockDigester(cacheSize);
+        blockDigester = new BlockDigester(sharedDigests.orElseGet(() -> DigestCache.allocateEntries(cacheSize)));
         fingerprints = new AtomicLongArray(Integer.highestOneBit(cacheSize));
         writer = new EvidenceWriter<>(
                 directory.resolve("shard-" + shardIndex + EvidenceFiles.HISTORY_SUFFIX), HistoryRecord.class);

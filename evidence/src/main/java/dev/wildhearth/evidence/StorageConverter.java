@@ -41,8 +41,8 @@ final class StorageConverter {
 
     StorageConverter(WorldSettings world) {
         generator = new TerrainGenerator(world);
-        blockDigester = new BlockDigester(
-                Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES));
+        blockDigester = new BlockDigester(DigestCache.allocateEntries(
+                Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES)));
     }
 
     static StorageRecord.Delta convertDelta(long position, ResourceDelta delta) {

@@ -38,6 +38,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
             "-XX:ParallelGCThreads=2",
             "-XX:ConcGCThreads=1",
             "-XX:CICompilerCount=2",
+            // Less inlining shortens the warm-up, during which the compilers compete with the nodes.
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=9",
             "-Dio.netty.leakDetection.level=disabled");
 
     List<String> createCommand(NodeId nodeId) {

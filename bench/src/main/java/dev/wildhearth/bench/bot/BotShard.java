@@ -10,6 +10,7 @@ import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.client.netty.ClientRuntime;
+import dev.wildhearth.evidence.DigestCache;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.launcher.Polling;
 import java.io.IOException;
@@ -18,6 +19,7 @@ import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -34,10 +36,17 @@ public final class BotShard {
     private final ShardId shard;
     private final ShardControl control;
     private final Path outputDirectory;
+    private final Optional<DigestCache> sharedDigests;
 
     private volatile long clockOffsetNanos;
 
-    public BotShard(ScenarioSource source, ShardId shard, ShardControl control, Path outputDirectory) {
+    public BotShard(
+            ScenarioSource source,
+            ShardId shard,
+            ShardControl control,
+            Path outputDirectory,
+            Optional<DigestCache> sharedDigests) {
+        this.sharedDigests = sharedDigests;
         this.source = source;
         this.shard = shard;
         this.control = control;
@@ -60,7 +69,8 @@ public final class BotShard {
                         shard.index(),
                         shard.count() + 1,
                         credentials.tokensByPlayerId().size(),
-                        this::getReferenceMillis);
+                        this::getReferenceMillis,
+                        sharedDigests);
                 var samples = new SampleLog(outputDirectory);
                 var runtime = new ClientRuntime(
                         ShardCredentials.resolveAddresses(credentials.gateways()), certificatesFile, 1)) {

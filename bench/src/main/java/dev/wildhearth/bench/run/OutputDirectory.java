@@ -42,6 +42,10 @@ public record OutputDirectory(Path root) {
         return root.resolve("bench-cluster");
     }
 
+    Path getDigestCacheFile() {
+        return getLogDirectory().resolve("terrain-digests.cache");
+    }
+
     Path getAccessFile() {
         return root.resolve("coordinator.json");
     }

@@ -28,6 +28,9 @@ final class ShardProcesses implements AutoCloseable {
             "-XX:+UseZGC",
             "-XX:ConcGCThreads=1",
             "-XX:CICompilerCount=2",
+            "-XX:FreqInlineSize=100",
+            "-XX:InlineSmallCode=1000",
+            "-XX:MaxInlineLevel=9",
             "-XX:+AlwaysPreTouch",
             "-XX:+PerfDisableSharedMem",
             "-XX:+ExitOnOutOfMemoryError",
@@ -75,6 +78,7 @@ final class ShardProcesses implements AutoCloseable {
                     output.getScenarioFile().toString(),
                     "--child-process"));
             command.add("--size=" + Names.formatName(definition.scenario().size()));
+            command.add("--digest-cache=" + output.getDigestCacheFile());
             command.add("--shard-index=" + shardIndex);
             command.add("--shard-count=" + definition.shardCount());
             command.add("--coordinator=" + output.getAccessFile());
@@ -111,6 +115,7 @@ final class ShardProcesses implements AutoCloseable {
     @Override
     public void close() {
         processes.forEach(Process::destroyForcibly);
+        DurableFiles.deleteRecursively(output.getDigestCacheFile());
     }
 
     private Path getLogFile(int shardIndex) {

@@ -12,6 +12,7 @@ import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.result.ShardSummary;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
+import dev.wildhearth.evidence.DigestCache;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.IOException;
@@ -19,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -35,6 +37,12 @@ public final class BotsCommand implements Callable<Integer> {
 
     @Mixin
     private ScenarioOptions scenario;
+
+    @Option(
+            names = "--digest-cache",
+            paramLabel = "FILE",
+            description = "A cache file that the shards of one machine share, to decode each terrain once.")
+    private @Nullable Path digestCacheFile;
 
     @Option(names = "--shard-index", paramLabel = "I", required = true, description = "This shard, from 0.")
     private int shardIndex;
@@ -93,7 +101,15 @@ public final class BotsCommand implements Callable<Integer> {
     private ShardSummary runCoordinated(ScenarioSource source, ShardId shard, Path file) throws IOException {
         try (var coordinator = new CoordinatorClient(CoordinatorAccess.readFile(file), shardIndex)) {
             coordinator.requireDefinition(new RunDefinition(source, shardCount));
-            ShardSummary summary = new BotShard(source, shard, coordinator, outputDirectory).runScenario();
+            ShardSummary summary = new BotShard(
+                            source,
+                            shard,
+                            coordinator,
+                            outputDirectory,
+                            digestCacheFile == null
+                                    ? Optional.empty()
+                                    : Optional.of(DigestCache.mapFile(digestCacheFile)))
+                    .runScenario();
             if (!isChildProcess) {
                 coordinator.uploadResults(outputDirectory);
             }
@@ -110,7 +126,10 @@ public final class BotsCommand implements Callable<Integer> {
                             source,
                             shard,
                             new FixedStartControl(credentials, startUnixSeconds.map(Instant::ofEpochSecond)),
-                            outputDirectory)
+                            outputDirectory,
+                            digestCacheFile == null
+                                    ? Optional.empty()
+                                    : Optional.of(DigestCache.mapFile(digestCacheFile)))
                     .runScenario();
         }
     }

@@ -12,6 +12,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -20,10 +21,12 @@ import org.jspecify.annotations.Nullable;
 /** Subscribes at one store for each partition, and changes store when that one fails, lags or loses the partition. */
 public final class StoreViewClient implements ViewSource {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
+    private static final int MAX_OUTSTANDING_REQUESTS = 4096;
 
     private final WorldSettings world;
     private final Listener listener;
     private final List<ViewRoute> routes;
+    private final ArrayDeque<ViewRoute> routesToMove = new ArrayDeque<>();
     private final StoreLinks<ViewProtocol.Commands, ViewProtocol.Update, ViewLink> links;
     private final Pacer sendPacer;
     private final EventLoop.Timer healthTimer;
@@ -83,22 +86,42 @@ public final class StoreViewClient implements ViewSource {
         recentPositions.add(highestPosition);
         links.forEachStore(link -> link.checkHealth(expectedPosition));
         boolean hasFailedBack = false;
+        routesToMove.clear();
         for (ViewRoute route : routes) {
             ViewLink currentLink = links.findStore(route.getPartition(), route::isRoutedTo);
             ViewLink bestLink = selectLink(route);
             if (currentLink == null || bestLink == null || route.isEmpty()) {
                 route.refusingLinks.clear();
-                switchLink(route, selectLink(route));
-            } else if (!currentLink.isHealthy() && bestLink.isHealthy()) {
-                switchLink(route, bestLink);
+                routesToMove.add(route);
+            } else if (currentLink.shouldYieldTo(bestLink)) {
+                routesToMove.add(route);
             } else if (!hasFailedBack && !route.isRoutedTo(bestLink) && bestLink.isStable()) {
                 hasFailedBack = true;
-                switchLink(route, bestLink);
+                routesToMove.add(route);
             } else {
                 route.refusingLinks.removeIf(link -> link.isStable() || !currentLink.isHealthy());
             }
         }
+        moveRoutes();
         links.forEachStore(ViewLink::sendCommands);
+    }
+
+    /**
+     * Moves partitions at the rate at which their new stores answer. Moving all at once would make those stores lag in
+     * turn, and the subscriptions would circulate without end.
+     */
+    private void moveRoutes() {
+        if (routesToMove.isEmpty()) {
+            return;
+        }
+        int outstandingCount =
+                routes.stream().mapToInt(ViewRoute::countOutstandingRequests).sum();
+        while (outstandingCount < MAX_OUTSTANDING_REQUESTS && !routesToMove.isEmpty()) {
+            ViewRoute route = routesToMove.removeFirst();
+            outstandingCount -= route.countOutstandingRequests();
+            switchLink(route, selectLink(route));
+            outstandingCount += route.countOutstandingRequests();
+        }
     }
 
     private @Nullable ViewLink selectLink(ViewRoute route) {
@@ -159,6 +182,7 @@ public final class StoreViewClient implements ViewSource {
             for (int index = 0; index < watermarks.length; index += 2) {
                 routes.get((int) watermarks[index]).handleWatermark(link, watermarks[index + 1]);
             }
+            moveRoutes();
             if (watermarks.length > 0 || !update.events().isEmpty()) {
                 listener.onWatermarkAdvanced();
             }
@@ -169,9 +193,10 @@ public final class StoreViewClient implements ViewSource {
             for (ViewRoute route : routes) {
                 route.refusingLinks.remove(link);
                 if (route.isRoutedTo(link)) {
-                    switchLink(route, selectLink(route));
+                    routesToMove.add(route);
                 }
             }
+            moveRoutes();
         }
     }
 }

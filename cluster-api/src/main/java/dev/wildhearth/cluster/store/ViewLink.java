@@ -9,6 +9,7 @@ final class ViewLink {
     /** A store is unhealthy if it is silent for this many checks, or behind where another was that many checks ago. */
     static final int FAILURE_CHECK_COUNT = 3;
 
+    private static final int RELIABLE_CHECK_COUNT = 40;
     private static final int STABLE_CHECK_COUNT = 200;
     private static final int MAX_COMMANDS_PER_MESSAGE = 4096;
     private static final int ACKNOWLEDGEMENT_BYTES = ViewProtocol.SNAPSHOT_WINDOW_BYTES / 4;
@@ -22,7 +23,8 @@ final class ViewLink {
     /** Health is counted in checks instead of elapsed time, so that a local pause does not count against the store. */
     private int silentCheckCount;
 
-    private int healthyCheckCount = 1;
+    private int healthyCheckCount = RELIABLE_CHECK_COUNT;
+    private int unhealthyCheckCount;
 
     ViewLink(Connection<ViewProtocol.Commands> connection) {
         this.connection = connection;
@@ -60,6 +62,14 @@ final class ViewLink {
         silentCheckCount++;
         boolean isHealthy = silentCheckCount < FAILURE_CHECK_COUNT && minPosition >= expectedPosition;
         healthyCheckCount = isHealthy ? Math.min(healthyCheckCount + 1, STABLE_CHECK_COUNT) : 0;
+        unhealthyCheckCount = isHealthy ? 0 : Math.min(unhealthyCheckCount + 1, RELIABLE_CHECK_COUNT);
+    }
+
+    /** When all stores lag now and then, a move only adds work, so the difference in health must have lasted. */
+    boolean shouldYieldTo(ViewLink other) {
+        return !isHealthy()
+                && other.isHealthy()
+                && unhealthyCheckCount + other.healthyCheckCount >= RELIABLE_CHECK_COUNT;
     }
 
     void resetStability() {

@@ -23,6 +23,8 @@ final class ViewRoute {
     /** The last watermark from {@link #link}. It holds for active subscriptions only. */
     private long watermark;
 
+    private int inactiveCount;
+
     private static final class Subscription {
         /** Identifies the latest request, because replies to earlier ones may still arrive. */
         long requestId;
@@ -60,8 +62,16 @@ final class ViewRoute {
         return subscriptions.isEmpty();
     }
 
+    /** Returns the number of requests that a healthy store has yet to answer. */
+    int countOutstandingRequests() {
+        return link != null && link.isHealthy() ? inactiveCount : 0;
+    }
+
     void subscribe(ResourceId resourceId, long minPosition) {
-        Subscription subscription = subscriptions.computeIfAbsent(resourceId.value(), _ -> new Subscription());
+        Subscription subscription = subscriptions.computeIfAbsent(resourceId.value(), _ -> {
+            inactiveCount++;
+            return new Subscription();
+        });
         deactivate(subscription);
         subscription.nextVersion = 0;
         subscription.minPosition = Math.max(subscription.minPosition, minPosition);
@@ -69,7 +79,12 @@ final class ViewRoute {
     }
 
     void unsubscribe(ResourceId resourceId) {
-        if (subscriptions.remove(resourceId.value()) != null && link != null) {
+        Subscription subscription = subscriptions.remove(resourceId.value());
+        if (subscription == null) {
+            return;
+        }
+        inactiveCount -= subscription.isActive ? 0 : 1;
+        if (link != null) {
             link.queueCommand(new ViewProtocol.Unsubscribe(resourceId));
         }
     }
@@ -129,6 +144,7 @@ final class ViewRoute {
         if (subscription == null || subscription.requestId != requestId) {
             return null;
         }
+        inactiveCount -= subscription.isActive ? 0 : 1;
         subscription.isActive = true;
         subscription.minPosition = position;
         subscription.watermark = position;
@@ -138,6 +154,7 @@ final class ViewRoute {
     private void deactivate(Subscription subscription) {
         subscription.watermark = computeWatermark(subscription);
         subscription.minPosition = Math.max(subscription.minPosition, subscription.watermark);
+        inactiveCount += subscription.isActive ? 1 : 0;
         subscription.isActive = false;
     }
 
