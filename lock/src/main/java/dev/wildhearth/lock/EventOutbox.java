@@ -6,18 +6,18 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A session's unacknowledged events. They are replicated state, so any later leader can deliver them. */
 final class EventOutbox {
-    record Image(long lastNumber, List<EventBatch> batches) {}
 
     private static final int MAX_BATCH_EVENTS = 4096;
 
     private final SessionId sessionId;
 
     /** Immutable batches with consecutive numbers that end at {@link #lastNumber}. */
-    private final List<EventBatch> batches;
+    private final List<EventBatch> batches = new ArrayList<>();
 
     // The open batch, which is empty between commands.
     private final ByteArrayOutputStream kinds = new ByteArrayOutputStream();
@@ -27,11 +27,9 @@ final class EventOutbox {
     private long lastNumber;
     private int eventCount;
 
-    EventOutbox(SessionId sessionId, Image image) {
+    EventOutbox(SessionId sessionId, long lastNumber) {
         this.sessionId = sessionId;
-        lastNumber = image.lastNumber();
-        batches = new ArrayList<>(image.batches());
-        eventCount = countEvents(batches);
+        this.lastNumber = lastNumber;
     }
 
     void addEvent(byte kind, long resourceId, long token) {
@@ -72,12 +70,23 @@ final class EventOutbox {
         return eventCount;
     }
 
-    Image toImage() {
-        return new Image(lastNumber, List.copyOf(batches));
+    long getLastNumber() {
+        return lastNumber;
+    }
+
+    Stream<EventBatch> streamBatches() {
+        return batches.stream();
+    }
+
+    /** Appends the next of the batches that a snapshot holds for this session. */
+    void restoreBatch(EventBatch batch) {
+        batches.add(batch);
+        eventCount += batch.kinds().length;
     }
 
     private int countBatchesThrough(long number) {
-        return Math.clamp(number - (lastNumber - batches.size()), 0, batches.size());
+        long discardedCount = lastNumber - batches.size();
+        return (int) (Math.clamp(number, discardedCount, lastNumber) - discardedCount);
     }
 
     private static int countEvents(List<EventBatch> batches) {

@@ -19,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** All replicated state of the lock service. It holds no deadline: only a leader measures time. */
@@ -50,8 +51,8 @@ final class LockState implements StateMachine {
     /** The first part of a snapshot. Its tag is the format version. */
     sealed interface SnapshotHeader {}
 
-    /** {@code partCounts} has the number of following parts that belong to each table. */
-    @Tag(1)
+    /** {@code partCounts} has the number of following parts that belong to each table. The rest hold event batches. */
+    @Tag(2)
     record Header(
             long lastEventNumber,
             long placementVersion,
@@ -61,6 +62,11 @@ final class LockState implements StateMachine {
             implements SnapshotHeader {}
 
     private static final Codec<SnapshotHeader> HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
+    private static final Codec<List<LeaseProtocol.EventBatch>> EVENTS_CODEC =
+            Codecs.createListCodec(Codecs.derive(LeaseProtocol.EventBatch.class));
+
+    /** Full batches of the longest ids and tokens make a part of 5.3 MiB. */
+    private static final int EVENT_BATCHES_PER_PART = 64;
 
     final SessionTable sessions;
     final LeaseTable leases;
@@ -135,6 +141,10 @@ final class LockState implements StateMachine {
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> HEADER_CODEC.encode(header));
         tableParts.forEach(parts::addAll);
+        sessions.getSessions().stream()
+                .flatMap(session -> session.outbox.streamBatches())
+                .gather(Gatherers.windowFixed(EVENT_BATCHES_PER_PART))
+                .forEachOrdered(batches -> parts.add(() -> EVENTS_CODEC.encode(batches)));
         return parts;
     }
 
@@ -150,6 +160,11 @@ final class LockState implements StateMachine {
         }
         lastEventNumber = header.lastEventNumber();
         sessions.restoreImage(header.sessions());
+        for (byte[] part : parts.subList(startIndex, parts.size())) {
+            for (LeaseProtocol.EventBatch batch : EVENTS_CODEC.decode(part)) {
+                sessions.findSession(batch.sessionId()).orElseThrow().outbox.restoreBatch(batch);
+            }
+        }
         leases.restoreImage(header.leases());
         placement.restoreVersion(header.placementVersion());
     }
@@ -160,6 +175,9 @@ final class LockState implements StateMachine {
     }
 
     private void openSession(LockCommand.OpenSession command) {
+        if (!sessions.hasUnusedId()) {
+            return;
+        }
         Optional<Session> predecessor = sessions.findWorkerSession(command.worker());
         if (predecessor.isPresent()) {
             if (predecessor.get().processId == command.processId() || !command.isFirstSession()) {

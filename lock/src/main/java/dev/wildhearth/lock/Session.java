@@ -4,7 +4,6 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.runtime.NodeId;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import java.util.List;
 
 /** The replicated state of an open session. */
 final class Session {
@@ -15,7 +14,7 @@ final class Session {
             long appliedRequestBatch,
             int leaseCount,
             int waitCount,
-            EventOutbox.Image outbox) {}
+            long lastEventBatch) {}
 
     final long processId;
     final int termMillis;
@@ -33,7 +32,7 @@ final class Session {
     int waitCount;
 
     Session(WorkerSession placement, long processId, int termMillis) {
-        this(new Image(placement, processId, termMillis, 0, 0, 0, new EventOutbox.Image(0, List.of())));
+        this(new Image(placement, processId, termMillis, 0, 0, 0, 0));
     }
 
     Session(Image image) {
@@ -43,7 +42,7 @@ final class Session {
         appliedRequestBatch = image.appliedRequestBatch();
         leaseCount = image.leaseCount();
         waitCount = image.waitCount();
-        outbox = new EventOutbox(placement.sessionId(), image.outbox());
+        outbox = new EventOutbox(placement.sessionId(), image.lastEventBatch());
     }
 
     SessionId getId() {
@@ -56,6 +55,6 @@ final class Session {
 
     Image toImage() {
         return new Image(
-                placement, processId, termMillis, appliedRequestBatch, leaseCount, waitCount, outbox.toImage());
+                placement, processId, termMillis, appliedRequestBatch, leaseCount, waitCount, outbox.getLastNumber());
     }
 }

@@ -9,9 +9,13 @@ import dev.wildhearth.runtime.NodeId;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Serves the {@link SessionProtocol} and proposes expiries, for one leadership term. */
 final class SessionService implements LockState.Observer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SessionService.class);
+
     private final ReplicaContext context;
     private final SessionTable sessions;
     private final SessionDeadlines deadlines;
@@ -56,16 +60,27 @@ final class SessionService implements LockState.Observer {
     @Override
     public void onCommandApplied(LockCommand command) {
         if (command instanceof LockCommand.OpenSession open) {
-            Session session = sessions.findWorkerSession(open.worker()).orElseThrow();
-            sendToProcess(
-                    open.worker(),
-                    open.processId(),
-                    session.processId == open.processId()
-                            ? new SessionProtocol.Opened(session.getId(), session.termMillis)
-                            : new SessionProtocol.Superseded(session.getId()));
+            answerOpen(open);
         } else if (command instanceof LockCommand.CloseSession close) {
             sendToProcess(close.worker(), close.processId(), new SessionProtocol.Closed());
         }
+    }
+
+    private void answerOpen(LockCommand.OpenSession open) {
+        Session session = sessions.findWorkerSession(open.worker()).orElse(null);
+        if (session == null) {
+            LOGGER.error(
+                    "this generation has no unused session id; restore a backup to start the next: worker={} maxSessionCount={}",
+                    open.worker(),
+                    SessionId.MAX_COUNTER);
+            return;
+        }
+        sendToProcess(
+                open.worker(),
+                open.processId(),
+                session.processId == open.processId()
+                        ? new SessionProtocol.Opened(session.getId(), session.termMillis)
+                        : new SessionProtocol.Superseded(session.getId()));
     }
 
     private void sendToProcess(NodeId worker, long processId, SessionProtocol.Response response) {

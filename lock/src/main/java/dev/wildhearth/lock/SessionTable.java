@@ -22,6 +22,10 @@ final class SessionTable {
         this.generation = generation;
     }
 
+    boolean hasUnusedId() {
+        return openedCount < SessionId.MAX_COUNTER;
+    }
+
     Session openSession(LockCommand.OpenSession command) {
         SessionId sessionId = SessionId.of(generation, ++openedCount);
         var placement = new WorkerSession(sessionId, command.worker(), command.share(), command.isDraining());

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
@@ -46,6 +47,50 @@ class LockStateTest {
         Session holder = requireNonNull(state.leases.findHolder(7));
         assertThat(requireNonNull(holder.outbox.findBatchAfter(0)).resourceIds())
                 .containsExactly(7);
+    }
+
+    @Test
+    void splitsUnacknowledgedEventsIntoBoundedSnapshotParts() {
+        Session session = openSession();
+        int batchCount = 800;
+        int requestCount = LeaseProtocol.MAX_BATCH_REQUESTS;
+        var random = new SplittableRandom(1);
+        for (int index = 0; index < batchCount; index++) {
+            applyCommand(
+                    state, createRequests(session, 0, random.longs(requestCount).toArray(), new long[requestCount]));
+        }
+
+        List<byte[]> parts = encodeSnapshot(state);
+
+        assertThat(parts.stream().map(part -> part.length)).allMatch(partBytes -> partBytes <= 16 << 20);
+        state.restoreSnapshot(parts);
+        EventOutbox outbox = state.sessions.findSession(session.getId()).orElseThrow().outbox;
+        assertThat(outbox.getEventCount()).isEqualTo(batchCount * requestCount);
+        for (int number = 0; number < batchCount; number++) {
+            assertThat(requireNonNull(outbox.findBatchAfter(number)).resourceIds())
+                    .isEqualTo(requireNonNull(session.outbox.findBatchAfter(number))
+                            .resourceIds());
+        }
+    }
+
+    @Test
+    void opensNoSessionOnceIdsAreExhausted() {
+        state.sessions.restoreImage(new SessionTable.Image(SessionId.MAX_COUNTER - 1, List.of()));
+        Session lastSession = openSession();
+
+        applyCommand(state, new LockCommand.OpenSession(new NodeId(Role.WORKER, 1), 1, true, false, 1500, 1));
+
+        assertThat(state.sessions.getSessions()).containsExactly(lastSession);
+    }
+
+    @Test
+    void findsFirstEventBatchAfterAnyLowerNumber() {
+        Session session = openSession();
+        applyCommand(state, createRequests(session, 0, new long[] {7}, new long[1]));
+        applyCommand(state, createRequests(session, 1, new long[] {8}, new long[1]));
+
+        assertThat(requireNonNull(session.outbox.findBatchAfter(Long.MIN_VALUE)).number())
+                .isEqualTo(2);
     }
 
     @Test

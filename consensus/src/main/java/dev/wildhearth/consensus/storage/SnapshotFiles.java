@@ -4,7 +4,6 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Disk;
-import dev.wildhearth.runtime.Protocol;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -69,7 +68,7 @@ final class SnapshotFiles {
     }
 
     private static byte[] readFrame(Disk.File file, long index, long offset) throws IOException {
-        long maxFrameBytes = Math.min(file.getSize() - offset, Protocol.MAX_MESSAGE_BYTES);
+        long maxFrameBytes = Math.min(file.getSize() - offset, Integer.MAX_VALUE);
         if (maxFrameBytes >= Frames.HEADER_BYTES) {
             int frameBytes = Frames.getFrameBytes(ByteBuffer.wrap(file.read(offset, Frames.HEADER_BYTES)), 0);
             byte[] frame = file.read(offset, Math.clamp(frameBytes, 0, (int) maxFrameBytes));

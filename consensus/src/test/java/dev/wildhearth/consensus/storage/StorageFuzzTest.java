@@ -8,6 +8,7 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.consensus.storage.LogRecord.Entry;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNode;
@@ -128,6 +129,18 @@ class StorageFuzzTest {
         workload.reopenStore();
 
         assertThat(workload.lastIndex).isIn(workload.wasCorrupt() ? List.of(0L) : List.of(59L, 60L));
+    }
+
+    @Test
+    void readsSnapshotPartOfAnySizeThatItWrote() throws IOException {
+        var disk = new SimulatedDisk(new SplittableRandom(1));
+        var metadata = new Snapshot.Metadata(1, 1, 1, MEMBERSHIP, 1);
+        int partBytes = Protocol.MAX_MESSAGE_BYTES + 1;
+
+        SnapshotFiles.writeSnapshot(disk, Snapshot.ofEncodedParts(metadata, List.of(new byte[partBytes])));
+
+        assertThat(SnapshotFiles.readSnapshot(disk, metadata).parts().getFirst().get().length)
+                .isEqualTo(partBytes);
     }
 
     @Test
