@@ -9,6 +9,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -95,6 +96,22 @@ class FailoverTest {
                 .isLessThan(Duration.ofSeconds(2));
         cluster.runMillis(4000);
         assertNoSessionEnded(cluster);
+    }
+
+    /** The election outlasts a worker's wait at the first follower, which may be the one that wins it. */
+    @RepeatedTest(20)
+    void followsRedirectToFollowerThatWasSilentDuringElection(RepetitionInfo repetition) {
+        int seed = repetition.getCurrentRepetition();
+        var cluster = new LockCluster(seed, 3, 1);
+        cluster.runMillis(2000);
+        cluster.getFollowers().forEach(follower -> follower.getDisk().setSyncDelay(Duration.ofMillis(10L * seed)));
+        cluster.awaitLeader().pause();
+        cluster.awaitLeader();
+
+        var isRenewed = new AtomicBoolean();
+        cluster.workers.getFirst().onLeaseUsable = () -> isRenewed.set(true);
+
+        assertThat(cluster.waitUntil(isRenewed::get)).isLessThan(MAX_UNAVAILABILITY);
     }
 
     @Test

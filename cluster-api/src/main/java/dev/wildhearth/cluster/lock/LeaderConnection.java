@@ -22,8 +22,8 @@ public final class LeaderConnection<Q, R> {
     private final Consumer<R> onResponse;
     private @Nullable NodeId peer;
 
-    /** The previous peer, if it was silent when its connection ended. */
-    private @Nullable NodeId silentPeer;
+    /** The previous peer, if it led and then fell silent. A follower is silent during an election that it may win. */
+    private @Nullable NodeId silentLeader;
 
     private long lastMessageNanos;
     private boolean isAccepted;
@@ -64,10 +64,8 @@ public final class LeaderConnection<Q, R> {
     private final class PeerListener implements FailoverConnection.Listener<LeaderMessage<R>> {
         @Override
         public void onConnect(NodeId newPeer) {
-            boolean wasSilent =
-                    lastMessageNanos == 0 || loop.getMonotonicNanos() - lastMessageNanos >= silenceTimeoutNanos;
-            silentPeer = wasSilent ? peer : null;
-            lastMessageNanos = 0;
+            boolean wasSilent = loop.getMonotonicNanos() - lastMessageNanos >= silenceTimeoutNanos;
+            silentLeader = isAccepted && wasSilent ? peer : null;
             peer = newPeer;
             isAccepted = false;
         }
@@ -84,7 +82,7 @@ public final class LeaderConnection<Q, R> {
                 }
                 case LeaderMessage.Redirect<R> redirect -> {
                     // A follower names a paused leader until the election. Returning to it would cost another timeout.
-                    if (!redirect.leader().equals(silentPeer)) {
+                    if (!redirect.leader().equals(silentLeader)) {
                         followLeader(redirect.leader());
                     }
                 }
