@@ -7,13 +7,12 @@ import dev.wildhearth.cluster.lock.LeaseJournalEntry;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.simulation.SimulatedNetwork;
 import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
 import java.util.stream.LongStream;
@@ -42,6 +41,7 @@ class RandomFaultTest {
         private final LockCluster cluster;
         private final RandomGenerator random;
         private final SimulatedNetwork network;
+        private final Map<ResourceId, Long> highestTokens = new HashMap<>();
 
         /** Outside the drift bound two workers may both consider a lease valid, but all other checks still apply. */
         private final boolean isDriftBounded;
@@ -107,16 +107,24 @@ class RandomFaultTest {
             }
         }
 
+        /** A valid session holds no lease that was granted again, even if the later holder is invalid or has released it. */
         private void verifyExclusiveLeases() {
-            Set<ResourceId> usableResources = new HashSet<>();
+            for (RecordingWorker worker : cluster.workers) {
+                worker.leases.forEach((resourceId, token) -> highestTokens.merge(resourceId, token.value(), Math::max));
+            }
             for (RecordingWorker worker : cluster.workers) {
                 if (isDriftBounded && worker.session.isValid()) {
-                    for (ResourceId resourceId : worker.leases.keySet()) {
-                        if (!usableResources.add(resourceId)) {
-                            throw new AssertionError("two valid sessions hold one lease: resourceId=" + resourceId);
-                        }
-                    }
+                    worker.leases.forEach(this::verifyHighestToken);
                 }
+            }
+        }
+
+        private void verifyHighestToken(ResourceId resourceId, FencingToken token) {
+            long highestToken = highestTokens.getOrDefault(resourceId, 0L);
+            if (token.value() != highestToken) {
+                throw new AssertionError(
+                        "a valid session holds a lease that was granted again: resourceId=%s token=%d highestToken=%d"
+                                .formatted(resourceId, token.value(), highestToken));
             }
         }
 
