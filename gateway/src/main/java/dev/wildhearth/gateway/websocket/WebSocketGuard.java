@@ -6,8 +6,8 @@ import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.ServerFrame;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelDuplexHandler;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 
 /** Refuses input that is invalid at the WebSocket level, and closes connections so that the last frame arrives. */
 @SuppressWarnings("FutureReturnValueIgnored") // A failed write closes the channel, which is already being closed.
-final class WebSocketGuard extends ChannelInboundHandlerAdapter {
+final class WebSocketGuard extends ChannelDuplexHandler {
     private static final Logger LOG = LoggerFactory.getLogger(WebSocketGuard.class);
 
     /** Closing a socket that has unread input resets it and can discard the last frame, so the client closes first. */
@@ -60,6 +60,14 @@ final class WebSocketGuard extends ChannelInboundHandlerAdapter {
             frame.release();
         } else {
             context.fireChannelRead(message);
+        }
+    }
+
+    /** Netty requests another read after each ping, pong or fragment, which would bypass the read window. */
+    @Override
+    public void read(ChannelHandlerContext context) {
+        if (channel.config().isAutoRead()) {
+            context.read();
         }
     }
 

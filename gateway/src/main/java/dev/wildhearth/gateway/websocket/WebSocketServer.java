@@ -148,6 +148,7 @@ public final class WebSocketServer implements Closeable {
                 .addLast(
                         sslContexts.get().newHandler(channel.alloc()),
                         new HttpServerCodec(),
+                        new SingleRequestFilter(),
                         new HttpObjectAggregator(0),
                         guard,
                         new WebSocketServerProtocolHandler(PROTOCOL_CONFIG),

@@ -22,6 +22,7 @@ import java.net.http.HttpClient;
 import java.net.http.WebSocket;
 import java.net.http.WebSocketHandshakeException;
 import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -155,6 +156,20 @@ class WebSocketServerTest {
                         WebSocketHandshakeException.class,
                         failure ->
                                 assertThat(failure.getResponse().statusCode()).isEqualTo(404));
+    }
+
+    @Test
+    void closesConnectionAtSecondHttpRequest() throws IOException {
+        String request = "POST /play HTTP/1.1\r\nHost: localhost\r\nContent-Length: 1\r\n\r\nx";
+        try (var socket = httpClient
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            socket.getOutputStream().write(request.repeat(10).getBytes(StandardCharsets.US_ASCII));
+
+            assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
+                    .containsOnlyOnce("HTTP/1.1 413");
+        }
     }
 
     private void assertRefused(WebSocket socket, Disconnect.Code expectedCode) throws Exception {

@@ -1,0 +1,26 @@
+package dev.wildhearth.gateway.websocket;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.util.ReferenceCountUtil;
+
+/**
+ * Closes a connection at its second HTTP request. Netty keeps a connection open after status 413, 417 or 426, so its
+ * responses to a client that does not read would be queued without bound.
+ */
+final class SingleRequestFilter extends ChannelInboundHandlerAdapter {
+    private int requestCount;
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof HttpRequest && ++requestCount == 2) {
+            var _ = context.close();
+        }
+        if (requestCount > 1) {
+            ReferenceCountUtil.release(message);
+        } else {
+            context.fireChannelRead(message);
+        }
+    }
+}
