@@ -1,7 +1,10 @@
 package dev.wildhearth.chunkstore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.SnapshotLostException;
 import dev.wildhearth.runtime.BlockingExecutor;
 import java.io.IOException;
 import java.time.Duration;
@@ -14,6 +17,7 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Consistent snapshots of single partitions, for markers, peer copies and audit queries, and the thread that scans them. */
@@ -95,7 +99,14 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         if (snapshot == null) {
             entry.waiters.add(() -> scanSnapshot(partition, kind, position, scan, callback));
         } else {
-            context.storage().submitRead(executor, _ -> scan.runOn(snapshot), callback);
+            context.storage().submitRead(executor, _ -> runScan(scan, snapshot), outcome -> {
+                Optional<T> result = outcome.flatMap(Function.identity());
+                if (result.isEmpty() && !entry.isReleased) {
+                    requireNonNull(entries.get(new Key(partition, kind))).remove(position);
+                    releaseEntry(entry);
+                }
+                callback.accept(result);
+            });
         }
     }
 
@@ -106,6 +117,14 @@ final class SnapshotRegistry implements PartitionTable.Listener {
             if (byPosition != null) {
                 byPosition.values().forEach(this::releaseEntry);
             }
+        }
+    }
+
+    private static <T> Optional<T> runScan(Scan<T> scan, RowStore.Snapshot snapshot) throws IOException {
+        try {
+            return Optional.of(scan.runOn(snapshot));
+        } catch (SnapshotLostException _) {
+            return Optional.empty();
         }
     }
 

@@ -86,6 +86,22 @@ class RocksRecoveryTest {
     }
 
     @Test
+    void refusesMarkerFromBeforeFailedWriteAndKeepsServing() throws IOException {
+        startStore();
+        long marker = cluster.log.appendMarker();
+        assertThat(cluster.exportWorld(store, marker)).isNotEmpty();
+        List<Row> descendingRows = List.of(new Row(2, new byte[1]), new Row(1, new byte[1]));
+        assertThatThrownBy(() -> store.rows.ingestRows(Table.PADDING, 0, descendingRows))
+                .isInstanceOf(IOException.class);
+
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+
+        assertThatThrownBy(() -> cluster.exportWorld(store, marker)).hasMessageContaining("marker is unknown");
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
     void damagedRowIsAnErrorAndNotAbsent() throws IOException {
         try (var rows = new RocksRowStore(directory.resolve("single"), 32 << 20)) {
             rows.ingestRows(Table.PADDING, 0, List.of(new Row(1, new byte[100_000])));

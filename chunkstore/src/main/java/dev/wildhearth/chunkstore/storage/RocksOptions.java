@@ -35,7 +35,7 @@ final class RocksOptions implements AutoCloseable {
 
     /** Half of {@code memoryBytes} goes to the block cache and at most half to four write buffers. */
     RocksOptions(long memoryBytes) {
-        long writeBufferBytes = Math.clamp(memoryBytes / 8, MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
+        long writeBufferBytes = getWriteBufferBytes(memoryBytes);
         var cache = registerObject(new LRUCache(memoryBytes / 2, CACHE_SHARD_BITS, false, 0.5));
         databaseOptions = registerObject(createLogTrackingOptions())
                 .setCreateIfMissing(true)
@@ -56,6 +56,11 @@ final class RocksOptions implements AutoCloseable {
                 createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES));
     }
 
+    /** Returns the free disk space that opening a database needs, to flush what its write buffers held. */
+    static long getRecoveryBytes(long memoryBytes) {
+        return 6 * getWriteBufferBytes(memoryBytes);
+    }
+
     static int getFamilyIndex(Table table) {
         return table.isGenerated() ? 2 : table == Table.AUDIT ? 1 : 0;
     }
@@ -70,6 +75,10 @@ final class RocksOptions implements AutoCloseable {
         var properties = new Properties();
         properties.setProperty("track_and_verify_wals", "true");
         return requireNonNull(DBOptions.getDBOptionsFromProps(properties));
+    }
+
+    private static long getWriteBufferBytes(long memoryBytes) {
+        return Math.clamp(memoryBytes / 8, MIN_WRITE_BUFFER_BYTES, MAX_WRITE_BUFFER_BYTES);
     }
 
     private static BlockBasedTableConfig createFormat(LRUCache cache) {

@@ -1,8 +1,10 @@
 package dev.wildhearth.chunkstore.storage;
 
+import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -18,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /** A {@link RowStore} on RocksDB. It manages the database's life cycle and classifies its errors. */
 public final class RocksRowStore implements RowStore {
     private static final Logger LOGGER = LoggerFactory.getLogger(RocksRowStore.class);
+    private static final String PROBE_FILE_NAME = "write-probe";
 
     private interface Query<T> {
         T runOn(RocksDatabase database) throws RocksDBException, IOException;
@@ -36,10 +39,14 @@ public final class RocksRowStore implements RowStore {
 
     private @Nullable RocksDatabase database;
 
+    /** Whether the last write failed. Confined to the writing thread. */
+    private boolean hasWriteFailed;
+
     /** Opens or creates the database under {@code directory}, and resets it if it is corrupt. */
     public RocksRowStore(Path directory, long memoryBytes) throws IOException {
         this.memoryBytes = memoryBytes;
-        databaseDirectory = Files.createDirectories(directory.toAbsolutePath().resolve("rocksdb"));
+        databaseDirectory = directory.toAbsolutePath().resolve("rocksdb");
+        DurableFiles.createDirectories(databaseDirectory);
         quarantineDirectory = databaseDirectory.resolveSibling("rocksdb-corrupt");
         // By default the library is unpacked under a new temporary name, which every killed process would leak.
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
@@ -105,6 +112,7 @@ public final class RocksRowStore implements RowStore {
         try {
             close();
             database = replaceDatabase();
+            hasWriteFailed = false;
         } finally {
             lock.writeLock().unlock();
         }
@@ -147,10 +155,36 @@ public final class RocksRowStore implements RowStore {
     }
 
     private void runCommand(Command command) throws IOException {
+        if (hasWriteFailed && getFreeDiskBytes() >= RocksOptions.getRecoveryBytes(memoryBytes)) {
+            reopenDatabase();
+        }
+        hasWriteFailed = true;
         runQuery(open -> {
             command.runOn(open);
             return true;
         });
+        hasWriteFailed = false;
+    }
+
+    /**
+     * RocksDB refuses all writes after an I/O error, or a second failure on a full disk, until it is reopened. It still
+     * serves reads, so it is closed only once the disk accepts a write.
+     */
+    private void reopenDatabase() throws IOException {
+        Files.write(
+                databaseDirectory.resolve(PROBE_FILE_NAME),
+                new byte[1],
+                StandardOpenOption.CREATE,
+                StandardOpenOption.SYNC,
+                StandardOpenOption.DELETE_ON_CLOSE);
+        LOGGER.warn("Reopening the database after a failed write: directory={}", databaseDirectory);
+        lock.writeLock().lock();
+        try {
+            close();
+            database = openDatabase();
+        } finally {
+            lock.writeLock().unlock();
+        }
     }
 
     private <T> T runQuery(Query<T> query) throws IOException {
@@ -217,7 +251,7 @@ public final class RocksRowStore implements RowStore {
 
         private org.rocksdb.Snapshot requireSnapshot(RocksDatabase open) throws IOException {
             if (!open.hasSnapshot(snapshot)) {
-                throw new IOException("snapshot was released: directory=" + databaseDirectory);
+                throw new SnapshotLostException("snapshot was released: directory=" + databaseDirectory);
             }
             return snapshot;
         }

@@ -6,7 +6,10 @@ import java.util.List;
 
 /** A chunk store's database. All methods block. One thread writes, and a write that failed may be repeated. */
 public interface RowStore extends RowReader, Closeable {
-    /** The rows at one instant, except those of generated tables. It must not be closed during a read. */
+    /**
+     * The rows at one instant, except those of generated tables. It must not be closed during a read. After a failed
+     * write, its reads may throw {@link SnapshotLostException}.
+     */
     interface Snapshot extends RowReader, AutoCloseable {
         @Override
         void close();
