@@ -1,0 +1,105 @@
+# Review against the libraries' source
+
+## Problem
+
+The adapters rest on assumptions about MicroRaft, RocksDB and Netty. The simulator replaces the last two, and its
+states are small, so it cannot refute an assumption about error handling or size. This review read the adapters
+against the libraries, and then read `lock` and `commitlog` for inputs that stop every replica.
+
+| Library | Source used |
+|---|---|
+| MicroRaft 0.9 | Sources jar: the three request handlers, `RaftLog`, `RaftState`, `RaftNodeImpl`, `SnapshotChunkCollector`, `FollowerState` |
+| Netty 4.2.21 | Sources jars of `codec-http` and `transport`. None was available for `handler`, `common` or `codec-base`, so `SslHandler` and `ByteToMessageDecoder` were not read. |
+| RocksDB 11.8.1 | `db/error_handler.cc` of an older revision; the binding's `Status`; experiments on the real library |
+
+## Faults found and fixed
+
+Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| The lock snapshot put all unacknowledged events into one part. One session's permitted 4 million can exceed 64 MiB, which no message can carry. | 64 event batches per part | `LockStateTest` |
+| Such a part was written, and the log truncated, but the reader called it corrupt. Every replica would have set its disk aside at its next start. | The reader accepts what the writer wrote | `StorageFuzzTest` |
+| The 16,777,216th session threw inside `apply`, on every replica and in every replay. | It is refused | `LockStateTest` |
+| A `Resume` with a very negative batch number overflowed and stopped the leader; a resend would stop the next. | Clamp before subtracting | `LockStateTest` |
+| A worker ignored a redirect to the new lock leader. | See below | `FailoverTest` |
+| RocksDB stayed read-only after a write error. | See below | `WriteFailureTest` |
+| Netty answers 413, 417 and 426 without closing. Until the login timeout, a client that never reads could queue responses without bound. | One HTTP request per connection | `WebSocketServerTest` |
+| `WebSocketProtocolHandler` requests a read after each ping or pong although auto-read is off, which bypassed the read window. | The guard drops those requests | `WebSocketGuardTest` |
+
+The new `rocksdb` directory is now also synced into its parent. No test can observe that.
+
+### RocksDB after a failed write
+
+`RowStore` promised that a failed write may be repeated. Fault tests fill only the `Disk` that the store probes first,
+so RocksDB had never seen an error. A preloaded library made its system calls fail for 0.6 s, one run each:
+
+| Failing calls | Writes resumed after | With the fix |
+|---|---|---|
+| `ENOSPC` on table files or the manifest | 0.5 s | First retry |
+| `ENOSPC` on the log's `fdatasync` | 4.5 s | First retry |
+| `ENOSPC` on every write, its own recovery's included | Not in 12 s | First retry |
+| `EIO` on every write | Not in 12 s | First retry |
+
+No run lost an acknowledged row. The binding has no `resume`. Stopping the node would be simpler, but one cause can hit
+all three copies, so the store reopens the database. It waits for free space and a successful probe write, because a
+read-only database still serves reads and a closed one does not. A reopen ends RocksDB snapshots; scans of them are refused.
+
+### Slow lock failover
+
+A client ignored a redirect to the peer that had just timed out, so as not to return to a paused leader. But a follower
+is also silent during an election, and may then win it. The client then waited out two more timeouts. Now only a peer
+that had accepted the client as leader is avoided.
+
+The first attempt to reproduce this measured grants and showed nothing: the lease connection has another timeout and
+was served at once. Over 20 simulated pauses with fsyncs of 10 to 200 ms, the time from election to renewal was:
+
+| | Under 100 ms | Others |
+|---|---|---|
+| Before | 10 | 766 to 1,090 ms |
+| After | 19 | 766 ms |
+
+In the remaining run, the election outlasted the wait at both followers, so the client came back to the paused leader.
+This fault fits the 2.2 s outage seen once on real processes, but that run was not traced.
+
+## Raft safety
+
+No history that loses a committed entry was found, within the limit of one lost disk at a time. This is an argument
+from reading, not a new model check.
+
+| Attempt | Why it fails |
+|---|---|
+| An old match index is counted with a restarted follower's new `ACTIVE` status | It becomes active only by applying a later entry |
+| A response of the old process arrives after one of the new | A leader has one connection per peer |
+| A rolled-back leader wins its term again | Some voter of that term must vote twice |
+| The library answers a request below its commit index with that index | The answer still waits for the fsync |
+| The library prepares only the first uncommitted membership of a request | A request with a second one carries a commit index past the first, also after a restart |
+| Retired voters and a rolled-back one elect under an old membership | The quorum must hold without the rolled-back voter |
+| A snapshot erases acknowledged later entries | The library fast-forwards when its log matches the snapshot |
+| Parts of two leaders' snapshots are mixed | The collector is discarded in a new term |
+| Power fails during compaction | The order is snapshot sync, directory sync, checkpoint sync, recycling, deletion |
+| An fsync fails and the kernel marks the pages clean | The retry writes the whole frame again |
+
+## The lock test's exclusivity check
+
+The first check was replaced after seed 9 failed, and the cause had only been inferred. Adding it back to commit
+`ea475fc` gives the trace: token 3885 is granted, its session expires, token 4432 goes to another worker, and only then
+does the first worker receive 3885, with its session invalid. Over 60 seeds the old check fired 45 times, always with an
+invalid recipient. It was wrong.
+
+Its replacement matched the promise that no two valid sessions hold one lease. It did drop one true case of the old
+check: a valid holder whose lease goes to a session that is not valid at that moment. The check now requires that a valid
+session hold only each resource's highest delivered token, which covers both. With the client's share of the term raised
+from 90% to 110%, both versions fail 3 of 12 seeds.
+
+## Checked and left unchanged
+
+- Netty enables `TCP_NODELAY` by default, takes the task quantum in milliseconds, and forces a WebSocket close after 10 s.
+  No path that leaks a buffer or a RocksDB native object was found. Every RocksDB write is synced.
+- A follower restores a snapshot, or applies its log after a restart, in one callback, and is silent for seconds. It
+  could not acknowledge new entries during a restore anyway, and a recovering replica is discounted by quorums. The cost
+  is a longer failover if the leader fails at that moment.
+- The two `LeaderConnection` classes share only a name. One follows redirects on one connection; the other stays
+  connected to all replicas and compares epochs. Writing them once means changing the lock protocol.
+- The commit log does not decode deltas. A worker that submitted an invalid one would stop all stores of that partition.
+- A dead process's delayed `Open` can end its successor's session. That costs one term, and fencing still holds.
