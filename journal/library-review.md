@@ -103,3 +103,5 @@ from 90% to 110%, both versions fail 3 of 12 seeds.
   connected to all replicas and compares epochs. Writing them once means changing the lock protocol.
 - The commit log does not decode deltas. A worker that submitted an invalid one would stop all stores of that partition.
 - A dead process's delayed `Open` can end its successor's session. That costs one term, and fencing still holds.
+- An injected partition holds data and an orderly close, but not a TCP reset. `deliversHeldMessageAndCloseAfterHeal`
+  failed once under load, and fails every time if its client closes with unread input. It now reads its echo first.

@@ -59,6 +59,8 @@ class FaultInjectionTest {
         startTestServer();
         Connection<String> connection = connectAndSend(client, PROTOCOL, recorder, "before");
         assertThat(nodes.serverEvents.takeEvent()).isEqualTo("before");
+        // Closing a socket before its echo is read would reset it, and a partition cannot hold a reset.
+        assertThat(recorder.takeEvent()).isEqualTo("before");
         injectFault(admin, new FaultCommand.BlockTraffic(List.of(CLIENT_ID), List.of()));
         client.getContext().loop().execute(() -> {
             connection.send("during");
