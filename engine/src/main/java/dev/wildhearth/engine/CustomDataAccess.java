@@ -12,13 +12,13 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
     @Override
     public byte[] getValue(String key) {
         workingSet.countAccess();
-        return resource.getCustomData().getOrDefault(key, new byte[0]).clone();
+        return resource.getCustomValue(key);
     }
 
     @Override
     public void setValue(String key, byte[] value) {
         // An unpaired surrogate would be stored as another key than the cached one.
-        if (!StandardCharsets.UTF_8.newEncoder().canEncode(key)) {
+        if (!isValidUnicode(key)) {
             throw new RejectionException("custom data key is not valid Unicode");
         }
         workingSet.applyMutation(resource, new Mutation.SetCustomData(key, value.clone()));
@@ -27,8 +27,7 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
     @Override
     public List<String> listKeys(String prefix) {
         workingSet.countAccess();
-        return resource.getCustomData().tailMap(prefix).keySet().stream()
-                .takeWhile(key -> key.startsWith(prefix))
-                .toList();
-    }
+        return resource.listCustomKeys(prefix); }
+
+private static boolean isValidUnicode(String key) { for (int index = 0; index < key.length(); index++) { if (Character.isSurrogate(key.charAt(index))) { return StandardCharsets.UTF_8.newEncoder().canEncode(key); } } return true; }
 }

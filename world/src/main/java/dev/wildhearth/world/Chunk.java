@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Chunk extends Resource {
     private static final int BLOCK_CHANGE_HEAP_BYTES = 16;
 
-    private final Int2ObjectMap<Machine> machines = new Int2ObjectAVLTreeMap<>();
+    private final SortedIntMap<Machine> machines = new SortedIntMap<>();
     /** Block type by block index, allocated with the first change. */
     private @Nullable Int2IntOpenHashMap blockChanges;
 
@@ -92,9 +92,9 @@ public final class Chunk extends Resource {
         return machines.get(blockIndex);
     }
 
-    /** Returns the machines by block index. */
+    /** Returns the machines by ascending block index. The view is valid until the next mutation. */
     public Int2ObjectMap<Machine> getMachines() {
-        return Int2ObjectMaps.unmodifiable(machines);
+        return machines.asMap();
     }
 
     @Override
@@ -140,7 +140,7 @@ public final class Chunk extends Resource {
     }
 
     private void setMachine(int blockIndex, @Nullable Machine machine) {
-        Machine previousMachine = machine == null ? machines.remove(blockIndex) : machines.put(blockIndex, machine);
+        Machine previousMachine = machines.put(blockIndex, machine);
         contentBytes += computeMachineBytes(machine) - computeMachineBytes(previousMachine);
     }
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.world;
 
+import static java.util.Objects.requireNonNull;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetSlot;
@@ -23,8 +24,9 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     private static final int OBJECT_OVERHEAD_BYTES = 384;
 
     private final ResourceId id;
-    private final Int2ObjectMap<Container> containers = new Int2ObjectAVLTreeMap<>();
-    private final SortedMap<String, byte[]> customData = new TreeMap<>();
+    private final SortedIntMap<Container> containers = new SortedIntMap<>();
+
+final CustomDataTable customData = new CustomDataTable();
     /** Number of edits that have changed this resource; 0 if it was never written. */
     long version;
 
@@ -51,14 +53,18 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
         return containers.get(containerKey);
     }
 
-    public Int2ObjectMap<Container> getContainers() {
-        return Int2ObjectMaps.unmodifiable(containers);
+    /** Returns the containers in ascending key order. The view is valid until the next mutation. */
+public Int2ObjectMap<Container> getContainers() { return containers.asMap();
     }
 
-    /** Returns the custom data. Callers must not modify the values. */
-    public SortedMap<String, byte[]> getCustomData() {
-        return Collections.unmodifiableSortedMap(customData);
-    }
+    /** Returns a copy of all custom data. */
+public SortedMap<String, byte[]> getCustomData() { var valuesByKey = new TreeMap<String, byte[]>(); listCustomKeys("").forEach(key -> valuesByKey.put(key, getCustomValue(key))); return valuesByKey; }
+
+/** Returns a copy of a value of the custom data, which is empty if {@code key} is absent. */
+public byte[] getCustomValue(String key) { return customData.getValue(key); }
+
+/** Returns the keys of the custom data that start with {@code prefix}, in ascending order. */
+public List<String> listCustomKeys(String prefix) { return customData.listKeys(prefix); }
 
     /** Returns the size of containers, machines and custom data. Blocks have a fixed bound and are not counted. */
     public long getContentBytes() {
@@ -85,7 +91,7 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     public void apply(Mutation mutation) {
         switch (mutation) {
             case SetSlot(int containerKey, int slotIndex, ItemStack stack) ->
-                containers.get(containerKey).setSlot(slotIndex, stack);
+                requireNonNull(getContainer(containerKey)).setSlot(slotIndex, stack);
             case SetContainer(int containerKey, Optional<ContainerSpec> spec) -> setContainer(containerKey, spec);
             case SetCustomData(String key, byte[] value) -> setCustomData(key, value);
             default -> throw createMismatchException(mutation);
@@ -104,12 +110,12 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
                 new SetSlot(
                         set.containerKey(),
                         set.slotIndex(),
-                        containers.get(set.containerKey()).getSlot(set.slotIndex()));
+                        requireNonNull(getContainer(set.containerKey())).getSlot(set.slotIndex()));
             case SetContainer set ->
                 new SetContainer(
                         set.containerKey(),
                         Optional.ofNullable(getContainer(set.containerKey())).map(Container::getSpec));
-            case SetCustomData set -> new SetCustomData(set.key(), customData.getOrDefault(set.key(), new byte[0]));
+            case SetCustomData set -> new SetCustomData(set.key(), getCustomValue(set.key()));
             default -> throw createMismatchException(mutation);
         };
     }
@@ -118,7 +124,7 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
         Container container = containers.get(containerKey);
         int previousBytes = container == null ? 0 : computeContainerBytes(container.getSpec());
         if (spec.isEmpty()) {
-            containers.remove(containerKey);
+            containers.put(containerKey, null);
         } else if (container == null) {
             containers.put(containerKey, new Container(spec.get()));
         } else {
@@ -128,16 +134,14 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     }
 
     private void setCustomData(String key, byte[] value) {
-        byte[] previousValue = value.length == 0 ? customData.remove(key) : customData.put(key, value);
-        contentBytes += computeEntryBytes(key, value) - computeEntryBytes(key, previousValue);
+        int previousLength = customData.setValue(key, value); contentBytes += computeEntryBytes(key, value.length) - computeEntryBytes(key, previousLength);
     }
 
     private static int computeContainerBytes(ContainerSpec spec) {
         return ENTRY_OVERHEAD_BYTES + SLOT_BYTES * spec.slotCount();
     }
 
-    private static int computeEntryBytes(String key, byte @Nullable [] value) {
-        return value == null || value.length == 0 ? 0 : ENTRY_OVERHEAD_BYTES + key.length() + value.length;
+    private static int computeEntryBytes(String key, int valueLength) { return valueLength == 0 ? 0 : ENTRY_OVERHEAD_BYTES + key.length() + valueLength;
     }
 
     private IllegalArgumentException createMismatchException(Mutation mutation) {

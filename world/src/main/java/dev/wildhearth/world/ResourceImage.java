@@ -73,9 +73,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     }
 
     public static byte[] encodeCustomData(Resource resource) {
-        var entries = new ArrayList<SetCustomData>();
-        resource.getCustomData().forEach((key, value) -> entries.add(new SetCustomData(key, value)));
-        return entries.isEmpty() ? new byte[0] : CUSTOM_DATA_CODEC.encode(entries);
+        return resource.customData.encodeEntries();
     }
 
     /** Returns the version without decoding the rest of the state. */
