@@ -26,14 +26,14 @@ final class CommitPipeline {
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
     private final Services services;
     private final LeaseTable leases;
-    private final Pacer closePacer;
+    private final Pacer closePacer; private final DeltaBuffer openDeltas;
     private PendingBatch openBatch = new PendingBatch();
     private long uncommittedBytes;
     private long confirmedProbeNumber;
 
     CommitPipeline(Services services, LeaseTable leases) {
         this.services = services;
-        this.leases = leases;
+        this.leases = leases; openDeltas = new DeltaBuffer(services.world().partitionCount());
         closePacer =
                 new Pacer(services.loop(), Duration.ofMillis(services.settings().batchIntervalMs()), () -> {
                     if (closedBatches.size() + submittedBatches.size() < MAX_SMALL_BATCH_COUNT) {
@@ -71,14 +71,8 @@ final class CommitPipeline {
             Resource resource = change.resource();
             Lease lease = requireNonNull(leases.findLease(resource.getId()));
             resource.advanceVersion(change.mutations());
-            openBatch.addDelta(
-                    lease,
-                    new ResourceDelta(
-                            resource.getId(),
-                            resource.getVersion(),
-                            requireNonNull(lease.token),
-                            cause,
-                            change.mutations()));
+var delta = new ResourceDelta(resource.getId(), resource.getVersion(), requireNonNull(lease.token), cause, change.mutations());
+openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
         }
         openBatch.addEdit(edit);
         if (openBatch.getSizeBytes() >= TARGET_BATCH_BYTES) {
@@ -100,7 +94,7 @@ final class CommitPipeline {
             PendingBatch batch = closedBatches.removeFirst();
             submittedBatches.add(batch);
             services.metrics().probeLatency.recordNanos(services.loop().getMonotonicNanos() - batch.closeNanos);
-            services.commitStream().submitBatch(batch.toBatch(services.loop().getWallClockMillis()));
+            services.commitStream().submitBatch(batch.takeBatch(services.loop().getWallClockMillis()));
         }
     }
 
@@ -130,10 +124,7 @@ final class CommitPipeline {
     void abortBatches() {
         var batches = new ArrayList<>(submittedBatches);
         batches.addAll(closedBatches);
-        batches.add(openBatch);
-        submittedBatches.clear();
-        closedBatches.clear();
-        openBatch = new PendingBatch();
+        batches.add(takeOpenBatch()); submittedBatches.clear(); closedBatches.clear();
         uncommittedBytes = 0;
         for (PendingBatch batch : batches) {
             for (Lease lease : batch.leases) {
@@ -153,8 +144,7 @@ final class CommitPipeline {
             openBatch.probeNumber = services.lockSession().sendProbe();
         }
         uncommittedBytes += openBatch.getSizeBytes();
-        closedBatches.add(openBatch);
-        openBatch = new PendingBatch();
-        submitBatches();
-    }
+        closedBatches.add(takeOpenBatch()); submitBatches(); }
+
+private PendingBatch takeOpenBatch() { PendingBatch batch = openBatch; batch.deltas = openDeltas.drainDeltas(); openBatch = new PendingBatch(); return batch; }
 }

@@ -45,8 +45,8 @@ final class Lease {
     @Nullable
     Runnable deferredRead;
 
-    long lastUseNanos;
-    long lastTerrainUseNanos;
+    // Null while the resource, or its terrain, is not in the cache.
+RecencyList.@Nullable Node recency; RecencyList.@Nullable Node terrainRecency;
     /** This lease's share of the cache size. */
     long heapBytes;
 

@@ -5,6 +5,8 @@ import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -15,10 +17,14 @@ final class LoadTracker {
     /** Far edits can link a different pair each, and such links are of no use to the planner. */
     private static final int MAX_LINK_COUNT = 4096;
 
-    private record AreaPair(AreaId anchorArea, AreaId otherArea) {}
+    /** Morton codes. The default hash code of a record would collide for most pairs of a compact region. */
+private record AreaPair(long anchorArea, long otherArea) {
+@Override public boolean equals(Object other) { return other instanceof AreaPair pair && anchorArea == pair.anchorArea && otherArea == pair.otherArea; }
+
+@Override public int hashCode() { return Long.hashCode(HashCommon.mix(anchorArea) + otherArea); } }
 
     private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
-    private final Map<AreaPair, Integer> editCountsByPair = new LinkedHashMap<>();
+    private final Object2IntOpenHashMap<AreaPair> editCountsByPair = new Object2IntOpenHashMap<>();
     private int editCount;
 
     void recordEdit(ResourceId anchorChunk, ResourceSet resources) {
@@ -31,7 +37,7 @@ final class LoadTracker {
                 index++) {
             AreaId area = AreaId.ofChunk(resources.getResourceId(index));
             if (!area.equals(anchorArea) && !area.equals(previousArea)) {
-                recordLink(new AreaPair(anchorArea, area));
+                recordLink(new AreaPair(anchorArea.mortonCode(), area.mortonCode()));
             }
             previousArea = area;
         }
@@ -43,8 +49,8 @@ final class LoadTracker {
         editCountsByArea.forEach(
                 (mortonCode, count) -> areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count)));
         var links = new ArrayList<LoadReport.AreaLink>();
-        editCountsByPair.forEach(
-                (pair, count) -> links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count)));
+        int minEditCount = editCountsByPair.size() < MAX_LINK_COUNT ? 1 : 2;
+editCountsByPair.forEach((pair, count) -> { if (count >= minEditCount) { links.add(new LoadReport.AreaLink(new AreaId(pair.anchorArea()), new AreaId(pair.otherArea()), count)); } });
         var report = new LoadReport((int) period.toMillis(), editCount, areas, links);
         editCountsByArea.clear();
         editCountsByPair.clear();
@@ -54,7 +60,7 @@ final class LoadTracker {
 
     private void recordLink(AreaPair pair) {
         if (editCountsByPair.size() < MAX_LINK_COUNT || editCountsByPair.containsKey(pair)) {
-            editCountsByPair.merge(pair, 1, Integer::sum);
+            editCountsByPair.addTo(pair, 1);
         }
     }
 }

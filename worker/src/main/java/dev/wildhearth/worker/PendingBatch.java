@@ -21,12 +21,15 @@ final class PendingBatch {
     final List<Lease> leases = new ArrayList<>();
 
     long closeNanos;
+
+/** Present from the close until the submission. */
+List<Batch.PartitionDeltas> deltas = List.of();
     /** The probe that must be confirmed before submission; 0 if none is needed. */
     long probeNumber;
 
     private final LongArrayList expectedVersions = new LongArrayList();
     private final IntArrayList writeCounts = new IntArrayList();
-    private final Int2ObjectMap<ByteWriter> deltasByPartition = new Int2ObjectOpenHashMap<>();
+    
     private long sizeBytes;
 
     void addEdit(PendingEdit edit) {
@@ -46,20 +49,15 @@ final class PendingBatch {
         }
     }
 
-    /** Adds a change to a resource that already has a guard. */
-    void addDelta(Lease lease, ResourceDelta delta) {
-        writeCounts.set(lease.guardIndex, writeCounts.getInt(lease.guardIndex) + 1);
-        ByteWriter writer = deltasByPartition.computeIfAbsent(lease.partition, _ -> new ByteWriter(128));
-        int previousSize = writer.size();
-        ResourceDelta.CODEC.write(writer, delta);
-        sizeBytes += writer.size() - previousSize;
-    }
+/** Counts a change to a resource that already has a guard. */
+void recordWrite(Lease lease, int deltaBytes) { writeCounts.set(lease.guardIndex, writeCounts.getInt(lease.guardIndex) + 1); sizeBytes += deltaBytes; }
 
     long getSizeBytes() {
         return sizeBytes;
     }
 
-    Batch toBatch(long wallClockMillis) {
+    /** Returns the batch to submit, and gives up its deltas. */
+Batch takeBatch(long wallClockMillis) {
         var guards = new ArrayList<Batch.Guard>(leases.size());
         for (int index = 0; index < leases.size(); index++) {
             Lease lease = leases.get(index);
@@ -69,11 +67,6 @@ final class PendingBatch {
                     expectedVersions.getLong(index),
                     writeCounts.getInt(index)));
         }
-        var partitions = new ArrayList<Batch.PartitionDeltas>(deltasByPartition.size());
-        for (Int2ObjectMap.Entry<ByteWriter> entry : deltasByPartition.int2ObjectEntrySet()) {
-            partitions.add(new Batch.PartitionDeltas(
-                    entry.getIntKey(), entry.getValue().toByteArray()));
-        }
-        return new Batch(wallClockMillis, guards, partitions);
+var batch = new Batch(wallClockMillis, guards, deltas); deltas = List.of(); return batch;
     }
 }

@@ -34,12 +34,7 @@ public record Submission(long wallClockMillis, List<Batch.Guard> guards, List<De
 
     /** Encodes {@code batch}. Above {@link #MAX_BYTES} only the header is kept, so the log refuses it in order. */
     public static byte[] encode(Header header, Batch batch) {
-        int capacity = ESTIMATED_ELEMENT_BYTES
-                * (2 + batch.guards().size() + batch.partitions().size());
-        for (Batch.PartitionDeltas partition : batch.partitions()) {
-            capacity += partition.deltas().length;
-        }
-        var writer = new ByteWriter(capacity);
+var writer = new ByteWriter(ESTIMATED_ELEMENT_BYTES * (2 + batch.guards().size()));
         writer.writeInt(FORMAT_TAG);
         HEADER_CODEC.write(writer, header);
         int headerBytes = writer.size();
@@ -52,11 +47,12 @@ public record Submission(long wallClockMillis, List<Batch.Guard> guards, List<De
             writer.writeInt(guard.writeCount());
         }
         writer.writeInt(batch.partitions().size());
+long totalBytes = writer.size();
+for (Batch.PartitionDeltas partition : batch.partitions()) { totalBytes += ByteWriter.computeVarintBytes(partition.partition()); totalBytes += ByteWriter.computePrefixedBytes(partition.deltas()); }
+if (totalBytes > MAX_BYTES) { return Arrays.copyOf(writer.getBuffer(), headerBytes); }
+var output = new ByteWriter((int) totalBytes); output.writeRaw(writer.getBuffer(), 0, writer.size());
         for (Batch.PartitionDeltas partition : batch.partitions()) {
-            writer.writeInt(partition.partition());
-            writer.writeBytes(partition.deltas());
-        }
-        return Arrays.copyOf(writer.getBuffer(), writer.size() > MAX_BYTES ? headerBytes : writer.size());
+            output.writeInt(partition.partition()); output.writeBytes(partition.deltas()); } return output.getBuffer();
     }
 
     /** Reads the start of an encoding. */
