@@ -137,7 +137,7 @@ final class Checkpointer implements PartitionTable.Listener {
             if (encodingQueue.element().isEncoded()) {
                 writeQueue.add(encodingQueue.remove());
             } else {
-                byteCount += encodingQueue.element().encodeNextEntry();
+                byteCount += encodingQueue.element().encodeNextEntry(cache);
             }
         }
         if (!encodingQueue.isEmpty()) {

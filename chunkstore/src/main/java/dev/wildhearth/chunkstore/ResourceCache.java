@@ -1,5 +1,8 @@
 package dev.wildhearth.chunkstore;
 
+import java.util.ArrayList;
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -16,7 +19,10 @@ final class ResourceCache {
     private final Long2ObjectLinkedOpenHashMap<CacheEntry> entries = new Long2ObjectLinkedOpenHashMap<>();
     private long byteCount;
 
-    ResourceCache(long capacityBytes) {
+    /** Keeps the compiler from removing the loads of a prefetch. */
+@SuppressWarnings("UnusedVariable") private int prefetchSum;
+
+ResourceCache(long capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 
@@ -27,7 +33,14 @@ final class ResourceCache {
         return entry != null && entry.partition.equals(partition) ? entry.resource : null;
     }
 
-    /** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */
+    /** Loads the cached resources among {@code resourceIds} into the CPU cache. */
+void prefetchResources(LongArrayList resourceIds) { var cachedEntries = new ArrayList<CacheEntry>(resourceIds.size());
+for (int index = 0; index < resourceIds.size(); index++) { CacheEntry entry = entries.get(resourceIds.getLong(index)); if (entry != null) { cachedEntries.add(entry); } }
+prefetchEntries(cachedEntries); }
+
+void prefetchEntries(List<CacheEntry> cachedEntries) { for (CacheEntry entry : cachedEntries) { prefetchSum += entry.resource == null ? 0 : entry.resource.prefetchContents(); } }
+
+/** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */
     CacheEntry pinEntry(Partition partition, ResourceId id) {
         CacheEntry entry = entries.get(id.value());
         if (entry == null || entry.partition.isClosed()) {

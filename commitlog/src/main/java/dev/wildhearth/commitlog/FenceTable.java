@@ -43,7 +43,10 @@ final class FenceTable {
         return entries.getRowCount();
     }
 
-    /** Returns the minimum read position, or {@link LeaderMessage.FenceResults#REFUSED}. */
+    /** Loads the entries of {@code fences} into the CPU cache. */
+void prefetchEntries(List<CommitRequest.Fence> fences) { long[] keys = new long[fences.size()]; Arrays.setAll(keys, index -> fences.get(index).resourceId().value()); entries.prefetchRows(keys); }
+
+/** Returns the minimum read position, or {@link LeaderMessage.FenceResults#REFUSED}. */
     long applyFence(SessionId sessionId, CommitRequest.Fence fence) {
         long key = fence.resourceId().value();
         long token = fence.token().value();
@@ -70,7 +73,7 @@ final class FenceTable {
     long[] findRows(List<Batch.Guard> guards) {
         long[] keys = new long[guards.size()];
         Arrays.setAll(keys, index -> guards.get(index).resourceId().value());
-        long[] rows = new long[keys.length];
+        entries.prefetchRows(keys); long[] rows = new long[keys.length];
         for (int index = 0; index < keys.length; index++) {
             rows[index] = entries.findRow(keys[index]);
         }

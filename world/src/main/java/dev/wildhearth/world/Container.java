@@ -52,7 +52,9 @@ public final class Container {
         return Arrays.asList(stacks);
     }
 
-    void setSpec(ContainerSpec newSpec) {
+    int prefetchSlots() { return slots.length + spec.slotCount(); }
+
+void setSpec(ContainerSpec newSpec) {
         spec = newSpec;
         slots = Arrays.copyOf(slots, newSpec.slotCount());
         uniqueIds = uniqueIds == null ? null : Arrays.copyOf(uniqueIds, slots.length);

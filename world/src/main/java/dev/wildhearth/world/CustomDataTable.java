@@ -82,7 +82,9 @@ final class CustomDataTable {
         return writer.getBuffer();
     }
 
-    /** Returns a result like that of {@link Arrays#binarySearch(int[], int)}. */
+    int prefetchFirstEntry() { return size == 0 ? 0 : entries[0][entries[0].length / 2]; }
+
+/** Returns a result like that of {@link Arrays#binarySearch(int[], int)}. */
     private int findIndex(byte[] key) {
         int lowIndex = 0;
         int highIndex = size;

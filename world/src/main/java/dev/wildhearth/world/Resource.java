@@ -19,7 +19,10 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     /** Limit on {@link #getContentBytes}, checked before each commit. */
     public static final int MAX_CONTENT_BYTES = 4 << 20;
 
-    static final int ENTRY_OVERHEAD_BYTES = 64;
+    /** A group size for {@link #prefetchContents} at which the loaded objects still fit the first-level cache. */
+public static final int PREFETCH_COUNT = 48;
+
+static final int ENTRY_OVERHEAD_BYTES = 64;
     private static final int SLOT_BYTES = 16;
     private static final int OBJECT_OVERHEAD_BYTES = 384;
 
@@ -75,7 +78,13 @@ public List<String> listCustomKeys(String prefix) { return customData.listKeys(p
         return OBJECT_OVERHEAD_BYTES + contentBytes;
     }
 
-    /** Applies the next committed change. */
+    /**
+ * Starts loading this resource's first objects into the CPU cache. In a tight loop over many resources, the misses
+ * overlap. The result has no meaning, but the caller must store it, or the compiler removes the loads.
+ */
+public int prefetchContents() { Container container = containers.getFirstValue(); return (int) id.value() + customData.prefetchFirstEntry() + (container == null ? 0 : container.prefetchSlots()); }
+
+/** Applies the next committed change. */
     public void apply(ResourceDelta delta) {
         if (delta.version() != version + 1) {
             throw new IllegalStateException("delta is not the next version: resourceId=%s version=%d deltaVersion=%d"

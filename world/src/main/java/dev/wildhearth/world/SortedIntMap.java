@@ -18,7 +18,9 @@ final class SortedIntMap<V> {
         return getValueAt(Arrays.binarySearch(keys, 0, size, key));
     }
 
-    /** Sets the value of {@code key}, or removes it if {@code value} is null. Returns the previous value. */
+    @Nullable V getFirstValue() { return size == 0 ? null : getValueAt(0); }
+
+/** Sets the value of {@code key}, or removes it if {@code value} is null. Returns the previous value. */
     @Nullable V put(int key, @Nullable V value) {
         int index = Arrays.binarySearch(keys, 0, size, key);
         V previousValue = getValueAt(index);
