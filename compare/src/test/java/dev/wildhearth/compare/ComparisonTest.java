@@ -71,7 +71,7 @@ class ComparisonTest {
                 EnumSet.allOf(ComparedSystem.class),
                 2,
                 workerCounts,
-                new TrialSettings(1, 1, 1, 1, 0, clusterFields));
+                new TrialSettings(1, 1, 1, 3, 1, 0, clusterFields));
     }
 
     private static TrialResult createTrial(int workerCount, LevelResult... levels) {

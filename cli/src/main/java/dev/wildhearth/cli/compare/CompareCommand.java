@@ -74,6 +74,8 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--gateways", paramLabel = "N", description = "Wildhearth's gateways.")
     private int gatewayCount = 2;
 
+@Option(names = "--chunk-stores", paramLabel = "N", description = "Wildhearth's chunk stores, which together hold three copies.") private int storeCount = 3;
+
     @Option(names = "--players", paramLabel = "N", description = "Players, each with its own connection to Wildhearth.")
     private int playerCount = 6250;
 
@@ -103,8 +105,7 @@ public final class CompareCommand implements Callable<Integer> {
         var settings = new TrialSettings(
                 warmUpDuration.toMillis(),
                 levelDuration.toMillis(),
-                gatewayCount,
-                playerCount,
+                gatewayCount, storeCount, playerCount,
                 basePort,
                 clusterFields);
         var plan = new ComparisonPlan(

@@ -25,31 +25,37 @@ import java.util.stream.IntStream;
 /** Reads the chunks that each store holds at one log position. Thread-safe. */
 final class ChunkExporter {
     private final StoreAdminClient stores;
-    private final int partitionCount;
+    
+
+/** By partition. */
+private final List<List<NodeId>> servingStores;
+
+
     private final long markerPosition;
     private final Map<ResourceId, Integer> indexesByChunkId = new HashMap<>();
 
     ChunkExporter(Cluster cluster, Workload workload) {
         NodeContext context = cluster.getAdminContext();
         WorldSettings world = cluster.getWorldSettings();
-        partitionCount = world.partitionCount();
+        var assignment = new CompletableFuture<List<List<NodeId>>>();
         var marker = new CompletableFuture<Long>();
         stores = cluster.getAdminRuntime()
                 .submitTask(() -> {
                     new LogAdminClient(context).appendMarker(marker::complete);
-                    return new StoreAdminClient(context, world, new PartitionViewClient(context));
+                    var view = new PartitionViewClient(context); view.addListener(() -> assignment.complete(IntStream.range(0, world.partitionCount()).mapToObj(view::getServingStores).toList())); return new StoreAdminClient(context, world, view);
                 })
                 .join();
-        markerPosition = marker.join();
+        markerPosition = marker.join(); servingStores = assignment.join();
         for (int index = 0; index < workload.getChunkCount(); index++) {
             indexesByChunkId.put(ChunkLayout.getChunkId(workload, index), index);
         }
     }
 
-    List<ExpectedWorld.StoredChunk> exportChunks(NodeId store) {
+    /** Exports each partition from the store at {@code copyIndex} among those that serve it. */
+List<ExpectedWorld.StoredChunk> exportChunks(int copyIndex) {
         var chunks = new ArrayList<ExpectedWorld.StoredChunk>();
-        IntStream.range(0, partitionCount)
-                .forEach(partition -> exportPartition(store, partition).stream()
+        IntStream.range(0, servingStores.size())
+                .forEach(partition -> exportPartition(servingStores.get(partition).get(copyIndex), partition).stream()
                         .filter(image -> image.resourceId().isChunk())
                         .forEach(image -> chunks.add(convertChunk(image.toResource()))));
         return chunks;

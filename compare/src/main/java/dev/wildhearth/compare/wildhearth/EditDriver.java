@@ -95,8 +95,7 @@ public final class EditDriver implements LoadDriver {
     public void verifyState() {
         var exporter = new ChunkExporter(cluster, context.trial().workload());
         Parallel.runForEach(
-                cluster.getConfig().getNodes(Role.CHUNKSTORE),
-                store -> expectedWorld.verifyReplica(store.toString(), exporter.exportChunks(store)));
+                IntStream.range(0, TrialContext.REPLICA_COUNT).boxed().toList(), copyIndex -> expectedWorld.verifyReplica("copy " + copyIndex, exporter.exportChunks(copyIndex)));
     }
 
     private LoadLevel createLevel(int activeCount, int batchSize) {

@@ -31,8 +31,7 @@ final class TrialClusters {
                         replicaCount,
                         replicaCount,
                         context.trial().workerCount(),
-                        settings.gatewayCount(),
-                        replicaCount,
+                        settings.gatewayCount(), settings.storeCount(),
                         settings.basePort(),
                         false,
                         Map.of())
