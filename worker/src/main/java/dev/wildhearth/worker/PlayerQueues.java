@@ -6,7 +6,8 @@ import java.util.ArrayDeque;
 
 /**
  * Admits players' requests, and passes each player's to the scheduler one at a time. The others wait here without
- * pins, so a later edit never holds what an earlier one needs.
+ * pins, so a later edit never holds what an earlier one needs. Their leases are requested on arrival, so that their
+ * handovers and reads overlap.
  */
 final class PlayerQueues {
     /** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
@@ -33,8 +34,8 @@ final class PlayerQueues {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.computeIfAbsent(task.getPlayerId(), _ -> new ArrayDeque<>(2));
         queue.add(task);
         if (queue.size() > 1) {
-            return;
-        }
+// A crowd's chunks are either loaded already or contended, and an early request would not keep them.
+if (task.getPriority() != PendingEdit.Priority.CROWD) { scheduler.requestResources(task.getResources()); } return; }
         deferredRequests.add(task);
         if (services.settings().execution() == WorkerSettings.Execution.ON_ARRIVAL) {
             scheduleDeferredRequests();
