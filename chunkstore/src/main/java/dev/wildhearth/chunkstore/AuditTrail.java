@@ -23,8 +23,7 @@ final class AuditTrail {
     record Segment(long lastPosition, long firstMillis, long lastMillis, long byteCount) {}
 
     /** Below a power of two, so that the last record of a block rarely doubles the buffer. */
-private static final int BLOCK_BYTES = 28 << 10;
-
+    private static final int BLOCK_BYTES = 28 << 10;
 
     private static final int SEGMENTS_PER_BYTE_LIMIT = 1024;
     private static final int SEGMENTS_PER_AGE_LIMIT = 16;
@@ -107,7 +106,11 @@ private static final int BLOCK_BYTES = 28 << 10;
     }
 
     private void finishBlock() {
-        unflushedChanges.add(new RowChange.Put(Table.AUDIT, partition, lastPosition, block.toByteArray())); block.clear(); if (block.getBuffer().length > 2 * BLOCK_BYTES) { block = new ByteWriter(); }
+        unflushedChanges.add(new RowChange.Put(Table.AUDIT, partition, lastPosition, block.toByteArray()));
+        block.clear();
+        if (block.getBuffer().length > 2 * BLOCK_BYTES) {
+            block = new ByteWriter();
+        }
     }
 
     private void trimSegment() {

@@ -57,7 +57,11 @@ final class Checkpoint {
     }
 
     /** Returns the number of bytes encoded. */
-    long encodeNextEntry(ResourceCache cache) { if (nextEntryIndex % Resource.PREFETCH_COUNT == 0) { cache.prefetchEntries(entries.subList(nextEntryIndex, Math.min(entries.size(), nextEntryIndex + Resource.PREFETCH_COUNT))); }
+    long encodeNextEntry(ResourceCache cache) {
+        if (nextEntryIndex % Resource.PREFETCH_COUNT == 0) {
+            cache.prefetchEntries(entries.subList(
+                    nextEntryIndex, Math.min(entries.size(), nextEntryIndex + Resource.PREFETCH_COUNT)));
+        }
         long startBytes = encodedBytes;
         CacheEntry entry = entries.get(nextEntryIndex++);
         if (equals(entry.pendingCheckpoint)) {

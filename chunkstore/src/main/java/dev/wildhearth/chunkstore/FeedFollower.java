@@ -1,15 +1,15 @@
 package dev.wildhearth.chunkstore;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.wildhearth.runtime.Pacer;
-import dev.wildhearth.world.Resource;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -57,9 +57,9 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     }
 
     /** A decoded record that is not an {@link Event} yet. */
-private record Arrival(Cursor cursor, AuditRecord record, List<ResourceDelta> deltas, IntArrayList endOffsets) {}
+    private record Arrival(Cursor cursor, AuditRecord record, List<ResourceDelta> deltas, IntArrayList endOffsets) {}
 
-private static final class Cursor {
+    private static final class Cursor {
         final Partition partition;
         final ArrayDeque<Event> events = new ArrayDeque<>();
         long catchUpPosition = -1;
@@ -79,10 +79,11 @@ private static final class Cursor {
     private final @Nullable Cursor[] cursors;
     private final RecordFeed feed;
 
-/** Records are admitted in groups, so that the CPU cache misses on their resources overlap. */
-private final List<Arrival> arrivals = new ArrayList<>();
+    /** Records are admitted in groups, so that the CPU cache misses on their resources overlap. */
+    private final List<Arrival> arrivals = new ArrayList<>();
 
-private final LongArrayList arrivedResourceIds = new LongArrayList(); private final Pacer admissionPacer;
+    private final LongArrayList arrivedResourceIds = new LongArrayList();
+    private final Pacer admissionPacer;
 
     private long queuedBytes;
     private boolean isPaused;
@@ -102,7 +103,8 @@ private final LongArrayList arrivedResourceIds = new LongArrayList(); private fi
         this.applier = applier;
         this.snapshots = snapshots;
         cursors = new Cursor[context.world().partitionCount()];
-        admissionPacer = new Pacer(context.getLoop(), Duration.ZERO, this::admitArrivals); feed = feedFactory.apply(this);
+        admissionPacer = new Pacer(context.getLoop(), Duration.ZERO, this::admitArrivals);
+        feed = feedFactory.apply(this);
         checkpointer.setFlushListener(this::reportFlush);
         context.partitions().addListener(this);
     }
@@ -134,19 +136,35 @@ private final LongArrayList arrivedResourceIds = new LongArrayList(); private fi
 
     @Override
     public void onRecord(int partition, long position, long wallClockMillis, byte[] deltas) {
-var arrival = new Arrival(getCursor(partition), new AuditRecord(position, wallClockMillis, deltas), new ArrayList<>(4), new IntArrayList(4));
-var reader = new ByteReader(deltas);
-while (reader.hasRemaining()) { ResourceDelta delta = ResourceDelta.CODEC.read(reader); arrival.deltas().add(delta); arrival.endOffsets().add(reader.getOffset()); arrivedResourceIds.add(delta.resourceId().value()); }
-arrivals.add(arrival);
-if (arrivedResourceIds.size() >= Resource.PREFETCH_COUNT) { admitArrivals(); } else { admissionPacer.requestRun(); } }
+        var arrival = new Arrival(
+                getCursor(partition),
+                new AuditRecord(position, wallClockMillis, deltas),
+                new ArrayList<>(4),
+                new IntArrayList(4));
+        var reader = new ByteReader(deltas);
+        while (reader.hasRemaining()) {
+            ResourceDelta delta = ResourceDelta.CODEC.read(reader);
+            arrival.deltas().add(delta);
+            arrival.endOffsets().add(reader.getOffset());
+            arrivedResourceIds.add(delta.resourceId().value());
+        }
+        arrivals.add(arrival);
+        if (arrivedResourceIds.size() >= Resource.PREFETCH_COUNT) {
+            admitArrivals();
+        } else {
+            admissionPacer.requestRun();
+        }
+    }
 
     @Override
-    public void onMarker(int partition, long position) { admitArrivals();
+    public void onMarker(int partition, long position) {
+        admitArrivals();
         enqueueEvent(getCursor(partition), new Event(new AuditRecord(position, 0, new byte[0]), true));
     }
 
     @Override
-    public void onWatermark(int partition, long position) { admitArrivals();
+    public void onWatermark(int partition, long position) {
+        admitArrivals();
         Cursor cursor = getCursor(partition);
         if (cursor.events.isEmpty()) {
             applier.advancePosition(cursor.partition, position);
@@ -157,7 +175,8 @@ if (arrivedResourceIds.size() >= Resource.PREFETCH_COUNT) { admitArrivals(); } e
     }
 
     @Override
-    public void onTruncated(int partition) { admitArrivals();
+    public void onTruncated(int partition) {
+        admitArrivals();
         Partition copy = getCursor(partition).partition;
         copy.isTruncated = true;
         if (copy.isAssigned) {
@@ -169,14 +188,35 @@ if (arrivedResourceIds.size() >= Resource.PREFETCH_COUNT) { admitArrivals(); } e
         return requireNonNull(cursors[partition], "the feed delivered an event of a partition that is not followed");
     }
 
-    private void admitArrivals() { if (!arrivals.isEmpty()) { cache.prefetchResources(arrivedResourceIds); arrivedResourceIds.clear(); arrivals.forEach(this::admitArrival); arrivals.clear(); } }
+    private void admitArrivals() {
+        if (!arrivals.isEmpty()) {
+            cache.prefetchResources(arrivedResourceIds);
+            arrivedResourceIds.clear();
+            arrivals.forEach(this::admitArrival);
+            arrivals.clear();
+        }
+    }
 
-private void admitArrival(Arrival arrival) { Cursor cursor = arrival.cursor(); if (cursor.partition.isClosed()) { return; }
-var event = new Event(arrival.record(), false);
-for (int index = 0; index < arrival.deltas().size(); index++) { ResourceDelta delta = arrival.deltas().get(index); CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId()); event.steps.add(new RecordApplier.Step(delta, entry, arrival.endOffsets().getInt(index))); if (entry.resource == null && !entry.isAwaitedByFeed) { entry.isAwaitedByFeed = true; loader.loadState(cursor.partition, entry.id, (_, _) -> processEvents(cursor)); } }
-enqueueEvent(cursor, event); }
+    private void admitArrival(Arrival arrival) {
+        Cursor cursor = arrival.cursor();
+        if (cursor.partition.isClosed()) {
+            return;
+        }
+        var event = new Event(arrival.record(), false);
+        for (int index = 0; index < arrival.deltas().size(); index++) {
+            ResourceDelta delta = arrival.deltas().get(index);
+            CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId());
+            event.steps.add(
+                    new RecordApplier.Step(delta, entry, arrival.endOffsets().getInt(index)));
+            if (entry.resource == null && !entry.isAwaitedByFeed) {
+                entry.isAwaitedByFeed = true;
+                loader.loadState(cursor.partition, entry.id, (_, _) -> processEvents(cursor));
+            }
+        }
+        enqueueEvent(cursor, event);
+    }
 
-private void enqueueEvent(Cursor cursor, Event event) {
+    private void enqueueEvent(Cursor cursor, Event event) {
         cursor.events.add(event);
         queuedBytes += event.estimateHeapBytes();
         processEvents(cursor);

@@ -1,11 +1,11 @@
 package dev.wildhearth.chunkstore;
 
-import java.util.ArrayList;
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The resources in memory. Unpinned entries are evicted by the second-chance policy, so a hit relinks nothing. */
@@ -20,9 +20,10 @@ final class ResourceCache {
     private long byteCount;
 
     /** Keeps the compiler from removing the loads of a prefetch. */
-@SuppressWarnings("UnusedVariable") private int prefetchSum;
+    @SuppressWarnings("UnusedVariable")
+    private int prefetchSum;
 
-ResourceCache(long capacityBytes) {
+    ResourceCache(long capacityBytes) {
         this.capacityBytes = capacityBytes;
     }
 
@@ -34,13 +35,24 @@ ResourceCache(long capacityBytes) {
     }
 
     /** Loads the cached resources among {@code resourceIds} into the CPU cache. */
-void prefetchResources(LongArrayList resourceIds) { var cachedEntries = new ArrayList<CacheEntry>(resourceIds.size());
-for (int index = 0; index < resourceIds.size(); index++) { CacheEntry entry = entries.get(resourceIds.getLong(index)); if (entry != null) { cachedEntries.add(entry); } }
-prefetchEntries(cachedEntries); }
+    void prefetchResources(LongArrayList resourceIds) {
+        var cachedEntries = new ArrayList<CacheEntry>(resourceIds.size());
+        for (int index = 0; index < resourceIds.size(); index++) {
+            CacheEntry entry = entries.get(resourceIds.getLong(index));
+            if (entry != null) {
+                cachedEntries.add(entry);
+            }
+        }
+        prefetchEntries(cachedEntries);
+    }
 
-void prefetchEntries(List<CacheEntry> cachedEntries) { for (CacheEntry entry : cachedEntries) { prefetchSum += entry.resource == null ? 0 : entry.resource.prefetchContents(); } }
+    void prefetchEntries(List<CacheEntry> cachedEntries) {
+        for (CacheEntry entry : cachedEntries) {
+            prefetchSum += entry.resource == null ? 0 : entry.resource.prefetchContents();
+        }
+    }
 
-/** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */
+    /** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */
     CacheEntry pinEntry(Partition partition, ResourceId id) {
         CacheEntry entry = entries.get(id.value());
         if (entry == null || entry.partition.isClosed()) {

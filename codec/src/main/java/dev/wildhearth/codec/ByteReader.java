@@ -67,7 +67,9 @@ public final class ByteReader {
     }
 
     public String readString() {
-        int length = readLength(); offset += length; return length == 0 ? "" : new String(buffer, offset - length, length, StandardCharsets.UTF_8);
+        int length = readLength();
+        offset += length;
+        return length == 0 ? "" : new String(buffer, offset - length, length, StandardCharsets.UTF_8);
     }
 
     public void skipBytes(int length) {

@@ -15,18 +15,33 @@ public final class ByteWriter {
     }
 
     public ByteWriter(int initialCapacity) {
-        buffer = new byte[initialCapacity]; }
+        buffer = new byte[initialCapacity];
+    }
 
-/** Returns the number of bytes that {@link #writeLong} writes for {@code value}. */
-public static int computeVarintBytes(long value) { return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7; }
+    /** Returns the number of bytes that {@link #writeLong} writes for {@code value}. */
+    public static int computeVarintBytes(long value) {
+        return (Long.SIZE + 6 - Long.numberOfLeadingZeros(value | 1)) / 7;
+    }
 
-/** Returns the number of bytes that {@link #writeBytes} writes for {@code value}. */
-public static int computePrefixedBytes(byte[] value) { return computeVarintBytes(value.length) + value.length; }
+    /** Returns the number of bytes that {@link #writeBytes} writes for {@code value}. */
+    public static int computePrefixedBytes(byte[] value) {
+        return computeVarintBytes(value.length) + value.length;
+    }
 
     /** Writes {@code value} as an unsigned varint. A negative value takes ten bytes. */
     public void writeLong(long value) {
-        if (buffer.length - size < MAX_VARINT_BYTES) { ensureCapacity(computeVarintBytes(value)); }
-byte[] bytes = buffer; int offset = size; long remainder = value; while ((remainder & ~0x7FL) != 0) { bytes[offset++] = (byte) (remainder | 0x80); remainder >>>= 7; } bytes[offset] = (byte) remainder; size = offset + 1;
+        if (buffer.length - size < MAX_VARINT_BYTES) {
+            ensureCapacity(computeVarintBytes(value));
+        }
+        byte[] bytes = buffer;
+        int offset = size;
+        long remainder = value;
+        while ((remainder & ~0x7FL) != 0) {
+            bytes[offset++] = (byte) (remainder | 0x80);
+            remainder >>>= 7;
+        }
+        bytes[offset] = (byte) remainder;
+        size = offset + 1;
     }
 
     /** Writes {@code value} as an unsigned varint. A negative value takes five bytes. */
@@ -44,7 +59,11 @@ byte[] bytes = buffer; int offset = size; long remainder = value; while ((remain
     }
 
     public void writeString(String value) {
-        if (value.isEmpty()) { writeInt(0); } else { writeBytes(value.getBytes(StandardCharsets.UTF_8)); }
+        if (value.isEmpty()) {
+            writeInt(0);
+        } else {
+            writeBytes(value.getBytes(StandardCharsets.UTF_8));
+        }
     }
 
     /** Appends bytes without a length prefix. */

@@ -44,9 +44,13 @@ final class FenceTable {
     }
 
     /** Loads the entries of {@code fences} into the CPU cache. */
-void prefetchEntries(List<CommitRequest.Fence> fences) { long[] keys = new long[fences.size()]; Arrays.setAll(keys, index -> fences.get(index).resourceId().value()); entries.prefetchRows(keys); }
+    void prefetchEntries(List<CommitRequest.Fence> fences) {
+        long[] keys = new long[fences.size()];
+        Arrays.setAll(keys, index -> fences.get(index).resourceId().value());
+        entries.prefetchRows(keys);
+    }
 
-/** Returns the minimum read position, or {@link LeaderMessage.FenceResults#REFUSED}. */
+    /** Returns the minimum read position, or {@link LeaderMessage.FenceResults#REFUSED}. */
     long applyFence(SessionId sessionId, CommitRequest.Fence fence) {
         long key = fence.resourceId().value();
         long token = fence.token().value();
@@ -73,7 +77,8 @@ void prefetchEntries(List<CommitRequest.Fence> fences) { long[] keys = new long[
     long[] findRows(List<Batch.Guard> guards) {
         long[] keys = new long[guards.size()];
         Arrays.setAll(keys, index -> guards.get(index).resourceId().value());
-        entries.prefetchRows(keys); long[] rows = new long[keys.length];
+        entries.prefetchRows(keys);
+        long[] rows = new long[keys.length];
         for (int index = 0; index < keys.length; index++) {
             rows[index] = entries.findRow(keys[index]);
         }

@@ -173,7 +173,8 @@ final class LogStateMachine implements StateMachine {
         SessionId sessionId = request.sessionId();
         sessions.registerSession(sessionId);
         boolean hasSessionEnded = sessions.hasEnded(sessionId);
-        fences.prefetchEntries(request.fences()); long[] results = new long[request.fences().size()];
+        fences.prefetchEntries(request.fences());
+        long[] results = new long[request.fences().size()];
         for (int index = 0; index < results.length; index++) {
             results[index] = hasSessionEnded
                     ? FenceResults.REFUSED

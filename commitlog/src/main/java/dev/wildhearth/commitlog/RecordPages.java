@@ -131,8 +131,8 @@ final class RecordPages {
 
     private int findPageIndexAfter(long position) {
         int highIndex = pages.size();
-// A reader that is caught up needs the last page, and a search would miss the CPU cache at every step.
-int lowIndex = highIndex > 1 && pages.get(highIndex - 2).lastPosition <= position ? highIndex - 1 : 0;
+        // A reader that is caught up needs the last page, and a search would miss the CPU cache at every step.
+        int lowIndex = highIndex > 1 && pages.get(highIndex - 2).lastPosition <= position ? highIndex - 1 : 0;
         while (lowIndex < highIndex) {
             int middleIndex = (lowIndex + highIndex) >>> 1;
             if (pages.get(middleIndex).lastPosition > position) {

@@ -27,7 +27,15 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
     @Override
     public List<String> listKeys(String prefix) {
         workingSet.countAccess();
-        return resource.listCustomKeys(prefix); }
+        return resource.listCustomKeys(prefix);
+    }
 
-private static boolean isValidUnicode(String key) { for (int index = 0; index < key.length(); index++) { if (Character.isSurrogate(key.charAt(index))) { return StandardCharsets.UTF_8.newEncoder().canEncode(key); } } return true; }
+    private static boolean isValidUnicode(String key) {
+        for (int index = 0; index < key.length(); index++) {
+            if (Character.isSurrogate(key.charAt(index))) {
+                return StandardCharsets.UTF_8.newEncoder().canEncode(key);
+            }
+        }
+        return true;
+    }
 }

@@ -26,14 +26,16 @@ final class CommitPipeline {
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
     private final Services services;
     private final LeaseTable leases;
-    private final Pacer closePacer; private final DeltaBuffer openDeltas;
+    private final Pacer closePacer;
+    private final DeltaBuffer openDeltas;
     private PendingBatch openBatch = new PendingBatch();
     private long uncommittedBytes;
     private long confirmedProbeNumber;
 
     CommitPipeline(Services services, LeaseTable leases) {
         this.services = services;
-        this.leases = leases; openDeltas = new DeltaBuffer(services.world().partitionCount());
+        this.leases = leases;
+        openDeltas = new DeltaBuffer(services.world().partitionCount());
         closePacer =
                 new Pacer(services.loop(), Duration.ofMillis(services.settings().batchIntervalMs()), () -> {
                     if (closedBatches.size() + submittedBatches.size() < MAX_SMALL_BATCH_COUNT) {
@@ -71,8 +73,9 @@ final class CommitPipeline {
             Resource resource = change.resource();
             Lease lease = requireNonNull(leases.findLease(resource.getId()));
             resource.advanceVersion(change.mutations());
-var delta = new ResourceDelta(resource.getId(), resource.getVersion(), requireNonNull(lease.token), cause, change.mutations());
-openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
+            var delta = new ResourceDelta(
+                    resource.getId(), resource.getVersion(), requireNonNull(lease.token), cause, change.mutations());
+            openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
         }
         openBatch.addEdit(edit);
         if (openBatch.getSizeBytes() >= TARGET_BATCH_BYTES) {
@@ -124,7 +127,9 @@ openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
     void abortBatches() {
         var batches = new ArrayList<>(submittedBatches);
         batches.addAll(closedBatches);
-        batches.add(takeOpenBatch()); submittedBatches.clear(); closedBatches.clear();
+        batches.add(takeOpenBatch());
+        submittedBatches.clear();
+        closedBatches.clear();
         uncommittedBytes = 0;
         for (PendingBatch batch : batches) {
             for (Lease lease : batch.leases) {
@@ -144,7 +149,14 @@ openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
             openBatch.probeNumber = services.lockSession().sendProbe();
         }
         uncommittedBytes += openBatch.getSizeBytes();
-        closedBatches.add(takeOpenBatch()); submitBatches(); }
+        closedBatches.add(takeOpenBatch());
+        submitBatches();
+    }
 
-private PendingBatch takeOpenBatch() { PendingBatch batch = openBatch; batch.deltas = openDeltas.drainDeltas(); openBatch = new PendingBatch(); return batch; }
+    private PendingBatch takeOpenBatch() {
+        PendingBatch batch = openBatch;
+        batch.deltas = openDeltas.drainDeltas();
+        openBatch = new PendingBatch();
+        return batch;
+    }
 }

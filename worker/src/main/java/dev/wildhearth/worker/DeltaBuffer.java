@@ -1,11 +1,11 @@
 package dev.wildhearth.worker;
 
-import java.util.ArrayList;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.codec.ByteWriter;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 import dev.wildhearth.world.ResourceDelta;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Encodes the open batch's deltas into one reused buffer, and groups them by partition when the batch closes. */
 final class DeltaBuffer {
@@ -47,7 +47,8 @@ final class DeltaBuffer {
             }
             offset -= length;
             byteCounts[partition] -= length;
-            System.arraycopy(encodings.getBuffer(), offset, deltasByPartition[partition], byteCounts[partition], length);
+            System.arraycopy(
+                    encodings.getBuffer(), offset, deltasByPartition[partition], byteCounts[partition], length);
         }
         encodings.clear();
         return groups;

@@ -39,9 +39,13 @@ final class EditScheduler implements LeaseTable.Listener {
     }
 
     /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
-void requestResources(ResourceSet resources) { for (int index = 0; index < resources.size(); index++) { leases.requestLease(resources.getResourceId(index), resources.needsBlocks(index)); } }
+    void requestResources(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            leases.requestLease(resources.getResourceId(index), resources.needsBlocks(index));
+        }
+    }
 
-void resumeExecution() {
+    void resumeExecution() {
         runQueue.requestSlice();
     }
 

@@ -46,7 +46,8 @@ final class Lease {
     Runnable deferredRead;
 
     // Null while the resource, or its terrain, is not in the cache.
-RecencyList.@Nullable Node recency; RecencyList.@Nullable Node terrainRecency;
+    RecencyList.@Nullable Node recency;
+    RecencyList.@Nullable Node terrainRecency;
     /** This lease's share of the cache size. */
     long heapBytes;
 

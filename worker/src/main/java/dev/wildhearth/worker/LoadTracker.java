@@ -4,13 +4,11 @@ import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
-import java.util.Map;
 
 /** Counts edits by area, and by pair of areas, for the placement planner. Player records never link areas. */
 final class LoadTracker {
@@ -18,10 +16,17 @@ final class LoadTracker {
     private static final int MAX_LINK_COUNT = 4096;
 
     /** Morton codes. The default hash code of a record would collide for most pairs of a compact region. */
-private record AreaPair(long anchorArea, long otherArea) {
-@Override public boolean equals(Object other) { return other instanceof AreaPair pair && anchorArea == pair.anchorArea && otherArea == pair.otherArea; }
+    private record AreaPair(long anchorArea, long otherArea) {
+        @Override
+        public boolean equals(Object other) {
+            return other instanceof AreaPair pair && anchorArea == pair.anchorArea && otherArea == pair.otherArea;
+        }
 
-@Override public int hashCode() { return Long.hashCode(HashCommon.mix(anchorArea) + otherArea); } }
+        @Override
+        public int hashCode() {
+            return Long.hashCode(HashCommon.mix(anchorArea) + otherArea);
+        }
+    }
 
     private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
     private final Object2IntOpenHashMap<AreaPair> editCountsByPair = new Object2IntOpenHashMap<>();
@@ -50,7 +55,11 @@ private record AreaPair(long anchorArea, long otherArea) {
                 (mortonCode, count) -> areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count)));
         var links = new ArrayList<LoadReport.AreaLink>();
         int minEditCount = editCountsByPair.size() < MAX_LINK_COUNT ? 1 : 2;
-editCountsByPair.forEach((pair, count) -> { if (count >= minEditCount) { links.add(new LoadReport.AreaLink(new AreaId(pair.anchorArea()), new AreaId(pair.otherArea()), count)); } });
+        editCountsByPair.forEach((pair, count) -> {
+            if (count >= minEditCount) {
+                links.add(new LoadReport.AreaLink(new AreaId(pair.anchorArea()), new AreaId(pair.otherArea()), count));
+            }
+        });
         var report = new LoadReport((int) period.toMillis(), editCount, areas, links);
         editCountsByArea.clear();
         editCountsByPair.clear();

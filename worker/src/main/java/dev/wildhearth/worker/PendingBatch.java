@@ -3,10 +3,6 @@ package dev.wildhearth.worker;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.log.Batch;
-import dev.wildhearth.codec.ByteWriter;
-import dev.wildhearth.world.ResourceDelta;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -22,14 +18,14 @@ final class PendingBatch {
 
     long closeNanos;
 
-/** Present from the close until the submission. */
-List<Batch.PartitionDeltas> deltas = List.of();
+    /** Present from the close until the submission. */
+    List<Batch.PartitionDeltas> deltas = List.of();
     /** The probe that must be confirmed before submission; 0 if none is needed. */
     long probeNumber;
 
     private final LongArrayList expectedVersions = new LongArrayList();
     private final IntArrayList writeCounts = new IntArrayList();
-    
+
     private long sizeBytes;
 
     void addEdit(PendingEdit edit) {
@@ -49,15 +45,18 @@ List<Batch.PartitionDeltas> deltas = List.of();
         }
     }
 
-/** Counts a change to a resource that already has a guard. */
-void recordWrite(Lease lease, int deltaBytes) { writeCounts.set(lease.guardIndex, writeCounts.getInt(lease.guardIndex) + 1); sizeBytes += deltaBytes; }
+    /** Counts a change to a resource that already has a guard. */
+    void recordWrite(Lease lease, int deltaBytes) {
+        writeCounts.set(lease.guardIndex, writeCounts.getInt(lease.guardIndex) + 1);
+        sizeBytes += deltaBytes;
+    }
 
     long getSizeBytes() {
         return sizeBytes;
     }
 
     /** Returns the batch to submit, and gives up its deltas. */
-Batch takeBatch(long wallClockMillis) {
+    Batch takeBatch(long wallClockMillis) {
         var guards = new ArrayList<Batch.Guard>(leases.size());
         for (int index = 0; index < leases.size(); index++) {
             Lease lease = leases.get(index);
@@ -67,6 +66,8 @@ Batch takeBatch(long wallClockMillis) {
                     expectedVersions.getLong(index),
                     writeCounts.getInt(index)));
         }
-var batch = new Batch(wallClockMillis, guards, deltas); deltas = List.of(); return batch;
+        var batch = new Batch(wallClockMillis, guards, deltas);
+        deltas = List.of();
+        return batch;
     }
 }

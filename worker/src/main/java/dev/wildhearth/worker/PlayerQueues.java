@@ -34,8 +34,12 @@ final class PlayerQueues {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.computeIfAbsent(task.getPlayerId(), _ -> new ArrayDeque<>(2));
         queue.add(task);
         if (queue.size() > 1) {
-// A crowd's chunks are either loaded already or contended, and an early request would not keep them.
-if (task.getPriority() != PendingEdit.Priority.CROWD) { scheduler.requestResources(task.getResources()); } return; }
+            // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
+            if (task.getPriority() != PendingEdit.Priority.CROWD) {
+                scheduler.requestResources(task.getResources());
+            }
+            return;
+        }
         deferredRequests.add(task);
         if (services.settings().execution() == WorkerSettings.Execution.ON_ARRIVAL) {
             scheduleDeferredRequests();

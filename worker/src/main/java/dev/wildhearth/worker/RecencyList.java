@@ -1,8 +1,8 @@
 package dev.wildhearth.worker;
 
+import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -4,44 +4,76 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.Chunk;
 import java.time.Duration;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /**
  * Bounds the loaded resources by idle time and bytes, least recently used first. Terrain is evicted separately and
  * earlier, because it is most of a chunk's size and a machine keeps its chunk in use without it.
  */
 final class ResourceCache {
-private static final int LEASE_HEAP_BYTES = 256;
+    private static final int LEASE_HEAP_BYTES = 256;
 
-private final Services services; private final Consumer<Lease> leaseEvictor; private final RecencyList leasesByUse; private final RecencyList leasesByTerrainUse; private long totalBytes;
+    private final Services services;
+    private final Consumer<Lease> leaseEvictor;
+    private final RecencyList leasesByUse;
+    private final RecencyList leasesByTerrainUse;
+    private long totalBytes;
 
-ResourceCache(Services services, Consumer<Lease> leaseEvictor) { this.services = services; this.leaseEvictor = leaseEvictor;
-Duration idleTimeout = Duration.ofSeconds(services.settings().idleLeaseTimeoutS());
-leasesByUse = new RecencyList(idleTimeout); leasesByTerrainUse = new RecencyList(idleTimeout); }
+    ResourceCache(Services services, Consumer<Lease> leaseEvictor) {
+        this.services = services;
+        this.leaseEvictor = leaseEvictor;
+        Duration idleTimeout = Duration.ofSeconds(services.settings().idleLeaseTimeoutS());
+        leasesByUse = new RecencyList(idleTimeout);
+        leasesByTerrainUse = new RecencyList(idleTimeout);
+    }
 
-void recordUse(Lease lease, boolean usesTerrain, long nowNanos) {
-if (lease.recency == null) { lease.recency = leasesByUse.addLease(lease, nowNanos); }
-lease.recency.lastUseNanos = nowNanos;
-if (usesTerrain) { if (lease.terrainRecency == null) { lease.terrainRecency = leasesByTerrainUse.addLease(lease, nowNanos); }
-lease.terrainRecency.lastUseNanos = nowNanos; }
-updateSize(lease); }
+    void recordUse(Lease lease, boolean usesTerrain, long nowNanos) {
+        if (lease.recency == null) {
+            lease.recency = leasesByUse.addLease(lease, nowNanos);
+        }
+        lease.recency.lastUseNanos = nowNanos;
+        if (usesTerrain) {
+            if (lease.terrainRecency == null) {
+                lease.terrainRecency = leasesByTerrainUse.addLease(lease, nowNanos);
+            }
+            lease.terrainRecency.lastUseNanos = nowNanos;
+        }
+        updateSize(lease);
+    }
 
-/** Forgets a lease whose copy has been discarded. */
-void removeLease(Lease lease) { if (lease.recency != null) { leasesByUse.removeNode(lease.recency); lease.recency = null; } removeTerrain(lease); }
+    /** Forgets a lease whose copy has been discarded. */
+    void removeLease(Lease lease) {
+        if (lease.recency != null) {
+            leasesByUse.removeNode(lease.recency);
+            lease.recency = null;
+        }
+        removeTerrain(lease);
+    }
 
-void evictResources(long nowNanos) {
-leasesByTerrainUse.evictLeases(nowNanos, this::isFull, this::evictTerrain); leasesByUse.evictLeases(nowNanos, this::isFull, leaseEvictor);
-services.metrics().cachedResources.set(leasesByUse.size()); services.metrics().cacheBytes.set(totalBytes); }
+    void evictResources(long nowNanos) {
+        leasesByTerrainUse.evictLeases(nowNanos, this::isFull, this::evictTerrain);
+        leasesByUse.evictLeases(nowNanos, this::isFull, leaseEvictor);
+        services.metrics().cachedResources.set(leasesByUse.size());
+        services.metrics().cacheBytes.set(totalBytes);
+    }
 
-private boolean isFull() { return totalBytes > services.settings().cacheBytes(); }
+    private boolean isFull() {
+        return totalBytes > services.settings().cacheBytes();
+    }
 
-private void evictTerrain(Lease lease) { lease.needsTerrain = false; ((Chunk) requireNonNull(lease.resource)).setTerrain(null); removeTerrain(lease); }
+    private void evictTerrain(Lease lease) {
+        lease.needsTerrain = false;
+        ((Chunk) requireNonNull(lease.resource)).setTerrain(null);
+        removeTerrain(lease);
+    }
 
-private void removeTerrain(Lease lease) { if (lease.terrainRecency != null) { leasesByTerrainUse.removeNode(lease.terrainRecency); lease.terrainRecency = null; } updateSize(lease); }
+    private void removeTerrain(Lease lease) {
+        if (lease.terrainRecency != null) {
+            leasesByTerrainUse.removeNode(lease.terrainRecency);
+            lease.terrainRecency = null;
+        }
+        updateSize(lease);
+    }
 
     private void updateSize(Lease lease) {
         long heapBytes = lease.resource == null ? 0 : LEASE_HEAP_BYTES + lease.resource.estimateHeapBytes();

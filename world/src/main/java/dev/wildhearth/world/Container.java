@@ -52,9 +52,11 @@ public final class Container {
         return Arrays.asList(stacks);
     }
 
-    int prefetchSlots() { return slots.length + spec.slotCount(); }
+    int prefetchSlots() {
+        return slots.length + spec.slotCount();
+    }
 
-void setSpec(ContainerSpec newSpec) {
+    void setSpec(ContainerSpec newSpec) {
         spec = newSpec;
         slots = Arrays.copyOf(slots, newSpec.slotCount());
         uniqueIds = uniqueIds == null ? null : Arrays.copyOf(uniqueIds, slots.length);

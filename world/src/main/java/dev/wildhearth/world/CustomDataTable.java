@@ -1,12 +1,12 @@
 package dev.wildhearth.world;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
-import java.util.List;
-import java.nio.charset.StandardCharsets;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * A resource's custom data. Each entry is one array that holds its encoding: the length-prefixed key, then the
@@ -82,9 +82,11 @@ final class CustomDataTable {
         return writer.getBuffer();
     }
 
-    int prefetchFirstEntry() { return size == 0 ? 0 : entries[0][entries[0].length / 2]; }
+    int prefetchFirstEntry() {
+        return size == 0 ? 0 : entries[0][entries[0].length / 2];
+    }
 
-/** Returns a result like that of {@link Arrays#binarySearch(int[], int)}. */
+    /** Returns a result like that of {@link Arrays#binarySearch(int[], int)}. */
     private int findIndex(byte[] key) {
         int lowIndex = 0;
         int highIndex = size;

@@ -1,13 +1,11 @@
 package dev.wildhearth.world;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetSlot;
-import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -20,16 +18,16 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     public static final int MAX_CONTENT_BYTES = 4 << 20;
 
     /** A group size for {@link #prefetchContents} at which the loaded objects still fit the first-level cache. */
-public static final int PREFETCH_COUNT = 48;
+    public static final int PREFETCH_COUNT = 48;
 
-static final int ENTRY_OVERHEAD_BYTES = 64;
+    static final int ENTRY_OVERHEAD_BYTES = 64;
     private static final int SLOT_BYTES = 16;
     private static final int OBJECT_OVERHEAD_BYTES = 384;
 
     private final ResourceId id;
     private final SortedIntMap<Container> containers = new SortedIntMap<>();
 
-final CustomDataTable customData = new CustomDataTable();
+    final CustomDataTable customData = new CustomDataTable();
     /** Number of edits that have changed this resource; 0 if it was never written. */
     long version;
 
@@ -57,17 +55,26 @@ final CustomDataTable customData = new CustomDataTable();
     }
 
     /** Returns the containers in ascending key order. The view is valid until the next mutation. */
-public Int2ObjectMap<Container> getContainers() { return containers.asMap();
+    public Int2ObjectMap<Container> getContainers() {
+        return containers.asMap();
     }
 
     /** Returns a copy of all custom data. */
-public SortedMap<String, byte[]> getCustomData() { var valuesByKey = new TreeMap<String, byte[]>(); listCustomKeys("").forEach(key -> valuesByKey.put(key, getCustomValue(key))); return valuesByKey; }
+    public SortedMap<String, byte[]> getCustomData() {
+        var valuesByKey = new TreeMap<String, byte[]>();
+        listCustomKeys("").forEach(key -> valuesByKey.put(key, getCustomValue(key)));
+        return valuesByKey;
+    }
 
-/** Returns a copy of a value of the custom data, which is empty if {@code key} is absent. */
-public byte[] getCustomValue(String key) { return customData.getValue(key); }
+    /** Returns a copy of a value of the custom data, which is empty if {@code key} is absent. */
+    public byte[] getCustomValue(String key) {
+        return customData.getValue(key);
+    }
 
-/** Returns the keys of the custom data that start with {@code prefix}, in ascending order. */
-public List<String> listCustomKeys(String prefix) { return customData.listKeys(prefix); }
+    /** Returns the keys of the custom data that start with {@code prefix}, in ascending order. */
+    public List<String> listCustomKeys(String prefix) {
+        return customData.listKeys(prefix);
+    }
 
     /** Returns the size of containers, machines and custom data. Blocks have a fixed bound and are not counted. */
     public long getContentBytes() {
@@ -79,12 +86,15 @@ public List<String> listCustomKeys(String prefix) { return customData.listKeys(p
     }
 
     /**
- * Starts loading this resource's first objects into the CPU cache. In a tight loop over many resources, the misses
- * overlap. The result has no meaning, but the caller must store it, or the compiler removes the loads.
- */
-public int prefetchContents() { Container container = containers.getFirstValue(); return (int) id.value() + customData.prefetchFirstEntry() + (container == null ? 0 : container.prefetchSlots()); }
+     * Starts loading this resource's first objects into the CPU cache. In a tight loop over many resources, the misses
+     * overlap. The result has no meaning, but the caller must store it, or the compiler removes the loads.
+     */
+    public int prefetchContents() {
+        Container container = containers.getFirstValue();
+        return (int) id.value() + customData.prefetchFirstEntry() + (container == null ? 0 : container.prefetchSlots());
+    }
 
-/** Applies the next committed change. */
+    /** Applies the next committed change. */
     public void apply(ResourceDelta delta) {
         if (delta.version() != version + 1) {
             throw new IllegalStateException("delta is not the next version: resourceId=%s version=%d deltaVersion=%d"
@@ -143,14 +153,16 @@ public int prefetchContents() { Container container = containers.getFirstValue()
     }
 
     private void setCustomData(String key, byte[] value) {
-        int previousLength = customData.setValue(key, value); contentBytes += computeEntryBytes(key, value.length) - computeEntryBytes(key, previousLength);
+        int previousLength = customData.setValue(key, value);
+        contentBytes += computeEntryBytes(key, value.length) - computeEntryBytes(key, previousLength);
     }
 
     private static int computeContainerBytes(ContainerSpec spec) {
         return ENTRY_OVERHEAD_BYTES + SLOT_BYTES * spec.slotCount();
     }
 
-    private static int computeEntryBytes(String key, int valueLength) { return valueLength == 0 ? 0 : ENTRY_OVERHEAD_BYTES + key.length() + valueLength;
+    private static int computeEntryBytes(String key, int valueLength) {
+        return valueLength == 0 ? 0 : ENTRY_OVERHEAD_BYTES + key.length() + valueLength;
     }
 
     private IllegalArgumentException createMismatchException(Mutation mutation) {

@@ -1,12 +1,12 @@
 package dev.wildhearth.world;
 
-import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.objects.ObjectArrays;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** A map in two sorted arrays. It has no node per entry, so a lookup costs fewer cache misses than in a tree. */
 final class SortedIntMap<V> {
@@ -14,14 +14,19 @@ final class SortedIntMap<V> {
     private @Nullable Object[] values = ObjectArrays.EMPTY_ARRAY;
     private int size;
 
-    @Nullable V get(int key) {
+    @Nullable
+    V get(int key) {
         return getValueAt(Arrays.binarySearch(keys, 0, size, key));
     }
 
-    @Nullable V getFirstValue() { return size == 0 ? null : getValueAt(0); }
+    @Nullable
+    V getFirstValue() {
+        return size == 0 ? null : getValueAt(0);
+    }
 
-/** Sets the value of {@code key}, or removes it if {@code value} is null. Returns the previous value. */
-    @Nullable V put(int key, @Nullable V value) {
+    /** Sets the value of {@code key}, or removes it if {@code value} is null. Returns the previous value. */
+    @Nullable
+    V put(int key, @Nullable V value) {
         int index = Arrays.binarySearch(keys, 0, size, key);
         V previousValue = getValueAt(index);
         if (index >= 0 && value != null) {

@@ -1,12 +1,13 @@
 package dev.wildhearth.world;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Arrays;
-import net.jqwik.api.ForAll;
 import java.util.List;
-import net.jqwik.api.Property;
 import java.util.Random;
 import java.util.TreeMap;
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 
 class ResourceTablesTest {
     private static final List<String> KEYS = List.of("", "a", "a/b", "a/é", "a/\uFFFD", "a/😀", "b", "k".repeat(200));
@@ -29,7 +30,9 @@ class ResourceTablesTest {
             expected.compute(key, (_, _) -> value.length == 0 ? null : value.clone());
             Arrays.fill(value, (byte) 0);
             assertThat(table.listKeys(key))
-                    .isEqualTo(expected.keySet().stream().filter(other -> other.startsWith(key)).toList());
+                    .isEqualTo(expected.keySet().stream()
+                            .filter(other -> other.startsWith(key))
+                            .toList());
         }
         var image = new ResourceImage(ResourceId.ofChunk(0, 0), new byte[0], new byte[0], table.encodeEntries());
         assertThat(image.toResource().getCustomData()).containsExactlyInAnyOrderEntriesOf(expected);

@@ -74,7 +74,11 @@ public final class CompareCommand implements Callable<Integer> {
     @Option(names = "--gateways", paramLabel = "N", description = "Wildhearth's gateways.")
     private int gatewayCount = 2;
 
-@Option(names = "--chunk-stores", paramLabel = "N", description = "Wildhearth's chunk stores, which together hold three copies.") private int storeCount = 3;
+    @Option(
+            names = "--chunk-stores",
+            paramLabel = "N",
+            description = "Wildhearth's chunk stores, which together hold three copies.")
+    private int storeCount = 3;
 
     @Option(names = "--players", paramLabel = "N", description = "Players, each with its own connection to Wildhearth.")
     private int playerCount = 6250;
@@ -105,7 +109,9 @@ public final class CompareCommand implements Callable<Integer> {
         var settings = new TrialSettings(
                 warmUpDuration.toMillis(),
                 levelDuration.toMillis(),
-                gatewayCount, storeCount, playerCount,
+                gatewayCount,
+                storeCount,
+                playerCount,
                 basePort,
                 clusterFields);
         var plan = new ComparisonPlan(

@@ -34,7 +34,8 @@ public record Submission(long wallClockMillis, List<Batch.Guard> guards, List<De
 
     /** Encodes {@code batch}. Above {@link #MAX_BYTES} only the header is kept, so the log refuses it in order. */
     public static byte[] encode(Header header, Batch batch) {
-var writer = new ByteWriter(ESTIMATED_ELEMENT_BYTES * (2 + batch.guards().size()));
+        var writer =
+                new ByteWriter(ESTIMATED_ELEMENT_BYTES * (2 + batch.guards().size()));
         writer.writeInt(FORMAT_TAG);
         HEADER_CODEC.write(writer, header);
         int headerBytes = writer.size();
@@ -47,12 +48,21 @@ var writer = new ByteWriter(ESTIMATED_ELEMENT_BYTES * (2 + batch.guards().size()
             writer.writeInt(guard.writeCount());
         }
         writer.writeInt(batch.partitions().size());
-long totalBytes = writer.size();
-for (Batch.PartitionDeltas partition : batch.partitions()) { totalBytes += ByteWriter.computeVarintBytes(partition.partition()); totalBytes += ByteWriter.computePrefixedBytes(partition.deltas()); }
-if (totalBytes > MAX_BYTES) { return Arrays.copyOf(writer.getBuffer(), headerBytes); }
-var output = new ByteWriter((int) totalBytes); output.writeRaw(writer.getBuffer(), 0, writer.size());
+        long totalBytes = writer.size();
         for (Batch.PartitionDeltas partition : batch.partitions()) {
-            output.writeInt(partition.partition()); output.writeBytes(partition.deltas()); } return output.getBuffer();
+            totalBytes += ByteWriter.computeVarintBytes(partition.partition());
+            totalBytes += ByteWriter.computePrefixedBytes(partition.deltas());
+        }
+        if (totalBytes > MAX_BYTES) {
+            return Arrays.copyOf(writer.getBuffer(), headerBytes);
+        }
+        var output = new ByteWriter((int) totalBytes);
+        output.writeRaw(writer.getBuffer(), 0, writer.size());
+        for (Batch.PartitionDeltas partition : batch.partitions()) {
+            output.writeInt(partition.partition());
+            output.writeBytes(partition.deltas());
+        }
+        return output.getBuffer();
     }
 
     /** Reads the start of an encoding. */

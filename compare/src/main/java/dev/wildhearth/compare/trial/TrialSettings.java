@@ -13,7 +13,9 @@ import java.util.Map;
 public record TrialSettings(
         long warmUpMillis,
         long levelMillis,
-        int gatewayCount, int storeCount, int playerCount,
+        int gatewayCount,
+        int storeCount,
+        int playerCount,
         int basePort,
         Map<String, String> clusterFields) {
     private static final int MAX_PLAYER_COUNT = 50_000;
@@ -23,7 +25,11 @@ public record TrialSettings(
             throw new ConfigurationException("durations must be at least 1 ms: warm_up_ms=%d duration_ms=%d"
                     .formatted(warmUpMillis, levelMillis));
         }
-        if (storeCount < TrialContext.REPLICA_COUNT) { throw new ConfigurationException("chunk stores must be at least %d: chunk_stores=%d".formatted(TrialContext.REPLICA_COUNT, storeCount)); } if (gatewayCount < 1 || playerCount < 1 || playerCount > MAX_PLAYER_COUNT) {
+        if (storeCount < TrialContext.REPLICA_COUNT) {
+            throw new ConfigurationException("chunk stores must be at least %d: chunk_stores=%d"
+                    .formatted(TrialContext.REPLICA_COUNT, storeCount));
+        }
+        if (gatewayCount < 1 || playerCount < 1 || playerCount > MAX_PLAYER_COUNT) {
             throw new ConfigurationException(
                     "gateways must be positive, and players from 1 to %d: gateways=%d players=%d"
                             .formatted(MAX_PLAYER_COUNT, gatewayCount, playerCount));

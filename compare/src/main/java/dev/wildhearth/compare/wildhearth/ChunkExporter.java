@@ -25,11 +25,9 @@ import java.util.stream.IntStream;
 /** Reads the chunks that each store holds at one log position. Thread-safe. */
 final class ChunkExporter {
     private final StoreAdminClient stores;
-    
 
-/** By partition. */
-private final List<List<NodeId>> servingStores;
-
+    /** By partition. */
+    private final List<List<NodeId>> servingStores;
 
     private final long markerPosition;
     private final Map<ResourceId, Integer> indexesByChunkId = new HashMap<>();
@@ -42,20 +40,27 @@ private final List<List<NodeId>> servingStores;
         stores = cluster.getAdminRuntime()
                 .submitTask(() -> {
                     new LogAdminClient(context).appendMarker(marker::complete);
-                    var view = new PartitionViewClient(context); view.addListener(() -> assignment.complete(IntStream.range(0, world.partitionCount()).mapToObj(view::getServingStores).toList())); return new StoreAdminClient(context, world, view);
+                    var view = new PartitionViewClient(context);
+                    view.addListener(() -> assignment.complete(IntStream.range(0, world.partitionCount())
+                            .mapToObj(view::getServingStores)
+                            .toList()));
+                    return new StoreAdminClient(context, world, view);
                 })
                 .join();
-        markerPosition = marker.join(); servingStores = assignment.join();
+        markerPosition = marker.join();
+        servingStores = assignment.join();
         for (int index = 0; index < workload.getChunkCount(); index++) {
             indexesByChunkId.put(ChunkLayout.getChunkId(workload, index), index);
         }
     }
 
     /** Exports each partition from the store at {@code copyIndex} among those that serve it. */
-List<ExpectedWorld.StoredChunk> exportChunks(int copyIndex) {
+    List<ExpectedWorld.StoredChunk> exportChunks(int copyIndex) {
         var chunks = new ArrayList<ExpectedWorld.StoredChunk>();
         IntStream.range(0, servingStores.size())
-                .forEach(partition -> exportPartition(servingStores.get(partition).get(copyIndex), partition).stream()
+                .forEach(partition -> exportPartition(
+                                servingStores.get(partition).get(copyIndex), partition)
+                        .stream()
                         .filter(image -> image.resourceId().isChunk())
                         .forEach(image -> chunks.add(convertChunk(image.toResource()))));
         return chunks;

@@ -95,7 +95,8 @@ public final class EditDriver implements LoadDriver {
     public void verifyState() {
         var exporter = new ChunkExporter(cluster, context.trial().workload());
         Parallel.runForEach(
-                IntStream.range(0, TrialContext.REPLICA_COUNT).boxed().toList(), copyIndex -> expectedWorld.verifyReplica("copy " + copyIndex, exporter.exportChunks(copyIndex)));
+                IntStream.range(0, TrialContext.REPLICA_COUNT).boxed().toList(),
+                copyIndex -> expectedWorld.verifyReplica("copy " + copyIndex, exporter.exportChunks(copyIndex)));
     }
 
     private LoadLevel createLevel(int activeCount, int batchSize) {

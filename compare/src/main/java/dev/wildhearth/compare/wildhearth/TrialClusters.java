@@ -31,7 +31,8 @@ final class TrialClusters {
                         replicaCount,
                         replicaCount,
                         context.trial().workerCount(),
-                        settings.gatewayCount(), settings.storeCount(),
+                        settings.gatewayCount(),
+                        settings.storeCount(),
                         settings.basePort(),
                         false,
                         Map.of())
