@@ -15,7 +15,9 @@ import java.util.function.Supplier;
 
 /** One gateway's requests and the replies to them. */
 final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests> {
-    private final EventLoop loop;
+    private static final int REQUESTS_PER_PREFETCH = 24;
+
+private final EventLoop loop;
     private final Connection<EditProtocol.Replies> connection;
     private final Supplier<Optional<Session>> servingSession;
     private final Pacer replyPacer;
@@ -35,20 +37,10 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
             replyPacer.requestRun();
         }
         Session session = servingSession.get().orElse(null);
-        long nowNanos = loop.getMonotonicNanos();
-        for (PlayerRequest request : message.requests()) {
-            if (session == null) {
-                sendReply(new PlayerReply.Retry(request.requestId()));
-            } else if (request instanceof PlayerRequest.Edit edit) {
-                var task = new ActionTask(session, edit, this, nowNanos);
-                if (!task.tryRedirect()) {
-                    session.players.admitRequest(task);
-                }
-            } else {
-                session.players.admitRequest(new ConnectionTask(session, request, this));
-            }
-        }
-    }
+List<PlayerRequest> requests = message.requests();
+if (session == null) { requests.forEach(request -> sendReply(new PlayerReply.Retry(request.requestId()))); return; }
+long nowNanos = loop.getMonotonicNanos();
+for (int start = 0; start < requests.size(); start += REQUESTS_PER_PREFETCH) { admitRequests(session, requests.subList(start, Math.min(requests.size(), start + REQUESTS_PER_PREFETCH)), nowNanos); } }
 
     /** Admitted requests still run; the gateway resends them and gets their recorded outcomes. */
     @Override
@@ -59,7 +51,11 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
         replyPacer.requestRun();
     }
 
-    private void flushReplies() {
+    private void admitRequests(Session session, List<PlayerRequest> requests, long nowNanos) { var tasks = new ArrayList<PlayerTask>(requests.size());
+for (PlayerRequest request : requests) { if (request instanceof PlayerRequest.Edit edit) { var task = new ActionTask(session, edit, this, nowNanos); if (!task.tryRedirect()) { tasks.add(task); } } else { tasks.add(new ConnectionTask(session, request, this)); } }
+session.leases.prefetchLeases(tasks); tasks.forEach(session.players::admitRequest); }
+
+private void flushReplies() {
         connection.send(new EditProtocol.Replies(replies));
         replies = new ArrayList<>();
     }

@@ -74,7 +74,10 @@ final class Lease {
         return resource instanceof Chunk chunk && chunk.hasTerrain();
     }
 
-    boolean isBusy() {
+    /** See {@link Resource#prefetchContents}. */
+long prefetchFields() { return token == null || resource == null || recency == null ? 0 : resourceId.value() + token.value() + resource.getVersion() + recency.lastUseNanos; }
+
+boolean isBusy() {
         return pinCount > 0 || uncommittedBatch != null;
     }
 }

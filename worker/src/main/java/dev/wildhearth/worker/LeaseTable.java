@@ -1,5 +1,8 @@
 package dev.wildhearth.worker;
 
+import java.util.List;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.wildhearth.engine.ResourceSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.FencingToken;
@@ -28,7 +31,10 @@ final class LeaseTable {
     private final ResourceCache cache;
     private final ResourceLoader loader;
 
-    LeaseTable(Services services, Listener listener) {
+    /** Keeps the compiler from removing the loads of a prefetch. */
+@SuppressWarnings("UnusedVariable") private long prefetchSum;
+
+LeaseTable(Services services, Listener listener) {
         this.services = services;
         this.listener = listener;
         cache = new ResourceCache(services, this::evictLease);
@@ -44,7 +50,17 @@ final class LeaseTable {
         return leases.get(resourceId.value());
     }
 
-    /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */
+    /** Loads what {@code edits} use into the CPU cache. Each loop is short, so the misses of its iterations overlap. */
+void prefetchLeases(List<PlayerTask> edits) { var resourceIds = new LongArrayList(4 * edits.size());
+for (PlayerTask edit : edits) {
+// A crowd's chunks are in the CPU cache already, and its edits stay undecoded until they are admitted.
+if (edit.getPriority() == PendingEdit.Priority.CROWD) { continue; } ResourceSet resources = edit.getResources(); for (int index = 0; index < resources.size(); index++) { resourceIds.add(resources.getResourceId(index).value()); } }
+var foundLeases = new Lease[resourceIds.size()];
+for (int index = 0; index < foundLeases.length; index++) { foundLeases[index] = leases.get(resourceIds.getLong(index)); }
+for (Lease lease : foundLeases) { prefetchSum += lease == null ? 0 : lease.prefetchFields(); }
+for (Lease lease : foundLeases) { prefetchSum += lease == null || lease.resource == null ? 0 : lease.resource.prefetchContents(); } }
+
+/** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */
     Lease requestLease(ResourceId resourceId, boolean needsTerrain) {
         Lease lease = findLease(resourceId);
         if (lease == null) {
