@@ -123,7 +123,7 @@ final class ActionTask extends PlayerTask {
             return false;
         }
         services.metrics().redirects.increment();
-        sendReply(new PlayerReply.Redirect(request.requestId(), chunkId));
+        sendReply(new PlayerReply.Redirect(requestId, chunkId));
         return true;
     }
 
@@ -138,8 +138,8 @@ final class ActionTask extends PlayerTask {
 
     private void repeatOutcome(@Nullable Outcome outcome) {
         commitRead(position -> outcome == null
-                ? new PlayerReply.OutcomeUnknown(request.requestId())
-                : new PlayerReply.Completed(request.requestId(), outcome, position, 0));
+                ? new PlayerReply.OutcomeUnknown(requestId)
+                : new PlayerReply.Completed(requestId, outcome, position, 0));
     }
 
     private boolean tryRunRule(PlayerRecord player) {
@@ -165,7 +165,7 @@ final class ActionTask extends PlayerTask {
                 Math.clamp((session.services.loop().getMonotonicNanos() - arrivalNanos) / 1000, 0, Integer.MAX_VALUE);
         commitChanges(changes, request.sequenceNumber(), request.actionId(), position -> {
             session.services.metrics().countEdit(outcome);
-            return new PlayerReply.Completed(request.requestId(), outcome, position, lockWaitMicros);
+            return new PlayerReply.Completed(requestId, outcome, position, lockWaitMicros);
         });
     }
 }

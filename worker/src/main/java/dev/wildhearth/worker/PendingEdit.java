@@ -24,6 +24,9 @@ abstract class PendingEdit {
     Lease awaitedLease;
 
     boolean isQueued;
+
+/** The edits of the same player that ran before this one without yielding to other players. */
+int predecessorCount;
     /** When the edit began to wait for resources; 0 if it never has. */
     long waitStartNanos;
 

@@ -69,7 +69,7 @@ final class PlayerQueues {
             queuesByPlayer.remove(playerId);
         } else {
             queue.getFirst().onDequeued();
-            scheduler.scheduleEdit(queue.getFirst(), queue.getFirst().getPriority());
+            scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
         }
     }
 

@@ -16,18 +16,23 @@ import org.jspecify.annotations.Nullable;
 abstract class PlayerTask extends PendingEdit {
     final Session session;
 
-    private final PlayerRequest request;
+    
+
+// Copied, because the request has left the CPU cache by the time of the reply.
+final long requestId; private final long playerId;
+
+
     private final GatewayConnection gateway;
     private @Nullable LongFunction<PlayerReply> replyFactory;
 
     PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
         this.session = session;
-        this.request = request;
+        requestId = request.requestId(); playerId = request.playerId();
         this.gateway = gateway;
     }
 
     long getPlayerId() {
-        return request.playerId();
+        return playerId;
     }
 
     /** The player's previous request has left the scheduler, and this one is about to enter it. */
@@ -55,7 +60,7 @@ abstract class PlayerTask extends PendingEdit {
     @Override
     void onAborted() {
         session.services.metrics().retries.increment();
-        sendReply(new PlayerReply.Retry(request.requestId()));
+        sendReply(new PlayerReply.Retry(requestId));
     }
 
     PlayerRecord getPlayerRecord() {
@@ -77,7 +82,7 @@ abstract class PlayerTask extends PendingEdit {
 
     void commitSuperseded() {
         var reply = new PlayerReply.Superseded(
-                request.requestId(), getPlayerRecord().getClientId());
+                requestId, getPlayerRecord().getClientId());
         commitRead(_ -> reply);
     }
 

@@ -15,12 +15,18 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
     private static final int EDITS_PER_SLICE = 256;
 
+/** Bounds how long one player's edits delay those of others. */
+private static final int MAX_CONSECUTIVE_EDITS = 32;
+
     private final Map<PendingEdit.Priority, ArrayDeque<PendingEdit>> queuesByPriority =
             new EnumMap<>(PendingEdit.Priority.class);
     private final EventLoop loop;
     private final BooleanSupplier isPaused;
     private final Consumer<PendingEdit> runner;
     private boolean isSliceScheduled;
+
+/** The length of the current player's turn, including the running edit. */
+private int consecutiveCount;
 
     RunQueue(EventLoop loop, BooleanSupplier isPaused, Consumer<PendingEdit> runner) {
         this.loop = loop;
@@ -39,7 +45,13 @@ final class RunQueue {
         }
     }
 
-    /** Continues after a pause. */
+    /**
+ * Adds the successor of the edit that has just run. It usually runs next, so a player's pipelined edits share a batch
+ * and a reply frame, and find the player's record in the CPU cache.
+ */
+void addSuccessor(PendingEdit edit, PendingEdit.Priority priority) { if (consecutiveCount >= MAX_CONSECUTIVE_EDITS) { addEdit(edit, priority); } else { edit.predecessorCount = consecutiveCount; edit.isQueued = true; requireNonNull(queuesByPriority.get(priority)).addFirst(edit); requestSlice(); } }
+
+/** Continues after a pause. */
     void requestSlice() {
         if (!isSliceScheduled) {
             isSliceScheduled = true;
@@ -52,7 +64,7 @@ final class RunQueue {
         for (ArrayDeque<PendingEdit> queue : queuesByPriority.values()) {
             PendingEdit edit = queue.poll();
             if (edit != null) {
-                edit.isQueued = false;
+                edit.isQueued = false; consecutiveCount = edit.predecessorCount + 1;
                 return edit;
             }
         }
