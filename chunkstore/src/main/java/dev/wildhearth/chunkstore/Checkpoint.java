@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.chunkstore.storage.RowChange;
@@ -18,9 +19,11 @@ import org.jspecify.annotations.Nullable;
  * later, or just before it changes again, so the feed never waits for a whole checkpoint.
  */
 final class Checkpoint {
-    final Partition partition;
+    private static final Comparator<RowChange.Put> ROW_ORDER = (left, right) -> left.table() == right.table() ? Long.compare(left.key(), right.key()) : left.table().compareTo(right.table());
+
+final Partition partition;
     final long position;
-    final List<RowChange> changes = new ArrayList<>();
+    
 
     /** Each holds one pin until the checkpoint is durable. */
     final List<CacheEntry> entries;
@@ -31,7 +34,7 @@ final class Checkpoint {
     /** If present, receives a database snapshot in which the partition is at exactly {@link #position}. */
     final @Nullable Consumer<RowStore.Snapshot> snapshotConsumer;
 
-    private int nextEntryIndex;
+    private final List<RowChange> changes = new ArrayList<>(); private final List<RowChange.Put> resourceRows = new ArrayList<>(); private int nextEntryIndex;
     private long encodedBytes;
 
     Checkpoint(
@@ -86,8 +89,11 @@ final class Checkpoint {
         entry.pendingCheckpoint = null;
     }
 
-    private void addRow(Table table, CacheEntry entry, byte[] value) {
-        changes.add(new RowChange.Put(table, partition.index, entry.id.value(), value));
+    /** Lists an encoded checkpoint's changes. The database inserts rows much faster when their keys ascend. */
+List<RowChange> listChanges() { var sortedRows = new ArrayList<>(resourceRows); sortedRows.sort(ROW_ORDER); var allChanges = new ArrayList<RowChange>(sortedRows); allChanges.addAll(changes); return allChanges; }
+
+private void addRow(Table table, CacheEntry entry, byte[] value) {
+        resourceRows.add(new RowChange.Put(table, partition.index, entry.id.value(), value));
         encodedBytes += value.length;
     }
 }

@@ -175,7 +175,7 @@ final class Checkpointer implements PartitionTable.Listener {
     private List<Runnable> writeCheckpoints(RowStore rows, List<Checkpoint> checkpoints) throws IOException {
         probeDisk();
         List<RowChange> changes = checkpoints.stream()
-                .flatMap(checkpoint -> checkpoint.changes.stream())
+                .flatMap(checkpoint -> checkpoint.listChanges().stream())
                 .toList();
         rows.writeChanges(changes);
         writtenBytes.add(changes.stream()
