@@ -1,6 +1,5 @@
 package dev.wildhearth.chunkstore;
 
-import java.util.Comparator;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.chunkstore.storage.RowChange;
@@ -10,6 +9,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceImage;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,11 +19,12 @@ import org.jspecify.annotations.Nullable;
  * later, or just before it changes again, so the feed never waits for a whole checkpoint.
  */
 final class Checkpoint {
-    private static final Comparator<RowChange.Put> ROW_ORDER = (left, right) -> left.table() == right.table() ? Long.compare(left.key(), right.key()) : left.table().compareTo(right.table());
+    private static final Comparator<RowChange.Put> ROW_ORDER = (left, right) -> left.table() == right.table()
+            ? Long.compare(left.key(), right.key())
+            : left.table().compareTo(right.table());
 
-final Partition partition;
+    final Partition partition;
     final long position;
-    
 
     /** Each holds one pin until the checkpoint is durable. */
     final List<CacheEntry> entries;
@@ -34,7 +35,9 @@ final Partition partition;
     /** If present, receives a database snapshot in which the partition is at exactly {@link #position}. */
     final @Nullable Consumer<RowStore.Snapshot> snapshotConsumer;
 
-    private final List<RowChange> changes = new ArrayList<>(); private final List<RowChange.Put> resourceRows = new ArrayList<>(); private int nextEntryIndex;
+    private final List<RowChange> changes = new ArrayList<>();
+    private final List<RowChange.Put> resourceRows = new ArrayList<>();
+    private int nextEntryIndex;
     private long encodedBytes;
 
     Checkpoint(
@@ -90,9 +93,15 @@ final Partition partition;
     }
 
     /** Lists an encoded checkpoint's changes. The database inserts rows much faster when their keys ascend. */
-List<RowChange> listChanges() { var sortedRows = new ArrayList<>(resourceRows); sortedRows.sort(ROW_ORDER); var allChanges = new ArrayList<RowChange>(sortedRows); allChanges.addAll(changes); return allChanges; }
+    List<RowChange> listChanges() {
+        var sortedRows = new ArrayList<>(resourceRows);
+        sortedRows.sort(ROW_ORDER);
+        var allChanges = new ArrayList<RowChange>(sortedRows);
+        allChanges.addAll(changes);
+        return allChanges;
+    }
 
-private void addRow(Table table, CacheEntry entry, byte[] value) {
+    private void addRow(Table table, CacheEntry entry, byte[] value) {
         resourceRows.add(new RowChange.Put(table, partition.index, entry.id.value(), value));
         encodedBytes += value.length;
     }

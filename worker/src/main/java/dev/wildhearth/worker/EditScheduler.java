@@ -38,9 +38,11 @@ final class EditScheduler implements LeaseTable.Listener {
         runQueue.addEdit(edit, priority);
     }
 
-    void scheduleSuccessor(PendingEdit edit, PendingEdit.Priority priority) { runQueue.addSuccessor(edit, priority); }
+    void scheduleSuccessor(PendingEdit edit, PendingEdit.Priority priority) {
+        runQueue.addSuccessor(edit, priority);
+    }
 
-/** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
+    /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
     void requestResources(ResourceSet resources) {
         for (int index = 0; index < resources.size(); index++) {
             leases.requestLease(resources.getResourceId(index), resources.needsBlocks(index));

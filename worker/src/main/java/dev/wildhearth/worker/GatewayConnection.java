@@ -17,7 +17,7 @@ import java.util.function.Supplier;
 final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests> {
     private static final int REQUESTS_PER_PREFETCH = 24;
 
-private final EventLoop loop;
+    private final EventLoop loop;
     private final Connection<EditProtocol.Replies> connection;
     private final Supplier<Optional<Session>> servingSession;
     private final Pacer replyPacer;
@@ -37,10 +37,19 @@ private final EventLoop loop;
             replyPacer.requestRun();
         }
         Session session = servingSession.get().orElse(null);
-List<PlayerRequest> requests = message.requests();
-if (session == null) { requests.forEach(request -> sendReply(new PlayerReply.Retry(request.requestId()))); return; }
-long nowNanos = loop.getMonotonicNanos();
-for (int start = 0; start < requests.size(); start += REQUESTS_PER_PREFETCH) { admitRequests(session, requests.subList(start, Math.min(requests.size(), start + REQUESTS_PER_PREFETCH)), nowNanos); } }
+        List<PlayerRequest> requests = message.requests();
+        if (session == null) {
+            requests.forEach(request -> sendReply(new PlayerReply.Retry(request.requestId())));
+            return;
+        }
+        long nowNanos = loop.getMonotonicNanos();
+        for (int start = 0; start < requests.size(); start += REQUESTS_PER_PREFETCH) {
+            admitRequests(
+                    session,
+                    requests.subList(start, Math.min(requests.size(), start + REQUESTS_PER_PREFETCH)),
+                    nowNanos);
+        }
+    }
 
     /** Admitted requests still run; the gateway resends them and gets their recorded outcomes. */
     @Override
@@ -51,11 +60,23 @@ for (int start = 0; start < requests.size(); start += REQUESTS_PER_PREFETCH) { a
         replyPacer.requestRun();
     }
 
-    private void admitRequests(Session session, List<PlayerRequest> requests, long nowNanos) { var tasks = new ArrayList<PlayerTask>(requests.size());
-for (PlayerRequest request : requests) { if (request instanceof PlayerRequest.Edit edit) { var task = new ActionTask(session, edit, this, nowNanos); if (!task.tryRedirect()) { tasks.add(task); } } else { tasks.add(new ConnectionTask(session, request, this)); } }
-session.leases.prefetchLeases(tasks); tasks.forEach(session.players::admitRequest); }
+    private void admitRequests(Session session, List<PlayerRequest> requests, long nowNanos) {
+        var tasks = new ArrayList<PlayerTask>(requests.size());
+        for (PlayerRequest request : requests) {
+            if (request instanceof PlayerRequest.Edit edit) {
+                var task = new ActionTask(session, edit, this, nowNanos);
+                if (!task.tryRedirect()) {
+                    tasks.add(task);
+                }
+            } else {
+                tasks.add(new ConnectionTask(session, request, this));
+            }
+        }
+        session.leases.prefetchLeases(tasks);
+        tasks.forEach(session.players::admitRequest);
+    }
 
-private void flushReplies() {
+    private void flushReplies() {
         connection.send(new EditProtocol.Replies(replies));
         replies = new ArrayList<>();
     }

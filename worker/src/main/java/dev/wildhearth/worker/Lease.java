@@ -75,9 +75,13 @@ final class Lease {
     }
 
     /** See {@link Resource#prefetchContents}. */
-long prefetchFields() { return token == null || resource == null || recency == null ? 0 : resourceId.value() + token.value() + resource.getVersion() + recency.lastUseNanos; }
+    long prefetchFields() {
+        return token == null || resource == null || recency == null
+                ? 0
+                : resourceId.value() + token.value() + resource.getVersion() + recency.lastUseNanos;
+    }
 
-boolean isBusy() {
+    boolean isBusy() {
         return pinCount > 0 || uncommittedBatch != null;
     }
 }

@@ -1,14 +1,14 @@
 package dev.wildhearth.worker;
 
-import java.util.List;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.wildhearth.engine.ResourceSet;
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leases of one session: requests, grants, pins, revocations and releases. */
@@ -32,9 +32,10 @@ final class LeaseTable {
     private final ResourceLoader loader;
 
     /** Keeps the compiler from removing the loads of a prefetch. */
-@SuppressWarnings("UnusedVariable") private long prefetchSum;
+    @SuppressWarnings("UnusedVariable")
+    private long prefetchSum;
 
-LeaseTable(Services services, Listener listener) {
+    LeaseTable(Services services, Listener listener) {
         this.services = services;
         this.listener = listener;
         cache = new ResourceCache(services, this::evictLease);
@@ -51,16 +52,31 @@ LeaseTable(Services services, Listener listener) {
     }
 
     /** Loads what {@code edits} use into the CPU cache. Each loop is short, so the misses of its iterations overlap. */
-void prefetchLeases(List<PlayerTask> edits) { var resourceIds = new LongArrayList(4 * edits.size());
-for (PlayerTask edit : edits) {
-// A crowd's chunks are in the CPU cache already, and its edits stay undecoded until they are admitted.
-if (edit.getPriority() == PendingEdit.Priority.CROWD) { continue; } ResourceSet resources = edit.getResources(); for (int index = 0; index < resources.size(); index++) { resourceIds.add(resources.getResourceId(index).value()); } }
-var foundLeases = new Lease[resourceIds.size()];
-for (int index = 0; index < foundLeases.length; index++) { foundLeases[index] = leases.get(resourceIds.getLong(index)); }
-for (Lease lease : foundLeases) { prefetchSum += lease == null ? 0 : lease.prefetchFields(); }
-for (Lease lease : foundLeases) { prefetchSum += lease == null || lease.resource == null ? 0 : lease.resource.prefetchContents(); } }
+    void prefetchLeases(List<PlayerTask> edits) {
+        var resourceIds = new LongArrayList(4 * edits.size());
+        for (PlayerTask edit : edits) {
+            // A crowd's chunks are in the CPU cache already, and its edits stay undecoded until they are admitted.
+            if (edit.getPriority() == PendingEdit.Priority.CROWD) {
+                continue;
+            }
+            ResourceSet resources = edit.getResources();
+            for (int index = 0; index < resources.size(); index++) {
+                resourceIds.add(resources.getResourceId(index).value());
+            }
+        }
+        var foundLeases = new Lease[resourceIds.size()];
+        for (int index = 0; index < foundLeases.length; index++) {
+            foundLeases[index] = leases.get(resourceIds.getLong(index));
+        }
+        for (Lease lease : foundLeases) {
+            prefetchSum += lease == null ? 0 : lease.prefetchFields();
+        }
+        for (Lease lease : foundLeases) {
+            prefetchSum += lease == null || lease.resource == null ? 0 : lease.resource.prefetchContents();
+        }
+    }
 
-/** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */
+    /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */
     Lease requestLease(ResourceId resourceId, boolean needsTerrain) {
         Lease lease = findLease(resourceId);
         if (lease == null) {

@@ -25,8 +25,8 @@ abstract class PendingEdit {
 
     boolean isQueued;
 
-/** The edits of the same player that ran before this one without yielding to other players. */
-int predecessorCount;
+    /** The edits of the same player that ran before this one without yielding to other players. */
+    int predecessorCount;
     /** When the edit began to wait for resources; 0 if it never has. */
     long waitStartNanos;
 

@@ -16,18 +16,17 @@ import org.jspecify.annotations.Nullable;
 abstract class PlayerTask extends PendingEdit {
     final Session session;
 
-    
-
-// Copied, because the request has left the CPU cache by the time of the reply.
-final long requestId; private final long playerId;
-
+    // Copied, because the request has left the CPU cache by the time of the reply.
+    final long requestId;
+    private final long playerId;
 
     private final GatewayConnection gateway;
     private @Nullable LongFunction<PlayerReply> replyFactory;
 
     PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
         this.session = session;
-        requestId = request.requestId(); playerId = request.playerId();
+        requestId = request.requestId();
+        playerId = request.playerId();
         this.gateway = gateway;
     }
 
@@ -81,8 +80,7 @@ final long requestId; private final long playerId;
     }
 
     void commitSuperseded() {
-        var reply = new PlayerReply.Superseded(
-                requestId, getPlayerRecord().getClientId());
+        var reply = new PlayerReply.Superseded(requestId, getPlayerRecord().getClientId());
         commitRead(_ -> reply);
     }
 

@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 final class RunQueue {
     private static final int EDITS_PER_SLICE = 256;
 
-/** Bounds how long one player's edits delay those of others. */
-private static final int MAX_CONSECUTIVE_EDITS = 32;
+    /** Bounds how long one player's edits delay those of others. */
+    private static final int MAX_CONSECUTIVE_EDITS = 32;
 
     private final Map<PendingEdit.Priority, ArrayDeque<PendingEdit>> queuesByPriority =
             new EnumMap<>(PendingEdit.Priority.class);
@@ -25,8 +25,8 @@ private static final int MAX_CONSECUTIVE_EDITS = 32;
     private final Consumer<PendingEdit> runner;
     private boolean isSliceScheduled;
 
-/** The length of the current player's turn, including the running edit. */
-private int consecutiveCount;
+    /** The length of the current player's turn, including the running edit. */
+    private int consecutiveCount;
 
     RunQueue(EventLoop loop, BooleanSupplier isPaused, Consumer<PendingEdit> runner) {
         this.loop = loop;
@@ -46,12 +46,21 @@ private int consecutiveCount;
     }
 
     /**
- * Adds the successor of the edit that has just run. It usually runs next, so a player's pipelined edits share a batch
- * and a reply frame, and find the player's record in the CPU cache.
- */
-void addSuccessor(PendingEdit edit, PendingEdit.Priority priority) { if (consecutiveCount >= MAX_CONSECUTIVE_EDITS) { addEdit(edit, priority); } else { edit.predecessorCount = consecutiveCount; edit.isQueued = true; requireNonNull(queuesByPriority.get(priority)).addFirst(edit); requestSlice(); } }
+     * Adds the successor of the edit that has just run. It usually runs next, so a player's pipelined edits share a batch
+     * and a reply frame, and find the player's record in the CPU cache.
+     */
+    void addSuccessor(PendingEdit edit, PendingEdit.Priority priority) {
+        if (consecutiveCount >= MAX_CONSECUTIVE_EDITS) {
+            addEdit(edit, priority);
+        } else {
+            edit.predecessorCount = consecutiveCount;
+            edit.isQueued = true;
+            requireNonNull(queuesByPriority.get(priority)).addFirst(edit);
+            requestSlice();
+        }
+    }
 
-/** Continues after a pause. */
+    /** Continues after a pause. */
     void requestSlice() {
         if (!isSliceScheduled) {
             isSliceScheduled = true;
@@ -64,7 +73,8 @@ void addSuccessor(PendingEdit edit, PendingEdit.Priority priority) { if (consecu
         for (ArrayDeque<PendingEdit> queue : queuesByPriority.values()) {
             PendingEdit edit = queue.poll();
             if (edit != null) {
-                edit.isQueued = false; consecutiveCount = edit.predecessorCount + 1;
+                edit.isQueued = false;
+                consecutiveCount = edit.predecessorCount + 1;
                 return edit;
             }
         }
