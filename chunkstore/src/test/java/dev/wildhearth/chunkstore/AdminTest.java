@@ -65,6 +65,21 @@ class AdminTest {
     }
 
     @Test
+    void keepsOnlyRenewedMarkerBeyondIdleTimeout() {
+        cluster.commitRandomEdits(100);
+        long idleMarker = cluster.log.appendMarker();
+        long renewedMarker = cluster.log.appendMarker();
+
+        for (int minute = 0; minute < 11; minute++) {
+            cluster.admin.renewMarker(renewedMarker);
+            cluster.simulation.runFor(Duration.ofMinutes(1));
+        }
+
+        assertThat(cluster.exportWorld(store, renewedMarker)).isEqualTo(cluster.describeExpectedWorld());
+        assertThatThrownBy(() -> cluster.exportWorld(store, idleMarker)).hasMessageContaining("has expired");
+    }
+
+    @Test
     void refusesPositionThatIsNoMarker() {
         cluster.commitRandomEdits(10);
 
