@@ -149,6 +149,9 @@
           <systemPropertyVariables>
             <playerShop.jar>${project.basedir}/../examples/player-shop/target/wildhearth-player-shop-${project.version}.jar</playerShop.jar>
           </systemPropertyVariables>
+          <!-- One cluster at a time per four cores. -->
+          <forkCount>0.25C</forkCount>
+          <argLine>-Xmx2g</argLine>
         </configuration>
         <executions>
           <execution>
