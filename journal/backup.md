@@ -34,6 +34,9 @@ Only the last was built, so the others have no measurements.
   that precedes `SHA256SUMS` refused the backup.
 - The first retention test wrote an estimated 0.5 MB against a limit of 1 MiB, so nothing was trimmed. It now writes
   four times as much.
+- That test then passed once and timed out once, with all 400 edits still listed. On an idle log each search reused the
+  store's snapshot from before the trim, so the answer was complete and correct. The test now advances the log, and
+  asserts that trimming is reported exactly when matches are missing.
 
 ## Measurements
 

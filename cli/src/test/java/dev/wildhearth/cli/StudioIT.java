@@ -165,7 +165,13 @@ class StudioIT {
             saveEdit(player, Actions.triggerExplosion(List.of(Actions.createPosition(808, 100, 808)), 1000));
         }
 
-        cluster.waitForJson(search, result -> result.path("trimmed_until").isTextual());
+        cluster.waitForJson(search, result -> {
+            boolean isTrimmed = result.path("trimmed_until").isTextual();
+            assertThat(isTrimmed).isEqualTo(result.path("match_count").asInt() < 400);
+            // While the log is idle, a store answers from the same snapshot, which retention does not change.
+            saveEdit(player, Actions.grantItems(List.of(Actions.createItems(COIN, 1)), 36, 10_000));
+            return isTrimmed;
+        });
         assertThat(cluster.runCommand(search).assertSuccess()).contains("Incomplete: retention");
         assertThat(cluster.runCommand(search + " --since 2999-01-01T00:00:00Z").assertSuccess())
                 .doesNotContain("Incomplete");
