@@ -30,8 +30,7 @@ class WildhearthClientTest {
     private static final int WINDOW_SIZE = 3;
     private static final long LAST_SEQUENCE_NUMBER = 10;
     private static final Position POSITION = Actions.createPosition(1, 2, 3);
-    private static final ClientSettings SETTINGS =
-            ClientSettings.DEFAULTS.withEditTimeout(Duration.ofSeconds(2)).withSilenceTimeout(Duration.ofSeconds(3));
+    private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS.withEditTimeout(Duration.ofSeconds(2));
 
     private final FakeNetwork network = new FakeNetwork();
     private final List<EditResult> results = new ArrayList<>();
@@ -170,15 +169,18 @@ class WildhearthClientTest {
 
     @Test
     void replacesConnectionOnlyIfPingIsUnanswered() {
-        network.advanceTime(Duration.ofSeconds(2));
+        Duration pingDelay = SETTINGS.silenceTimeout().dividedBy(2);
+        Duration tolerance = Duration.ofMillis(500);
+        network.advanceTime(pingDelay.plus(tolerance));
         assertThat(connection.frames.getLast().getPing()).isTrue();
         connection.deliverFrame(ServerFrame.newBuilder().setPong(true));
-        network.advanceTime(Duration.ofSeconds(2));
+        network.advanceTime(SETTINGS.silenceTimeout().minus(tolerance));
         assertThat(connection.isClosed).isFalse();
 
-        network.advanceTime(SETTINGS.silenceTimeout());
+        network.advanceTime(tolerance.multipliedBy(2));
 
         assertThat(connection.isClosed).isTrue();
+        network.advanceTime(Duration.ofSeconds(1));
         assertThat(network.connections).hasSize(2);
     }
 

@@ -156,10 +156,12 @@ class PinningTest {
                 repeatEdit(crowd.get(index), action, () -> savedCounts[playerIndex]++, isStopped);
             }
 
-            // An interval is shorter than the pin timeout, which would break a deadlock.
-            for (int interval = 0; interval < 4; interval++) {
+            // An interval is shorter than the pin timeout, which would break a deadlock. Only random routing hands
+            // leases over for each edit.
+            int intervalMillis = routing == RoutingMode.RANDOM ? 1000 : 250;
+            for (int interval = 0; interval < 4000 / intervalMillis; interval++) {
                 Arrays.fill(savedCounts, 0);
-                cluster.runMillis(1000);
+                cluster.runMillis(intervalMillis);
                 assertThat(savedCounts).doesNotContain(0);
             }
             isStopped.set(true);
