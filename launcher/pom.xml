@@ -26,11 +26,6 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
-      <artifactId>wildhearth-cluster-api</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-consensus</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -23,7 +23,13 @@ class ArchitectureTest {
             List.of("world", "runtime", "checker"),
             List.of("api", "cluster", "consensus", "simulation", "client"),
             List.of("engine", "game", "launcher"),
-            List.of("lock", "commitlog", "chunkstore", "worker", "gateway"));
+            List.of("lock", "commitlog", "chunkstore", "worker", "gateway"),
+            List.of("assembly"),
+            List.of("evidence"),
+            List.of("backup"),
+            List.of("bench", "simulator"),
+            List.of("compare", "console"),
+            List.of("cli"));
 
     private static final JavaClasses CLASSES = new ClassFileImporter()
             .withImportOption(ImportOption.Predefined.DO_NOT_INCLUDE_TESTS)

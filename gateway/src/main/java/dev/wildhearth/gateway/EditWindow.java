@@ -152,7 +152,7 @@ final class EditWindow {
         @Override
         protected void onFinalReply(PlayerReply reply) {
             switch (reply) {
-                case PlayerReply.Completed completed -> acknowledge(completed);
+                case PlayerReply.Completed completed -> acknowledgeEdit(completed);
                 case PlayerReply.Superseded superseded ->
                     onSuperseded.accept(RefusalException.createSuperseded(clientId, superseded.currentClientId()));
                 // The window admits no edit that old, so a later connection has run the edits since.
@@ -162,7 +162,7 @@ final class EditWindow {
             }
         }
 
-        private void acknowledge(PlayerReply.Completed completed) {
+        private void acknowledgeEdit(PlayerReply.Completed completed) {
             lastCompleted = sequenceNumber;
             outcomes[(int) (sequenceNumber % SIZE)] =
                     completed.outcome().equals(Outcome.SAVED) ? Outcome.SAVED : completed.outcome();

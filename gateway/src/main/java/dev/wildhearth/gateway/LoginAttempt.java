@@ -48,7 +48,7 @@ final class LoginAttempt {
     private final Consumer<RefusalException> onRefused;
     private final OptionalLong cursorPosition;
     private final @Nullable BlockPosition requestedPosition;
-    private final Runnable recordListener = this::advance;
+    private final Runnable recordListener = this::advanceLogin;
     private Hello hello;
     private @Nullable PlayerIdentity identity;
     private @Nullable PlayerEntry player;
@@ -105,11 +105,11 @@ final class LoginAttempt {
             onRefused.accept(RefusalException.createUnavailable(
                     "too many concurrent logins of this player: limit=" + MAX_CONNECTIONS_PER_PLAYER));
         } else {
-            advance();
+            advanceLogin();
         }
     }
 
-    private void advance() {
+    private void advanceLogin() {
         PlayerRecord playerRecord = player == null ? null : player.findRecord();
         if (playerRecord == null) {
             return;
@@ -122,7 +122,7 @@ final class LoginAttempt {
         } else if (loggedIn != null && playerRecord.getEpoch() > loggedIn.epoch()) {
             onRefused.accept(RefusalException.createSuperseded(hello.getClientId(), playerRecord.getClientId()));
         } else if (loggedIn != null && playerRecord.getEpoch() == loggedIn.epoch() && !isComplete) {
-            complete(playerRecord, loggedIn.position());
+            completeLogin(playerRecord, loggedIn.position());
         }
     }
 
@@ -130,7 +130,7 @@ final class LoginAttempt {
      * The login was committed after all that the client can have seen. So its position exposes a forged cursor, and
      * replaces a missing one.
      */
-    private void complete(PlayerRecord playerRecord, long loginPosition) {
+    private void completeLogin(PlayerRecord playerRecord, long loginPosition) {
         isComplete = true;
         long minViewPosition = cursorPosition.orElse(loginPosition);
         if (minViewPosition < 0 || minViewPosition > loginPosition) {
@@ -189,7 +189,7 @@ final class LoginAttempt {
             switch (reply) {
                 case PlayerReply.LoggedIn success -> {
                     loggedIn = success;
-                    advance();
+                    advanceLogin();
                 }
                 case PlayerReply.EpochMismatch mismatch ->
                     requests.addRequest(new LoginRequest(startChunk, mismatch.currentEpoch()));

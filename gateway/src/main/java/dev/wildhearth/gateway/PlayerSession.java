@@ -91,9 +91,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             login.close();
         }
         if (player == null) {
-            finish();
+            finishSession();
         } else {
-            player.logOut(this::finish);
+            player.logOut(this::finishSession);
         }
     }
 
@@ -108,7 +108,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     void checkTimeouts() {
         GatewaySettings settings = services.settings();
         if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
-            finish();
+            finishSession();
         } else if (player == null && elapsedMillis >= settings.loginTimeoutMillis()) {
             disconnect(RefusalException.createUnavailable(
                     "the login did not complete: login_timeout_millis=" + settings.loginTimeoutMillis()));
@@ -183,7 +183,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         earlyFrames.clear();
     }
 
-    private void finish() {
+    private void finishSession() {
         requests.close();
         onFinished.accept(this);
     }

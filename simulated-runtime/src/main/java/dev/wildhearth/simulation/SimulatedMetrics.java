@@ -11,7 +11,6 @@ import java.util.stream.Stream;
 public final class SimulatedMetrics implements Metrics {
     private static final class Series implements Counter, Gauge, Histogram {
         private long value;
-        private long maxNanos;
 
         @Override
         public void add(long amount) {
@@ -26,7 +25,6 @@ public final class SimulatedMetrics implements Metrics {
         @Override
         public void recordNanos(long durationNanos) {
             value++;
-            maxNanos = Math.max(maxNanos, durationNanos);
         }
     }
 
@@ -50,14 +48,6 @@ public final class SimulatedMetrics implements Metrics {
     /** Sums the series of {@code name} whose labels contain {@code labels}. A histogram counts its samples. */
     public long getValue(String name, String... labels) {
         return findSeries(name, labels).mapToLong(series -> series.value).sum();
-    }
-
-    /** Returns the largest sample of the matching histograms, or 0. */
-    public long getMaxNanos(String name, String... labels) {
-        return findSeries(name, labels)
-                .mapToLong(series -> series.maxNanos)
-                .max()
-                .orElse(0);
     }
 
     private Series getSeries(String name, String[] labels) {

@@ -36,7 +36,6 @@ public final class SimulatedNetwork {
     private double resetProbability;
     private double duplicationProbability;
     private long deliveredMessageCount;
-    private long deliveredBytes;
 
     SimulatedNetwork(Scheduler scheduler, RandomGenerator random, Map<NodeId, SimulatedNode> nodes) {
         this.scheduler = scheduler;
@@ -113,10 +112,6 @@ public final class SimulatedNetwork {
         return deliveredMessageCount;
     }
 
-    public long getDeliveredBytes() {
-        return deliveredBytes;
-    }
-
     void registerConnection(SimulatedConnection<?, ?> connection) {
         connections.add(connection);
     }
@@ -171,7 +166,6 @@ public final class SimulatedNetwork {
 
     void recordDelivery(byte[] message) {
         deliveredMessageCount++;
-        deliveredBytes += message.length;
         scheduler.recordTrace(Arrays.hashCode(message));
     }
 

@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import java.util.SplittableRandom;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A machine with a clock and a disk, which runs at most one process at a time. */
@@ -18,7 +17,6 @@ public final class SimulatedNode {
     private final SimulatedMetrics metrics = new SimulatedMetrics();
     private @Nullable SimulatedProcess process;
     private @Nullable NodeContext context;
-    private Predicate<RuntimeException> isExpectedFailure = _ -> false;
     private boolean hasPower = true;
 
     SimulatedNode(Simulation simulation, NodeId nodeId, SplittableRandom random) {
@@ -72,11 +70,6 @@ public final class SimulatedNode {
         }
     }
 
-    /** Makes matching exceptions that escape a callback crash the node. All others also fail the simulation. */
-    public void setExpectedFailures(Predicate<RuntimeException> predicate) {
-        isExpectedFailure = predicate;
-    }
-
     public boolean isRunning() {
         return process != null;
     }
@@ -117,11 +110,9 @@ public final class SimulatedNode {
 
     void handleFailure(RuntimeException failure) {
         crash();
-        if (!isExpectedFailure.test(failure)) {
-            throw new AssertionError(
-                    "node failed: nodeId=%s seed=%d timeNanos=%d cause=%s"
-                            .formatted(nodeId, simulation.getSeed(), simulation.getNowNanos(), failure),
-                    failure);
-        }
+        throw new AssertionError(
+                "node failed: nodeId=%s seed=%d timeNanos=%d cause=%s"
+                        .formatted(nodeId, simulation.getSeed(), simulation.getNowNanos(), failure),
+                failure);
     }
 }

@@ -26,10 +26,6 @@ public record ItemStack(int type, int count, long uniqueId) {
         return count == 0;
     }
 
-    public boolean isSameItem(ItemStack other) {
-        return type == other.type && uniqueId == other.uniqueId;
-    }
-
     public ItemStack withCount(int newCount) {
         return newCount == 0 ? EMPTY : new ItemStack(type, newCount, uniqueId);
     }

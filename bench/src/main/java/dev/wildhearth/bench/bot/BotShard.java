@@ -79,7 +79,7 @@ public final class BotShard {
                     loop,
                     () -> new BotFleet(population, loop, credentials.tokensByPlayerId(), history, samples::addSample));
             logIn(loop, fleet);
-            summary = play(loop, fleet, scenario.getDurationSeconds());
+            summary = runPhases(loop, fleet, scenario.getDurationSeconds());
         }
         Json.MAPPER.writeValue(summaryFile.toFile(), summary);
         return summary;
@@ -98,7 +98,7 @@ public final class BotShard {
         }
     }
 
-    private ShardSummary play(ClientLoop loop, BotFleet fleet, double durationSeconds) {
+    private ShardSummary runPhases(ClientLoop loop, BotFleet fleet, double durationSeconds) {
         clockOffsetNanos = control.measureClockOffsetNanos();
         long offsetMeasurementNanos = System.nanoTime();
         long startUnixMillis = control.awaitStartUnixMillis();
