@@ -7,6 +7,7 @@ import dev.wildhearth.compare.trial.Trial;
 import dev.wildhearth.compare.trial.TrialContext;
 import dev.wildhearth.compare.trial.TrialResult;
 import dev.wildhearth.compare.trial.TrialSettings;
+import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.File;
 import java.io.IOException;
@@ -14,7 +15,6 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -32,16 +32,12 @@ record TrialLauncher(
     private static final int TIMEOUT_LEVEL_COUNT = 30;
 
     private static final List<String> JVM_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
             "-Xms2g",
             "-Xmx2g",
             "-XX:+UseParallelGC",
             "-XX:+AlwaysPreTouch",
             "-XX:+UseTransparentHugePages",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:+PerfDisableSharedMem",
-            "-Dio.netty.leakDetection.level=disabled");
+            "-XX:+UseCompactObjectHeaders");
 
     TrialResult runTrial(Trial trial) throws IOException {
         Path trialLogDirectory = logDirectory.resolve(trial.getName());
@@ -84,7 +80,7 @@ record TrialLauncher(
             classPath += File.pathSeparator + jar.resolveSibling("compare/*");
         }
         String cpuList = cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-        var command = new ArrayList<>(List.of("taskset", "-c", cpuList, ChildProcess.getJavaExecutable()));
+        List<String> command = JavaCommand.createPrefix(cpuList);
         command.addAll(JVM_OPTIONS);
         command.addAll(List.of("-cp", classPath, TrialMain.class.getName(), contextFile.toString()));
         return command;

@@ -8,6 +8,9 @@ import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.Census;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.cluster.store.GenerationProgress;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.cluster.store.StoreAdminClient;
@@ -90,6 +93,16 @@ public final class AdminSession {
                     loop.scheduleRepeating(MARKER_RENEWAL_INTERVAL, () -> stores.renewMarker(position));
                     response.complete(position);
                 }));
+    }
+
+    /** Counts every item at a new marker. */
+    public Census takeCensus() {
+        return stores.takeCensus(holdMarker()).join();
+    }
+
+    /** Returns once every store has executed {@code plan}. {@code onProgress} runs on the event loop. */
+    public GenerationProgress generateWorld(GenerationPlan plan, Consumer<GenerationProgress> onProgress) {
+        return stores.generateWorld(plan, onProgress).join();
     }
 
     public LeaseDetails inspectLease(ResourceId resourceId) {

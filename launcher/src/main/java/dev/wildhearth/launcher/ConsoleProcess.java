@@ -74,8 +74,7 @@ public record ConsoleProcess(ClusterDirectory directory) {
         if (NodeCommandLine.isOnPath("setsid")) {
             command.add("setsid");
         }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-        command.addAll(NodeCommandLine.COMMON_OPTIONS);
+        command.addAll(NodeCommandLine.createServerPrefix(""));
         command.addAll(List.of("-Xms16m", "-Xmx384m", "-XX:+UseSerialGC"));
         command.addAll(List.of("-cp", System.getProperty("java.class.path"), "dev.wildhearth.cli.Main"));
         command.addAll(List.of("console", "--dir=" + directory.root(), "--port=" + port));

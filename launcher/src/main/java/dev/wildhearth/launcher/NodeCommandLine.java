@@ -7,7 +7,6 @@ import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -27,32 +26,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
 
-    static final List<String> COMMON_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+UseCompactObjectHeaders",
-            "-XX:+ExitOnOutOfMemoryError",
-            // Writes to the memory-mapped counter file can block a collection behind a busy disk.
-            "-XX:+PerfDisableSharedMem",
-            // The defaults assume that one JVM has the whole machine.
-            "-XX:ParallelGCThreads=2",
-            "-XX:ConcGCThreads=1",
-            "-XX:CICompilerCount=2",
-            // Less inlining shortens the warm-up, during which the compilers compete with the nodes.
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=1000",
-            "-XX:MaxInlineLevel=9",
-            "-Dio.netty.leakDetection.level=disabled");
-
     List<String> createCommand(NodeId nodeId) {
-        var command = new ArrayList<String>();
-        if (!settings.cpuList().isEmpty()) {
-            command.addAll(List.of("taskset", "-c", settings.cpuList()));
-        }
-        command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+        List<String> command = createServerPrefix(settings.cpuList());
         long heapMib = computeHeapMib(nodeId);
         command.add("-Xmx" + heapMib + "m");
-        command.addAll(COMMON_OPTIONS);
         command.addAll(getCollectorOptions());
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");
@@ -68,6 +45,15 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(MAIN_CLASS, directory.root().toString(), nodeId.toString()));
+        return command;
+    }
+
+    /** Returns the start of the command of a node or of the console. */
+    static List<String> createServerPrefix(String cpuList) {
+        List<String> command = JavaCommand.createPrefix(cpuList);
+        command.addAll(JavaCommand.SHARED_MACHINE_OPTIONS);
+        command.addAll(
+                List.of("-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:ParallelGCThreads=2"));
         return command;
     }
 

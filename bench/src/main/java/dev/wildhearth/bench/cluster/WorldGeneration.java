@@ -4,17 +4,14 @@ import dev.wildhearth.bench.layout.Rectangle;
 import dev.wildhearth.bench.layout.RegionInstance;
 import dev.wildhearth.bench.layout.WorldLayout;
 import dev.wildhearth.bench.scenario.Scenario;
-import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.GenerationProgress;
-import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
-import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -43,7 +40,6 @@ public final class WorldGeneration {
     }
 
     public static void generateWorld(Cluster cluster, GenerationPlan plan, RunLog log) {
-        NodeContext context = cluster.getAdminContext();
         WorldSettings world = cluster.getWorldSettings();
         log.printProgress("Generating %d x %d chunks".formatted(world.sideChunks(), world.sideChunks()));
         var reportedTenths = new AtomicInteger();
@@ -54,10 +50,6 @@ public final class WorldGeneration {
                 log.printProgress("Generated %d%%: stored_mib=%d".formatted(10 * tenths, progress.byteCount() >> 20));
             }
         };
-        CompletableFuture.supplyAsync(
-                        () -> new StoreAdminClient(context, world, new PartitionViewClient(context)),
-                        context.loop()::execute)
-                .thenCompose(stores -> stores.generateWorld(plan, reportProgress))
-                .join();
+        AdminSession.open(cluster).generateWorld(plan, reportProgress);
     }
 }

@@ -5,6 +5,7 @@ import dev.wildhearth.bench.coordination.RunDefinition;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,19 +23,8 @@ final class ShardProcesses implements AutoCloseable {
     private static final int MAX_PLAYERS_PER_SHARD = 8000;
 
     private static final int BASE_HEAP_MIB = 384;
-    private static final List<String> JVM_OPTIONS = List.of(
-            "--enable-native-access=ALL-UNNAMED",
-            "--sun-misc-unsafe-memory-access=allow",
-            "-XX:+UseZGC",
-            "-XX:ConcGCThreads=1",
-            "-XX:CICompilerCount=2",
-            "-XX:FreqInlineSize=100",
-            "-XX:InlineSmallCode=1000",
-            "-XX:MaxInlineLevel=9",
-            "-XX:+AlwaysPreTouch",
-            "-XX:+PerfDisableSharedMem",
-            "-XX:+ExitOnOutOfMemoryError",
-            "-Dio.netty.leakDetection.level=disabled");
+    private static final List<String> JVM_OPTIONS =
+            List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:+ExitOnOutOfMemoryError");
 
     private final OutputDirectory output;
     private final List<Process> processes = new ArrayList<>();
@@ -64,11 +54,9 @@ final class ShardProcesses implements AutoCloseable {
         String affinity = cpus.formatAffinity(cpus.botCpus());
         int heapMib = BASE_HEAP_MIB + playerCount / definition.shardCount() * 3 / 4;
         for (int shardIndex = 0; shardIndex < definition.shardCount(); shardIndex++) {
-            var command = new ArrayList<String>(affinity.isEmpty() ? List.of() : List.of("taskset", "-c", affinity));
-            command.addAll(List.of(
-                    Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-                    "-Xms" + heapMib + "m",
-                    "-Xmx" + heapMib + "m"));
+            List<String> command = JavaCommand.createPrefix(affinity);
+            command.addAll(JavaCommand.SHARED_MACHINE_OPTIONS);
+            command.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
             command.addAll(JVM_OPTIONS);
             command.addAll(List.of(
                     "-cp",

@@ -9,10 +9,10 @@ import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.NodeStatus;
-import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.NodeConfig;
+import dev.wildhearth.runtime.node.NodeRuntime;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.util.List;
@@ -54,7 +54,7 @@ final class StatusCommand implements Runnable {
     /** The result is empty without a commit log leader, or without the administrator's credential. */
     private static Optional<LogStatus> fetchLogStatus(Cluster cluster, List<NodeStatus> statuses) {
         if (statuses.stream().noneMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
-                || !Files.exists(cluster.getDirectory().getCredentialFile(new NodeId(Role.ADMIN, 0)))) {
+                || !Files.exists(cluster.getDirectory().getCredentialFile(NodeRuntime.ADMIN_ID))) {
             return Optional.empty();
         }
         try {

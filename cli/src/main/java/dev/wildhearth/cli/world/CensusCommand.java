@@ -3,18 +3,12 @@ package dev.wildhearth.cli.world;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cluster.log.LogAdminClient;
-import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.store.Census;
-import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
-import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
-import java.time.Duration;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,8 +18,6 @@ import picocli.CommandLine.Option;
         name = "census",
         description = {"Counts every item at one log position.", "Exits with 1 if a unique item exists twice."})
 final class CensusCommand implements Callable<Integer> {
-    private static final Duration MARKER_TIMEOUT = Duration.ofSeconds(15);
-
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
 
@@ -36,7 +28,7 @@ final class CensusCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         Census census;
         try (Cluster cluster = directoryOption.openCluster()) {
-            census = takeCensus(cluster.getAdminContext(), cluster.getWorldSettings());
+            census = AdminSession.open(cluster).takeCensus();
         }
         if (printsJson) {
             var mapper = new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
@@ -47,22 +39,6 @@ final class CensusCommand implements Callable<Integer> {
             printTable(census, directoryOption.getOutput());
         }
         return census.duplicateUniqueIds().isEmpty() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
-    }
-
-    private static Census takeCensus(NodeContext context, WorldSettings world) {
-        var marker = new CompletableFuture<Long>();
-        CompletableFuture<Census> census = marker.thenCompose(position ->
-                new StoreAdminClient(context, world, new PartitionViewClient(context)).takeCensus(position));
-        context.loop().execute(() -> {
-            new LogAdminClient(context).appendMarker(marker::complete);
-            context.loop()
-                    .schedule(
-                            MARKER_TIMEOUT,
-                            () -> marker.completeExceptionally(
-                                    new IOException("the commit log did not answer; check `cluster status`: timeout_s="
-                                            + MARKER_TIMEOUT.toSeconds())));
-        });
-        return census.join();
     }
 
     private static void printTable(Census census, PrintWriter output) {

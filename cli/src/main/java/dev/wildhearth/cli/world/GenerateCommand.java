@@ -1,14 +1,11 @@
 package dev.wildhearth.cli.world;
 
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cluster.log.PartitionView;
-import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.GenerationProgress;
-import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
-import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -78,17 +75,11 @@ final class GenerateCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
-            WorldSettings world = cluster.getWorldSettings();
-            GenerationPlan plan = createPlan(world);
-            NodeContext context = cluster.getAdminContext();
-            PartitionView view = cluster.getAdminRuntime()
-                    .submitTask(() -> new PartitionViewClient(context))
-                    .join();
+            GenerationPlan plan = createPlan(cluster.getWorldSettings());
+            AdminSession session = AdminSession.open(cluster);
             long startNanos = System.nanoTime();
             lastProgressNanos = startNanos;
-            GenerationProgress result = new StoreAdminClient(context, world, view)
-                    .generateWorld(plan, this::printProgress)
-                    .join();
+            GenerationProgress result = session.generateWorld(plan, this::printProgress);
             directoryOption
                     .getOutput()
                     .printf(

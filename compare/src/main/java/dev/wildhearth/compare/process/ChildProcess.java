@@ -34,10 +34,6 @@ public final class ChildProcess implements AutoCloseable {
         return new ChildProcess(setprivOptions, command, logFile);
     }
 
-    public static String getJavaExecutable() {
-        return Path.of(System.getProperty("java.home"), "bin", "java").toString();
-    }
-
     /** Throws if the program has exited. */
     public void requireAlive() {
         if (!process.isAlive()) {

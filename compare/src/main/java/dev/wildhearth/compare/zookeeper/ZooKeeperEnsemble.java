@@ -3,6 +3,7 @@ package dev.wildhearth.compare.zookeeper;
 import dev.wildhearth.compare.process.ChildProcess;
 import dev.wildhearth.compare.process.ResourceStack;
 import dev.wildhearth.compare.trial.TrialContext;
+import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.launcher.Polling;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -44,7 +45,7 @@ final class ZooKeeperEnsemble {
         this.resources = resources;
         basePort = context.selectBasePort(PORTS_PER_SERVER * TrialContext.REPLICA_COUNT);
         for (int index = 0; index < TrialContext.REPLICA_COUNT; index++) {
-            var command = new ArrayList<>(List.of(ChildProcess.getJavaExecutable()));
+            var command = new ArrayList<>(List.of(JavaCommand.getExecutable()));
             command.addAll(JVM_OPTIONS);
             command.addAll(List.of(
                     "-cp",
