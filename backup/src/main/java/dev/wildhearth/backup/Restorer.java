@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.launcher.ClusterInitializer;
+import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
@@ -30,7 +31,7 @@ public record Restorer(Backup backup, ProgressListener progress) {
         if (Files.exists(target.root())) {
             throw new BackupException("a restore needs a directory that does not exist: dir=" + target.root());
         }
-        ClusterConfig restoredConfig = config.withSection(ClusterInitializer.WORLD_SECTION, deriveWorld(config));
+        ClusterConfig restoredConfig = config.withSection(WorldSection.NAME, deriveWorld(config));
         Path stagingDirectory = Path.of(target.root() + ".restoring");
         try (var _ = lockStagingDirectory(stagingDirectory)) {
             try {
@@ -47,7 +48,7 @@ public record Restorer(Backup backup, ProgressListener progress) {
 
     private WorldSettings deriveWorld(ClusterConfig config) throws BackupException {
         WorldSettings saved = backup.getManifest().world();
-        WorldSettings configured = config.getSettings(ClusterInitializer.WORLD_SECTION, saved);
+        WorldSettings configured = config.getSettings(WorldSection.NAME, saved);
         int generation = Math.max(saved.generation(), configured.generation()) + 1;
         if (generation > WorldSettings.MAX_GENERATION) {
             throw new BackupException("too many restores: generation=%d max_generation=%d"
@@ -81,7 +82,7 @@ public record Restorer(Backup backup, ProgressListener progress) {
             DurableFiles.copyFile(jar, directory.root().resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
         }
         ClusterConfig config = directory.loadConfig();
-        WorldSettings world = config.getSettings(ClusterInitializer.WORLD_SECTION, WorldSettings.DEFAULTS);
+        WorldSettings world = WorldSection.readSettings(directory, config);
         PartitionMap map = PartitionMap.createInitial(config, world.partitionCount());
         // The copies with one index in their assignments form a whole world.
         List<ItemCounter> countersByCopyIndex =

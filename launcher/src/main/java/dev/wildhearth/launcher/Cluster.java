@@ -83,7 +83,7 @@ public final class Cluster implements Closeable {
     }
 
     public WorldSettings getWorldSettings() {
-        return getConfig().getSettings(ClusterInitializer.WORLD_SECTION, WorldSettings.DEFAULTS);
+        return WorldSection.readSettings(directory, getConfig());
     }
 
     public TokenIssuer createTokenIssuer() {

@@ -19,7 +19,6 @@ import java.util.stream.Stream;
 
 /** Creates a cluster directory. This is the only code that bootstraps a consensus group. */
 public final class ClusterInitializer {
-    public static final String WORLD_SECTION = "world";
     private static final List<Role> CONSENSUS_ROLES = List.of(Role.LOCK, Role.COMMITLOG);
 
     private ClusterInitializer() {}
@@ -32,20 +31,20 @@ public final class ClusterInitializer {
     public static ClusterDirectory initializeCluster(Path root, ClusterConfig config) {
         var directory = new ClusterDirectory(root);
         NodeCounts.requireInitialCounts(config);
-        WorldSettings world = config.getSettings(WORLD_SECTION, WorldSettings.DEFAULTS);
+        WorldSettings world = config.getSettings(WorldSection.NAME, WorldSettings.DEFAULTS);
         requireNewDirectory(directory, config);
         new ClusterKeys(directory).createKeys(config);
         CONSENSUS_ROLES.forEach(role -> bootstrapGroup(directory, config.getNodes(role)));
         long instanceId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        directory.saveConfig(config.withSection(
-                WORLD_SECTION,
-                new WorldSettings(
-                        world.seed(),
-                        world.generatorVersion(),
-                        world.sideChunks(),
-                        world.partitionCount(),
-                        world.generation(),
-                        instanceId)));
+        var newWorld = new WorldSettings(
+                world.seed(),
+                world.generatorVersion(),
+                world.sideChunks(),
+                world.partitionCount(),
+                world.generation(),
+                instanceId);
+        WorldSection.recordIdentity(directory, newWorld);
+        directory.saveConfig(config.withSection(WorldSection.NAME, newWorld));
         return directory;
     }
 

@@ -22,6 +22,7 @@ public final class HostExporter {
      */
     public static void exportHost(
             ClusterDirectory source, HostConfig host, List<Path> sharedFiles, ClusterDirectory target) {
+        WorldSettings world = WorldSection.readSettings(source, source.loadConfig());
         requireSameCluster(source, target);
         var files = new ArrayList<>(List.of(source.getTrustedCertificatesFile(), source.getTokenPublicKeysFile()));
         for (NodeId nodeId : host.getNodeIds()) {
@@ -34,6 +35,7 @@ public final class HostExporter {
         files.addAll(source.listPluginJars());
         files.add(source.getConfigFile());
         DurableFiles.replaceFile(source.getExportMarkerFile(host), target.root() + "\n");
+        WorldSection.recordIdentity(target, world);
         files.forEach(file ->
                 DurableFiles.copyFile(file, target.root().resolve(source.root().relativize(file))));
         for (NodeId nodeId : host.getNodeIds()) {
@@ -54,7 +56,7 @@ public final class HostExporter {
     private static long loadInstanceId(ClusterDirectory directory) {
         return directory
                 .loadConfig()
-                .getSettings(ClusterInitializer.WORLD_SECTION, WorldSettings.DEFAULTS)
+                .getSettings(WorldSection.NAME, WorldSettings.DEFAULTS)
                 .instanceId();
     }
 }

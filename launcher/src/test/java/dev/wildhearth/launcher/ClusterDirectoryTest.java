@@ -118,4 +118,47 @@ class ClusterDirectoryTest {
                     .containsSubsequence("-Xmx2g", "-Xmx3g");
         }
     }
+
+    @Test
+    void refusesChangedWorldSectionInDirectoryAndExport() {
+        var export = new ClusterDirectory(root.resolve("export"));
+        HostExporter.exportHost(directory, directory.loadConfig().getHost("local-2"), List.of(), export);
+
+        for (ClusterDirectory changed : List.of(directory, export)) {
+            changed.saveConfig(changed.loadConfig().withField("world.partition_count", "128"));
+            try (var cluster = new Cluster(changed)) {
+                assertThatThrownBy(cluster::getWorldSettings)
+                        .hasMessageContainingAll("field world", "partition_count: 128", "partition_count: 256");
+            }
+        }
+    }
+
+    @Test
+    void keepsCommentsWhenNodesChange() throws IOException {
+        Path file = directory.getConfigFile();
+        Files.writeString(
+                file,
+                "# Production\n" + Files.readString(file).replaceFirst("- .?name: local-1", "# Rack 7\n$0")
+                        + "jvm:\n  cpu_list: 0-7 # First socket\n");
+
+        new NodeListEditor(directory)
+                .addNode(Role.WORKER, directory.loadConfig().getHost("local-1"));
+
+        assertThat(directory.loadConfig().getNodes(Role.WORKER)).hasSize(3);
+        assertThat(Files.readString(file))
+                .startsWith("# Production\n")
+                .containsPattern("# Rack 7\\s+(- )?name: local-1")
+                .contains("cpu_list: 0-7 # First socket");
+    }
+
+    @Test
+    void keepsCommentOfRemovedNodeInsideFlowList() throws IOException {
+        Path file = directory.getConfigFile();
+        Files.writeString(file, Files.readString(file).replace("worker-1,", "worker-1, # Spare\n    "));
+
+        new NodeListEditor(directory).removeNode(NodeId.parse("worker-1"));
+
+        assertThat(directory.loadConfig().getNodes(Role.WORKER)).hasSize(1);
+        assertThat(Files.readString(file)).containsOnlyOnce("# Spare");
+    }
 }

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -47,10 +48,8 @@ public final class TemporaryCluster implements AutoCloseable {
             log.printProgress("Reusing the generated world in " + cacheEntry.get());
             DataFiles.copyDirectory(cacheEntry.get(), root);
             ClusterDirectory directory = cluster.getDirectory();
-            WorldSettings world =
-                    directory.loadConfig().getSettings(ClusterInitializer.WORLD_SECTION, WorldSettings.DEFAULTS);
-            directory.saveConfig(
-                    spec.createConfig(directory.getConfigFile()).withSection(ClusterInitializer.WORLD_SECTION, world));
+            WorldSettings world = WorldSection.readSettings(directory, directory.loadConfig());
+            directory.saveConfig(spec.createConfig(directory.getConfigFile()).withSection(WorldSection.NAME, world));
             startNodes();
         } else {
             ClusterInitializer.initializeCluster(root, spec);
@@ -99,7 +98,7 @@ public final class TemporaryCluster implements AutoCloseable {
                 spec.workerCount(),
                 spec.gatewayCount(),
                 spec.zoneCount(),
-                String.valueOf(spec.sections().get(ClusterInitializer.WORLD_SECTION)),
+                String.valueOf(spec.sections().get(WorldSection.NAME)),
                 plan);
         return "world-" + UUID.nameUUIDFromBytes(inputs.toString().getBytes(StandardCharsets.UTF_8));
     }

@@ -31,7 +31,7 @@ final class RestartCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
-            var _ = ClusterSettings.bindSections(cluster.getConfig());
+            ClusterSettings.validateSections(cluster);
             for (NodeId nodeId : selection.selectNodes(cluster, cluster::getLocalNodes)) {
                 var peers = new ArrayList<>(cluster.getConfig().getNodes(nodeId.role()));
                 peers.remove(nodeId);

@@ -63,7 +63,7 @@ final class UpCommand implements Runnable {
         }
         try (Cluster cluster = directoryOption.openCluster()) {
             ClusterConfig config = cluster.getConfig();
-            var _ = ClusterSettings.bindSections(config);
+            ClusterSettings.validateSections(cluster);
             List<NodeId> nodeIds = selection.selectNodes(cluster, cluster::getLocalNodes);
             if (nodeIds.isEmpty()) {
                 throw new ConfigurationException(

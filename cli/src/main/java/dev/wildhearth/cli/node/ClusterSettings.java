@@ -4,6 +4,7 @@ import dev.wildhearth.chunkstore.ChunkStoreSettings;
 import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.gateway.GatewaySettings;
+import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.JvmSettings;
 import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.protocol.auth.TokenIssuer;
@@ -64,5 +65,11 @@ public record ClusterSettings(
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Fails if a node of {@code cluster} would refuse the cluster file, so that a command can stop before it acts. */
+    public static void validateSections(Cluster cluster) {
+        var _ = bindSections(cluster.getConfig());
+        var _ = cluster.getWorldSettings();
     }
 }

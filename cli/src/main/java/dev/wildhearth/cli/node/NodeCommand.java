@@ -23,7 +23,7 @@ public final class NodeCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
-            var _ = ClusterSettings.bindSections(cluster.getConfig());
+            ClusterSettings.validateSections(cluster);
             String command = cluster.prepareNode(requireNonNull(nodeId)).stream()
                     .map(argument -> "'" + argument.replace("'", "'\\''") + "'")
                     .collect(Collectors.joining(" "));

@@ -2,6 +2,7 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
+import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
@@ -49,6 +50,7 @@ public final class NodeMain {
             throws IOException, InterruptedException {
         ClusterConfig config = directory.loadConfig();
         NodeConfig node = config.getNode(nodeId);
+        var _ = WorldSection.readSettings(directory, config);
         // The lock is held until the process exits, because any thread may still be writing.
         var _ = directory.lockDataDirectory(node.id());
         ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(node.id()));

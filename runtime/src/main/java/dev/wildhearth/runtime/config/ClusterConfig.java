@@ -185,7 +185,7 @@ public final class ClusterConfig implements Topology {
         }
     }
 
-    private static Yaml createParser() {
+    static Yaml createParser() {
         var options = new LoaderOptions();
         options.setAllowDuplicateKeys(false);
         return new Yaml(new SafeConstructor(options));

@@ -22,7 +22,13 @@ public record ClusterDirectory(Path root) {
     }
 
     public void saveConfig(ClusterConfig config) {
-        DurableFiles.replaceFile(getConfigFile(), config.toYaml());
+        String oldText = Files.exists(getConfigFile()) ? DurableFiles.readText(getConfigFile()) : "";
+        DurableFiles.replaceFile(getConfigFile(), YamlComments.copyComments(oldText, config.toYaml()));
+    }
+
+    /** Returns the record of the {@code world} section with which the cluster was created. */
+    public Path getWorldIdentityFile() {
+        return root.resolve("world-identity");
     }
 
     /** Returns the certificates of the trusted authorities, which players need too. */

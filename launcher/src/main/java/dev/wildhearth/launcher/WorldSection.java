@@ -1,0 +1,49 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.WorldSettings;
+import java.nio.file.Files;
+import java.nio.file.Path;
+
+/**
+ * The {@code world} section of the cluster file, which must not change once a cluster exists. With another partition
+ * count a worker would write deltas to the wrong partitions, and a backup would omit some.
+ */
+public final class WorldSection {
+    public static final String NAME = "world";
+
+    private WorldSection() {}
+
+    /** Returns the section of {@code config}, unless it differs from the one that {@code directory} has recorded. */
+    public static WorldSettings readSettings(ClusterDirectory directory, ClusterConfig config) {
+        WorldSettings world = config.getSettings(NAME, WorldSettings.DEFAULTS);
+        Path identityFile = directory.getWorldIdentityFile();
+        if (Files.exists(identityFile)) {
+            String expectedIdentity = DurableFiles.readText(identityFile).strip();
+            if (!expectedIdentity.equals(formatIdentity(world))) {
+                throw new ConfigurationException(
+                        "%s: field world: cannot change after `cluster init`: value=%s expected=%s"
+                                .formatted(directory.getConfigFile(), formatIdentity(world), expectedIdentity));
+            }
+        }
+        return world;
+    }
+
+    static void recordIdentity(ClusterDirectory directory, WorldSettings world) {
+        DurableFiles.replaceFile(directory.getWorldIdentityFile(), formatIdentity(world) + "\n");
+    }
+
+    private static String formatIdentity(WorldSettings world) {
+        return "{seed: %s, generator_version: %s, side_chunks: %s, partition_count: %s, generation: %s, instance_id: %s}"
+                .formatted(
+                        world.seed(),
+                        world.generatorVersion(),
+                        world.sideChunks(),
+                        world.partitionCount(),
+                        world.generation(),
+                        world.instanceId());
+    }
+}
