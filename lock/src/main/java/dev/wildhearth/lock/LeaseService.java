@@ -1,5 +1,7 @@
 package dev.wildhearth.lock;
 
+import java.util.LinkedHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
@@ -32,8 +34,10 @@ final class LeaseService implements LockState.Observer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeaseService.class);
     private static final int MAX_UNCOMMITTED_REQUESTS = 32_768;
 
-    /** A larger batch is bulk work, for which a second lookup per request costs more than it saves. */
-    private static final int MAX_EARLY_REVOCATION_REQUESTS = 512;
+    /** A larger batch may be bulk work, for which a second lookup per request costs more than it saves. */
+private static final int MAX_UNSAMPLED_REQUESTS = 512;
+
+private static final int SAMPLE_STRIDE = 61;
 
     private final ReplicaContext context;
     private final PlacementService placement;
@@ -92,9 +96,7 @@ final class LeaseService implements LockState.Observer {
             if (context.state().sessions.findSession(session.getId()).isPresent()) {
                 uncommittedRequestCount += batch.tokens().length;
                 context.proposeCommand(new LockCommand.ApplyRequests(session.getId(), batch));
-                if (batch.tokens().length <= MAX_EARLY_REVOCATION_REQUESTS) {
-                    sendEarlyRevocations(session, batch);
-                }
+                if (batch.tokens().length <= MAX_UNSAMPLED_REQUESTS || isSampleContended(session, batch)) { sendEarlyRevocations(session, batch); }
             }
         }
     }
@@ -102,16 +104,17 @@ final class LeaseService implements LockState.Observer {
     /** Safe before the commit, because a holder may release at any time. The release follows {@code batch} in the log. */
     private void sendEarlyRevocations(Session requester, RequestBatch batch) {
         context.state().leases.prefetchLeases(batch.resourceIds());
-        for (int index = 0; index < batch.tokens().length; index++) {
-            long resourceId = batch.resourceIds()[index];
-            Session holder = batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN
-                    ? context.state().leases.findHolder(resourceId)
-                    : null;
-            if (holder != null && !holder.equals(requester) && !holder.contendedResources.contains(resourceId)) {
-                getClients(holder.getId()).forEach(client -> client.sendEarlyRevocation(holder, resourceId));
-            }
-        }
-    }
+var resourceIdsByHolder = new LinkedHashMap<Session, LongArrayList>();
+for (int index = 0; index < batch.tokens().length; index++) { Session holder = findHolderToRevoke(requester, batch, index); if (holder != null) { resourceIdsByHolder.computeIfAbsent(holder, _ -> new LongArrayList()).add(batch.resourceIds()[index]); } }
+resourceIdsByHolder.forEach((holder, resourceIds) -> { long[] tokens = resourceIds.longStream().map(context.state().leases::getToken).toArray();
+var revocations = new LeaseProtocol.EarlyRevocations(holder.getId(), resourceIds.toLongArray(), tokens);
+getClients(holder.getId()).forEach(client -> client.sendEarlyRevocations(holder, revocations)); }); }
+
+private boolean isSampleContended(Session requester, RequestBatch batch) { for (int index = 0; index < batch.tokens().length; index += SAMPLE_STRIDE) { if (findHolderToRevoke(requester, batch, index) != null) { return true; } } return false; }
+
+private @Nullable Session findHolderToRevoke(Session requester, RequestBatch batch, int index) { long resourceId = batch.resourceIds()[index];
+Session holder = batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN ? context.state().leases.findHolder(resourceId) : null;
+return holder == null || holder.equals(requester) || holder.contendedResources.contains(resourceId) ? null : holder; }
 
     private final class Client implements ConnectionHandler<LeaseProtocol.Request> {
         private final Connection<LeaseProtocol.Response> connection;
@@ -214,10 +217,9 @@ final class LeaseService implements LockState.Observer {
         }
 
         /** Sends nothing while events are unsent, because the revocation must not precede its grant. */
-        private void sendEarlyRevocation(Session holder, long resourceId) {
+        private void sendEarlyRevocations(Session holder, LeaseProtocol.EarlyRevocations revocations) {
             if (holder.outbox.findBatchAfter(sentEventBatch) == null) {
-                var token = new FencingToken(context.state().leases.getToken(resourceId));
-                connection.send(new LeaseProtocol.EarlyRevocation(holder.getId(), new ResourceId(resourceId), token));
+                connection.send(revocations);
             }
         }
     }

@@ -72,7 +72,7 @@ public final class LeaseProtocol {
     @Tag(2)
     public record BatchApplied(SessionId sessionId, long number) implements Response {}
 
-    /** Announces a revocation whose cause is not yet committed, so that the holder's release overlaps that commit. */
+    /** Announces revocations whose cause is not yet committed, so that the holder's releases overlap that commit. */
     @Tag(3)
-    public record EarlyRevocation(SessionId sessionId, ResourceId resourceId, FencingToken token) implements Response {}
+    public record EarlyRevocations(SessionId sessionId, long[] resourceIds, long[] tokens) implements Response {}
 }

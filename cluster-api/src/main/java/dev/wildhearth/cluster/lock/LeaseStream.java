@@ -71,13 +71,9 @@ final class LeaseStream {
         switch (response) {
             case LeaseProtocol.EventBatch events -> deliverEvents(events);
             case LeaseProtocol.BatchApplied applied -> discardBatches(applied.number());
-            case LeaseProtocol.EarlyRevocation revocation -> {
-                if (revokedTokens.add(revocation.token().value())) {
-                    listener.onRevocationRequested(revocation.resourceId(), revocation.token());
-                }
-            }
-        }
-    }
+            case LeaseProtocol.EarlyRevocations revocations -> deliverRevocations(revocations); } }
+
+private void deliverRevocations(LeaseProtocol.EarlyRevocations revocations) { for (int index = 0; index < revocations.tokens().length; index++) { long token = revocations.tokens()[index]; if (revokedTokens.add(token)) { listener.onRevocationRequested(new ResourceId(revocations.resourceIds()[index]), new FencingToken(token)); } } }
 
     private void sendBatch() {
         int requestCount = Math.min(queuedRequests.size() / 2, LeaseProtocol.MAX_BATCH_REQUESTS);
