@@ -1,5 +1,8 @@
 package dev.wildhearth.chunkstore;
 
+import java.io.IOException;
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.runtime.BlockingExecutor;
 import java.time.Duration;
@@ -12,7 +15,10 @@ import java.util.List;
  */
 final class Scrubber {
     private static final Duration PASS_INTERVAL = Duration.ofDays(1);
-    private static final long MAX_BYTES_PER_SECOND = 16 << 20;
+    private static final long MAX_BYTES_PER_SECOND = 16 << 20; private static final int PAGE_BYTES = 256 << 10;
+
+/** The next audit row to read, and the size of the page before it. */
+private record AuditCursor(int partition, long key, long pageBytes) {}
 
     private final StoreContext context;
     private final BlockingExecutor executor;
@@ -32,13 +38,21 @@ final class Scrubber {
 
     private void verifyNextFile(Iterator<String> names) {
         if (!names.hasNext()) {
-            context.getLoop().schedule(PASS_INTERVAL, this::startPass);
+            verifyAuditTrail(new AuditCursor(0, 0, 0));
             return;
         }
         String name = names.next();
-        context.storage().submitRead(executor, rows -> rows.verifyDataFile(name), fileBytes -> {
-            Duration delay = Duration.ofSeconds(fileBytes.orElse(0L)).dividedBy(MAX_BYTES_PER_SECOND);
-            context.getLoop().schedule(delay, () -> verifyNextFile(names));
-        });
-    }
+        context.storage().submitRead(executor, rows -> rows.verifyDataFile(name), fileBytes -> scheduleAfterReading(fileBytes.orElse(0L), () -> verifyNextFile(names))); }
+
+/** The values of audit rows are outside the data files, and reading one verifies its checksum. */
+private void verifyAuditTrail(AuditCursor cursor) { context.storage().submitRead(executor, rows -> readAuditPage(rows, cursor), next -> {
+if (next.isPresent() && next.get().partition() < context.world().partitionCount()) { scheduleAfterReading(next.get().pageBytes(), () -> verifyAuditTrail(next.get())); } else { context.getLoop().schedule(PASS_INTERVAL, this::startPass); } }); }
+
+private AuditCursor readAuditPage(RowStore rows, AuditCursor cursor) throws IOException { long byteCount = 0; int partition = cursor.partition();
+for (; partition < context.world().partitionCount(); partition++) { long startKey = partition == cursor.partition() ? cursor.key() : 0; List<Row> page = rows.scanRows(Table.AUDIT, partition, startKey, PAGE_BYTES);
+byteCount += page.stream().mapToLong(row -> row.value().length).sum();
+if (byteCount >= PAGE_BYTES) { return new AuditCursor(partition, page.getLast().key() + 1, byteCount); } }
+return new AuditCursor(partition, 0, byteCount); }
+
+private void scheduleAfterReading(long byteCount, Runnable task) { context.getLoop().schedule(Duration.ofSeconds(byteCount).dividedBy(MAX_BYTES_PER_SECOND), task); }
 }
