@@ -26,6 +26,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs store 0 on real database files. */
@@ -114,17 +115,18 @@ class RocksRecoveryTest {
         }
     }
 
-    @Test
-    void repairsDamageInRowsThatNoClientReads() throws IOException {
+    @ParameterizedTest
+    @CsvSource({"CUSTOM_DATA, .sst", "AUDIT, .blob"})
+    void repairsDamageInRowsThatNoClientReads(Table table, String fileSuffix) throws IOException {
         byte[] value = new byte[1 << 20];
         new SplittableRandom(1).nextBytes(value);
         long memoryBytes = StoreCluster.SETTINGS.databaseMemoryBytes();
         try (var rows = new RocksRowStore(directory, memoryBytes)) {
-            rows.writeChanges(List.of(new RowChange.Put(Table.CUSTOM_DATA, 0, Long.MAX_VALUE - 1, value)));
+            rows.writeChanges(List.of(new RowChange.Put(table, 0, Long.MAX_VALUE - 1, value)));
         }
-        // Recovery moves the row from the write-ahead log into the newest table file.
+        // Recovery moves the row from the write-ahead log into the newest file.
         new RocksRowStore(directory, memoryBytes).close();
-        Path file = Collections.max(listFiles(".sst"));
+        Path file = Collections.max(listFiles(fileSuffix));
         byte[] contents = Files.readAllBytes(file);
         contents[value.length / 2]++;
         Files.write(file, contents);

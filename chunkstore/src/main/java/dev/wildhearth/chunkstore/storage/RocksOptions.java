@@ -51,10 +51,11 @@ final class RocksOptions implements AutoCloseable {
                 .setKeepLogFileNum(INFO_LOG_COUNT);
         var filteredFormat = createFormat(cache).setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
         var audit = createFamily("audit", createFormat(cache), CompressionType.LZ4_COMPRESSION, writeBufferBytes);
-// Audit blocks never change and expire in the order written. In blob files, no compaction rewrites them.
-audit.getOptions().setEnableBlobFiles(true).setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
-families = List.of(
-                createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes), audit,
+        // Audit blocks never change and expire in the order written. In blob files, no compaction rewrites them.
+        audit.getOptions().setEnableBlobFiles(true).setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+        families = List.of(
+                createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes),
+                audit,
                 createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES));
     }
 

@@ -5,8 +5,6 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.world.FencingToken;
-import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 
 /**

@@ -71,9 +71,19 @@ final class LeaseStream {
         switch (response) {
             case LeaseProtocol.EventBatch events -> deliverEvents(events);
             case LeaseProtocol.BatchApplied applied -> discardBatches(applied.number());
-            case LeaseProtocol.EarlyRevocations revocations -> deliverRevocations(revocations); } }
+            case LeaseProtocol.EarlyRevocations revocations -> deliverRevocations(revocations);
+        }
+    }
 
-private void deliverRevocations(LeaseProtocol.EarlyRevocations revocations) { for (int index = 0; index < revocations.tokens().length; index++) { long token = revocations.tokens()[index]; if (revokedTokens.add(token)) { listener.onRevocationRequested(new ResourceId(revocations.resourceIds()[index]), new FencingToken(token)); } } }
+    private void deliverRevocations(LeaseProtocol.EarlyRevocations revocations) {
+        for (int index = 0; index < revocations.tokens().length; index++) {
+            long token = revocations.tokens()[index];
+            if (revokedTokens.add(token)) {
+                listener.onRevocationRequested(
+                        new ResourceId(revocations.resourceIds()[index]), new FencingToken(token));
+            }
+        }
+    }
 
     private void sendBatch() {
         int requestCount = Math.min(queuedRequests.size() / 2, LeaseProtocol.MAX_BATCH_REQUESTS);
