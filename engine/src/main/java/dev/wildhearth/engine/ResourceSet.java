@@ -10,13 +10,13 @@ import java.util.Arrays;
 /** The resources of one edit, in lock order. It only grows. */
 public final class ResourceSet implements ResourceDeclaration {
     private final WorldSettings world;
-    private ResourceId[] resourceIds = new ResourceId[4];
+    private long[] sortKeys = new long[4];
     private boolean[] needsBlocks = new boolean[4];
     private int size;
 
     ResourceSet(WorldSettings world, ResourceId firstResourceId) {
         this.world = world;
-        resourceIds[size++] = firstResourceId;
+        sortKeys[size++] = firstResourceId.getSortKey();
     }
 
     public int size() {
@@ -24,7 +24,7 @@ public final class ResourceSet implements ResourceDeclaration {
     }
 
     public ResourceId getResourceId(int index) {
-        return resourceIds[index];
+        return ResourceId.ofSortKey(sortKeys[index]);
     }
 
     /** Returns whether the edit reads or writes the blocks of the chunk at {@code index}. */
@@ -48,8 +48,7 @@ public final class ResourceSet implements ResourceDeclaration {
     }
 
     void addResource(ResourceId resourceId, boolean withBlocks) {
-        int index = Arrays.binarySearch(resourceIds, 0, size, resourceId);
-        if (index >= 0) {
+        int index = Arrays.binarySearch(sortKeys, 0, size, resourceId.getSortKey()); if (index >= 0) {
             needsBlocks[index] |= withBlocks;
         } else {
             insertResource(-index - 1, resourceId, withBlocks);
@@ -64,15 +63,15 @@ public final class ResourceSet implements ResourceDeclaration {
         if (size == MAX_RESOURCE_COUNT) {
             throw new RejectionException("too many resources: maxResourceCount=" + MAX_RESOURCE_COUNT);
         }
-        if (size == resourceIds.length) {
+        if (size == sortKeys.length) {
             needsBlocks = Arrays.copyOf(needsBlocks, 2 * size);
-            resourceIds = Arrays.copyOf(resourceIds, 2 * size);
+            sortKeys = Arrays.copyOf(sortKeys, 2 * size);
         }
         for (int target = size++; target > index; target--) {
-            resourceIds[target] = resourceIds[target - 1];
+            sortKeys[target] = sortKeys[target - 1];
             needsBlocks[target] = needsBlocks[target - 1];
         }
-        resourceIds[index] = resourceId;
+        sortKeys[index] = resourceId.getSortKey();
         needsBlocks[index] = withBlocks;
     }
 }

@@ -1,5 +1,7 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.log.Batch;
@@ -23,7 +25,8 @@ final class PendingBatch {
     /** The probe that must be confirmed before submission; 0 if none is needed. */
     long probeNumber;
 
-    private final LongArrayList expectedVersions = new LongArrayList();
+    // The guards. Ids and tokens are copied, because the leases leave the CPU cache before the submission.
+private final LongArrayList resourceIds = new LongArrayList(); private final LongArrayList tokens = new LongArrayList(); private final LongArrayList expectedVersions = new LongArrayList();
     private final IntArrayList writeCounts = new IntArrayList();
 
     private long sizeBytes;
@@ -38,7 +41,7 @@ final class PendingBatch {
         if (!equals(lease.uncommittedBatch)) {
             lease.uncommittedBatch = this;
             lease.guardIndex = leases.size();
-            leases.add(lease);
+            leases.add(lease); resourceIds.add(lease.resourceId.value()); tokens.add(requireNonNull(lease.token).value());
             expectedVersions.add(requireNonNull(lease.resource).getVersion());
             writeCounts.add(0);
             sizeBytes += OVERHEAD_BYTES;
@@ -59,10 +62,7 @@ final class PendingBatch {
     Batch takeBatch(long wallClockMillis) {
         var guards = new ArrayList<Batch.Guard>(leases.size());
         for (int index = 0; index < leases.size(); index++) {
-            Lease lease = leases.get(index);
-            guards.add(new Batch.Guard(
-                    lease.resourceId,
-                    requireNonNull(lease.token),
+            guards.add(new Batch.Guard(new ResourceId(resourceIds.getLong(index)), new FencingToken(tokens.getLong(index)),
                     expectedVersions.getLong(index),
                     writeCounts.getInt(index)));
         }

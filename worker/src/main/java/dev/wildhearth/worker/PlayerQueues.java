@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -10,7 +11,9 @@ import java.util.ArrayDeque;
  * handovers and reads overlap.
  */
 final class PlayerQueues {
-    /** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
+    private static final int BACKLOG_PREFETCH_COUNT = 16;
+
+/** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
     private final Long2ObjectMap<ArrayDeque<PlayerTask>> queuesByPlayer = new Long2ObjectOpenHashMap<>();
 
     private final ArrayDeque<PlayerTask> deferredRequests = new ArrayDeque<>();
@@ -68,7 +71,7 @@ final class PlayerQueues {
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
         } else {
-            queue.getFirst().onDequeued();
+            prefetchBacklog(queue); queue.getFirst().onDequeued();
             scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
         }
     }
@@ -80,6 +83,8 @@ final class PlayerQueues {
     /** Aborts the requests that are not in the scheduler. */
     void abortRequests() {
         deferredRequests.forEach(PlayerTask::onAborted);
-        queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted));
-    }
+        queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted)); }
+
+/** What was prefetched on arrival has left the CPU cache while the backlog waited. */
+private void prefetchBacklog(ArrayDeque<PlayerTask> queue) { if (queue.size() > 1 && !queue.getFirst().isPrefetchedInBacklog) { List<PlayerTask> tasks = queue.stream().limit(BACKLOG_PREFETCH_COUNT).toList(); tasks.forEach(task -> task.isPrefetchedInBacklog = true); scheduler.getLeases().prefetchLeases(tasks); } }
 }

@@ -25,7 +25,12 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
         return new ResourceId((playerId << 1) | 1);
     }
 
-    public boolean isChunk() {
+    public static ResourceId ofSortKey(long sortKey) { return new ResourceId(Long.rotateLeft(sortKey ^ Long.MIN_VALUE, 1)); }
+
+/** Returns a number whose signed order is the lock order. */
+public long getSortKey() { return Long.rotateRight(value, 1) ^ Long.MIN_VALUE; }
+
+public boolean isChunk() {
         return (value & 1) == 0;
     }
 
@@ -44,7 +49,7 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
     /** The global lock order: chunks by Morton code, then players by id. */
     @Override
     public int compareTo(ResourceId other) {
-        return Long.compareUnsigned(Long.rotateRight(value, 1), Long.rotateRight(other.value, 1));
+        return Long.compare(getSortKey(), other.getSortKey());
     }
 
     @Override
