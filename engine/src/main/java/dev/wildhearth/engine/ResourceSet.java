@@ -48,7 +48,8 @@ public final class ResourceSet implements ResourceDeclaration {
     }
 
     void addResource(ResourceId resourceId, boolean withBlocks) {
-        int index = Arrays.binarySearch(sortKeys, 0, size, resourceId.getSortKey()); if (index >= 0) {
+        int index = Arrays.binarySearch(sortKeys, 0, size, resourceId.getSortKey());
+        if (index >= 0) {
             needsBlocks[index] |= withBlocks;
         } else {
             insertResource(-index - 1, resourceId, withBlocks);

@@ -1,7 +1,5 @@
 package dev.wildhearth.lock;
 
-import java.util.LinkedHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
@@ -11,13 +9,13 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Pacer;
-import dev.wildhearth.world.FencingToken;
-import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +33,9 @@ final class LeaseService implements LockState.Observer {
     private static final int MAX_UNCOMMITTED_REQUESTS = 32_768;
 
     /** A larger batch may be bulk work, for which a second lookup per request costs more than it saves. */
-private static final int MAX_UNSAMPLED_REQUESTS = 512;
+    private static final int MAX_UNSAMPLED_REQUESTS = 512;
 
-private static final int SAMPLE_STRIDE = 61;
+    private static final int SAMPLE_STRIDE = 61;
 
     private final ReplicaContext context;
     private final PlacementService placement;
@@ -96,7 +94,9 @@ private static final int SAMPLE_STRIDE = 61;
             if (context.state().sessions.findSession(session.getId()).isPresent()) {
                 uncommittedRequestCount += batch.tokens().length;
                 context.proposeCommand(new LockCommand.ApplyRequests(session.getId(), batch));
-                if (batch.tokens().length <= MAX_UNSAMPLED_REQUESTS || isSampleContended(session, batch)) { sendEarlyRevocations(session, batch); }
+                if (batch.tokens().length <= MAX_UNSAMPLED_REQUESTS || isSampleContended(session, batch)) {
+                    sendEarlyRevocations(session, batch);
+                }
             }
         }
     }
@@ -104,17 +104,43 @@ private static final int SAMPLE_STRIDE = 61;
     /** Safe before the commit, because a holder may release at any time. The release follows {@code batch} in the log. */
     private void sendEarlyRevocations(Session requester, RequestBatch batch) {
         context.state().leases.prefetchLeases(batch.resourceIds());
-var resourceIdsByHolder = new LinkedHashMap<Session, LongArrayList>();
-for (int index = 0; index < batch.tokens().length; index++) { Session holder = findHolderToRevoke(requester, batch, index); if (holder != null) { resourceIdsByHolder.computeIfAbsent(holder, _ -> new LongArrayList()).add(batch.resourceIds()[index]); } }
-resourceIdsByHolder.forEach((holder, resourceIds) -> { long[] tokens = resourceIds.longStream().map(context.state().leases::getToken).toArray();
-var revocations = new LeaseProtocol.EarlyRevocations(holder.getId(), resourceIds.toLongArray(), tokens);
-getClients(holder.getId()).forEach(client -> client.sendEarlyRevocations(holder, revocations)); }); }
+        var resourceIdsByHolder = new LinkedHashMap<Session, LongArrayList>();
+        for (int index = 0; index < batch.tokens().length; index++) {
+            Session holder = findHolderToRevoke(requester, batch, index);
+            if (holder != null) {
+                resourceIdsByHolder
+                        .computeIfAbsent(holder, _ -> new LongArrayList())
+                        .add(batch.resourceIds()[index]);
+            }
+        }
+        resourceIdsByHolder.forEach((holder, resourceIds) -> {
+            long[] tokens = resourceIds
+                    .longStream()
+                    .map(context.state().leases::getToken)
+                    .toArray();
+            var revocations = new LeaseProtocol.EarlyRevocations(holder.getId(), resourceIds.toLongArray(), tokens);
+            getClients(holder.getId()).forEach(client -> client.sendEarlyRevocations(holder, revocations));
+        });
+    }
 
-private boolean isSampleContended(Session requester, RequestBatch batch) { for (int index = 0; index < batch.tokens().length; index += SAMPLE_STRIDE) { if (findHolderToRevoke(requester, batch, index) != null) { return true; } } return false; }
+    private boolean isSampleContended(Session requester, RequestBatch batch) {
+        for (int index = 0; index < batch.tokens().length; index += SAMPLE_STRIDE) {
+            if (findHolderToRevoke(requester, batch, index) != null) {
+                return true;
+            }
+        }
+        return false;
+    }
 
-private @Nullable Session findHolderToRevoke(Session requester, RequestBatch batch, int index) { long resourceId = batch.resourceIds()[index];
-Session holder = batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN ? context.state().leases.findHolder(resourceId) : null;
-return holder == null || holder.equals(requester) || holder.contendedResources.contains(resourceId) ? null : holder; }
+    private @Nullable Session findHolderToRevoke(Session requester, RequestBatch batch, int index) {
+        long resourceId = batch.resourceIds()[index];
+        Session holder = batch.tokens()[index] == LeaseProtocol.ACQUIRE_TOKEN
+                ? context.state().leases.findHolder(resourceId)
+                : null;
+        return holder == null || holder.equals(requester) || holder.contendedResources.contains(resourceId)
+                ? null
+                : holder;
+    }
 
     private final class Client implements ConnectionHandler<LeaseProtocol.Request> {
         private final Connection<LeaseProtocol.Response> connection;

@@ -1,10 +1,10 @@
 package dev.wildhearth.worker;
 
-import dev.wildhearth.world.FencingToken;
-import dev.wildhearth.world.ResourceId;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.log.Batch;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -26,7 +26,9 @@ final class PendingBatch {
     long probeNumber;
 
     // The guards. Ids and tokens are copied, because the leases leave the CPU cache before the submission.
-private final LongArrayList resourceIds = new LongArrayList(); private final LongArrayList tokens = new LongArrayList(); private final LongArrayList expectedVersions = new LongArrayList();
+    private final LongArrayList resourceIds = new LongArrayList();
+    private final LongArrayList tokens = new LongArrayList();
+    private final LongArrayList expectedVersions = new LongArrayList();
     private final IntArrayList writeCounts = new IntArrayList();
 
     private long sizeBytes;
@@ -41,7 +43,9 @@ private final LongArrayList resourceIds = new LongArrayList(); private final Lon
         if (!equals(lease.uncommittedBatch)) {
             lease.uncommittedBatch = this;
             lease.guardIndex = leases.size();
-            leases.add(lease); resourceIds.add(lease.resourceId.value()); tokens.add(requireNonNull(lease.token).value());
+            leases.add(lease);
+            resourceIds.add(lease.resourceId.value());
+            tokens.add(requireNonNull(lease.token).value());
             expectedVersions.add(requireNonNull(lease.resource).getVersion());
             writeCounts.add(0);
             sizeBytes += OVERHEAD_BYTES;
@@ -62,7 +66,9 @@ private final LongArrayList resourceIds = new LongArrayList(); private final Lon
     Batch takeBatch(long wallClockMillis) {
         var guards = new ArrayList<Batch.Guard>(leases.size());
         for (int index = 0; index < leases.size(); index++) {
-            guards.add(new Batch.Guard(new ResourceId(resourceIds.getLong(index)), new FencingToken(tokens.getLong(index)),
+            guards.add(new Batch.Guard(
+                    new ResourceId(resourceIds.getLong(index)),
+                    new FencingToken(tokens.getLong(index)),
                     expectedVersions.getLong(index),
                     writeCounts.getInt(index)));
         }

@@ -1,9 +1,9 @@
 package dev.wildhearth.worker;
 
-import java.util.List;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /**
  * Admits players' requests, and passes each player's to the scheduler one at a time. The others wait here without
@@ -13,7 +13,7 @@ import java.util.ArrayDeque;
 final class PlayerQueues {
     private static final int BACKLOG_PREFETCH_COUNT = 16;
 
-/** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
+    /** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
     private final Long2ObjectMap<ArrayDeque<PlayerTask>> queuesByPlayer = new Long2ObjectOpenHashMap<>();
 
     private final ArrayDeque<PlayerTask> deferredRequests = new ArrayDeque<>();
@@ -71,7 +71,8 @@ final class PlayerQueues {
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
         } else {
-            prefetchBacklog(queue); queue.getFirst().onDequeued();
+            prefetchBacklog(queue);
+            queue.getFirst().onDequeued();
             scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
         }
     }
@@ -83,8 +84,16 @@ final class PlayerQueues {
     /** Aborts the requests that are not in the scheduler. */
     void abortRequests() {
         deferredRequests.forEach(PlayerTask::onAborted);
-        queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted)); }
+        queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted));
+    }
 
-/** What was prefetched on arrival has left the CPU cache while the backlog waited. */
-private void prefetchBacklog(ArrayDeque<PlayerTask> queue) { if (queue.size() > 1 && !queue.getFirst().isPrefetchedInBacklog) { List<PlayerTask> tasks = queue.stream().limit(BACKLOG_PREFETCH_COUNT).toList(); tasks.forEach(task -> task.isPrefetchedInBacklog = true); scheduler.getLeases().prefetchLeases(tasks); } }
+    /** What was prefetched on arrival has left the CPU cache while the backlog waited. */
+    private void prefetchBacklog(ArrayDeque<PlayerTask> queue) {
+        if (queue.size() > 1 && !queue.getFirst().isPrefetchedInBacklog) {
+            List<PlayerTask> tasks =
+                    queue.stream().limit(BACKLOG_PREFETCH_COUNT).toList();
+            tasks.forEach(task -> task.isPrefetchedInBacklog = true);
+            scheduler.getLeases().prefetchLeases(tasks);
+        }
+    }
 }

@@ -21,7 +21,8 @@ abstract class PlayerTask extends PendingEdit {
     private final long playerId;
 
     private final GatewayConnection gateway;
-    private @Nullable LongFunction<PlayerReply> replyFactory; boolean isPrefetchedInBacklog;
+    private @Nullable LongFunction<PlayerReply> replyFactory;
+    boolean isPrefetchedInBacklog;
 
     PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
         this.session = session;

@@ -25,12 +25,16 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
         return new ResourceId((playerId << 1) | 1);
     }
 
-    public static ResourceId ofSortKey(long sortKey) { return new ResourceId(Long.rotateLeft(sortKey ^ Long.MIN_VALUE, 1)); }
+    public static ResourceId ofSortKey(long sortKey) {
+        return new ResourceId(Long.rotateLeft(sortKey ^ Long.MIN_VALUE, 1));
+    }
 
-/** Returns a number whose signed order is the lock order. */
-public long getSortKey() { return Long.rotateRight(value, 1) ^ Long.MIN_VALUE; }
+    /** Returns a number whose signed order is the lock order. */
+    public long getSortKey() {
+        return Long.rotateRight(value, 1) ^ Long.MIN_VALUE;
+    }
 
-public boolean isChunk() {
+    public boolean isChunk() {
         return (value & 1) == 0;
     }
 

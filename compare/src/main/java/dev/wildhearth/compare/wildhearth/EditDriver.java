@@ -63,19 +63,19 @@ public final class EditDriver implements LoadDriver {
     public List<LoadLevel> listLevels() {
         Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
                 ? Stream.of(
-                        createLevel(2048, 1),
-                        createLevel(512, 1),
-                        createLevel(64, 16),
-                        createLevel(256, 16),
+                        createLevel(256, 32),
                         createLevel(512, 16),
-                        createLevel(1024, 16))
-                : Stream.of(
+                        createLevel(128, 64),
+                        createLevel(256, 64),
                         createLevel(2048, 1),
-                        createLevel(1024, 1),
-                        createLevel(256, 1),
-                        createLevel(512, 4),
-                        createLevel(1024, 4),
-                        createLevel(512, 16));
+                        createLevel(512, 1))
+                : Stream.of(
+                        createLevel(512, 16),
+                        createLevel(384, 16),
+                        createLevel(256, 16),
+                        createLevel(192, 16),
+                        createLevel(2048, 1),
+                        createLevel(1024, 1));
         return levels.distinct().toList();
     }
 
