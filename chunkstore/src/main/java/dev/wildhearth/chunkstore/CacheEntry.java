@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -58,6 +59,11 @@ final class CacheEntry {
         return OVERHEAD_BYTES
                 + (resource == null ? 0 : resource.estimateHeapBytes())
                 + (terrain == null ? 0 : terrain.length);
+    }
+
+    ResourceImage encodeBlockImage() {
+        return new ResourceImage(
+                id, ResourceImage.encodeBlockState((Chunk) getResource()), requireNonNull(terrain), ABSENT);
     }
 
     ResourceImage encodeImage(boolean includesTerrain, boolean includesCustomData) {

@@ -15,7 +15,7 @@ import java.util.List;
 
 /** The ordered stream of events to one gateway. */
 final class ViewSender {
-    private static final Duration SEND_INTERVAL = Duration.ofMillis(2);
+    private static final Duration SEND_INTERVAL = Duration.ofMillis(4);
     private static final int MAX_MESSAGE_BYTES = 128 << 10;
 
     private final PartitionTable partitions;

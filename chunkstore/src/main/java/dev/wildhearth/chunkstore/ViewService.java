@@ -3,33 +3,25 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.runtime.Pacer;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import dev.wildhearth.world.Chunk;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Accepts {@link ViewProtocol} connections, and routes each delta to the connections that subscribe to it. */
 final class ViewService implements PartitionTable.Listener {
     /** Watermarks leave with every update, and at this interval if there is nothing else to send. */
     private static final Duration WATERMARK_INTERVAL = Duration.ofMillis(10);
 
-    private static final ViewSender[] NO_SUBSCRIBERS = new ViewSender[0];
-
     private final Set<ViewSession> sessions = new LinkedHashSet<>();
     private final Pacer watermarkPacer;
 
-    /** By partition and resource id: the subscriptions that have had their first event. */
-    private final List<Long2ObjectOpenHashMap<ViewSender[]>> subscribers;
-
-    private long subscriptionCount;
+    private final SubscriberTable fullSubscribers;
+    private final SubscriberTable blockSubscribers;
 
     ViewService(StoreContext context, ResourceCache cache, ResourceLoader loader) {
-        subscribers = Stream.generate(() -> new Long2ObjectOpenHashMap<ViewSender[]>())
-                .limit(context.world().partitionCount())
-                .toList();
+        fullSubscribers = new SubscriberTable(context.world().partitionCount());
+        blockSubscribers = new SubscriberTable(context.world().partitionCount());
         watermarkPacer = new Pacer(
                 context.getLoop(), WATERMARK_INTERVAL, () -> sessions.forEach(session -> session.sender.sendChanges()));
         context.getLoop()
@@ -47,45 +39,35 @@ final class ViewService implements PartitionTable.Listener {
 
     /** Forwards the delta whose encoding is at {@code offset} in {@code record}. */
     void publishDelta(CacheEntry entry, AuditRecord record, int offset, int length) {
-        for (ViewSender sender :
-                subscribers.get(entry.partition.index).getOrDefault(entry.id.value(), NO_SUBSCRIBERS)) {
+        for (ViewSender sender : fullSubscribers.getSubscribers(entry.partition.index, entry.id.value())) {
             sender.queueDelta(record, offset, length);
+        }
+        if (entry.resource instanceof Chunk chunk && chunk.getBlockVersion() == chunk.getVersion()) {
+            for (ViewSender sender : blockSubscribers.getSubscribers(entry.partition.index, entry.id.value())) {
+                sender.queueDelta(record, offset, length);
+            }
         }
     }
 
     void publishPosition() {
-        if (subscriptionCount > 0) {
+        if (getSubscriptionCount() > 0) {
             watermarkPacer.requestRun();
         }
     }
 
-    void addSubscriber(int partition, long key, ViewSender sender) {
-        ViewSender[] senders = subscribers.get(partition).getOrDefault(key, NO_SUBSCRIBERS);
-        ViewSender[] newSenders = Arrays.copyOf(senders, senders.length + 1);
-        newSenders[senders.length] = sender;
-        subscribers.get(partition).put(key, newSenders);
-        subscriptionCount++;
+    void addSubscriber(int partition, long key, ViewSender sender, boolean isBlocksOnly) {
+        (isBlocksOnly ? fullSubscribers : blockSubscribers).removeSubscriber(partition, key, sender);
+        (isBlocksOnly ? blockSubscribers : fullSubscribers).addSubscriber(partition, key, sender);
     }
 
     void removeSubscriber(int partition, long key, ViewSender sender) {
-        ViewSender[] senders = subscribers.get(partition).getOrDefault(key, NO_SUBSCRIBERS);
-        int index = Arrays.asList(senders).indexOf(sender);
-        if (index < 0) {
-            return;
-        }
-        subscriptionCount--;
-        if (senders.length == 1) {
-            subscribers.get(partition).remove(key);
-        } else {
-            senders[index] = senders[senders.length - 1];
-            subscribers.get(partition).put(key, Arrays.copyOf(senders, senders.length - 1));
-        }
+        fullSubscribers.removeSubscriber(partition, key, sender);
+        blockSubscribers.removeSubscriber(partition, key, sender);
     }
 
     void removeFromPartition(int partition, ViewSender sender) {
-        for (long key : subscribers.get(partition).keySet().toLongArray()) {
-            removeSubscriber(partition, key, sender);
-        }
+        fullSubscribers.removeFromPartition(partition, sender);
+        blockSubscribers.removeFromPartition(partition, sender);
     }
 
     void removeSession(ViewSession session) {
@@ -93,7 +75,7 @@ final class ViewService implements PartitionTable.Listener {
     }
 
     long getSubscriptionCount() {
-        return subscriptionCount;
+        return fullSubscribers.getSubscriptionCount() + blockSubscribers.getSubscriptionCount();
     }
 
     @Override

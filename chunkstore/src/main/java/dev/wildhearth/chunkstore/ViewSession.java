@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts and ends one gateway's subscriptions. A subscription receives no delta while it is pending. Its first event is
+ * Starts and ends one gateway's subscriptions. A new one receives no delta while it is pending. Its first event is
  * encoded and queued in the same step that registers it for deltas, so no delta is missed or overtakes that event.
  */
 final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
@@ -34,7 +35,9 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
         }
 
         boolean hasVersionOf(Resource resource) {
-            return command.nextVersion() == resource.getVersion() + 1;
+            return (command.isBlocksOnly() && resource instanceof Chunk chunk)
+                    ? command.nextVersion() > chunk.getBlockVersion()
+                    : command.nextVersion() == resource.getVersion() + 1;
         }
     }
 
@@ -97,7 +100,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
             refusePartition(index);
             return;
         }
-        endSubscription(index, command.resourceId());
+        cancelPendingRequest(index, command.resourceId());
         sender.addPartition(index);
         var request = new PendingRequest(command, partition);
         getPendingRequests(index).put(command.resourceId().value(), request);
@@ -133,7 +136,9 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                 return;
             } else {
                 snapshots.increment();
-                ResourceImage image = entry.encodeImage(entry.id.isChunk(), !entry.id.isChunk());
+                ResourceImage image = request.command.isBlocksOnly() && entry.id.isChunk()
+                        ? entry.encodeBlockImage()
+                        : entry.encodeImage(entry.id.isChunk(), !entry.id.isChunk());
                 activateSubscription(
                         request,
                         new ViewProtocol.Snapshot(request.command.requestId(), image, request.partition.getPosition()));
@@ -152,15 +157,18 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
     private void activateSubscription(PendingRequest request, ViewProtocol.Event firstEvent) {
         long key = request.command.resourceId().value();
         getPendingRequests(request.partition.index).remove(key);
-        service.addSubscriber(request.partition.index, key, sender);
+        service.addSubscriber(request.partition.index, key, sender, request.command.isBlocksOnly());
         sender.queueEvent(firstEvent);
     }
 
     private void endSubscription(int partition, ResourceId id) {
+        cancelPendingRequest(partition, id);
+        service.removeSubscriber(partition, id.value(), sender);
+    }
+
+    private void cancelPendingRequest(int partition, ResourceId id) {
         PendingRequest request = getPendingRequests(partition).remove(id.value());
-        if (request == null) {
-            service.removeSubscriber(partition, id.value(), sender);
-        } else {
+        if (request != null) {
             cancelRequest(request);
         }
     }

@@ -11,9 +11,17 @@ import java.util.regex.Pattern;
  *
  * @param memoryLimitMib the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
  * @param cpuList the processors of all nodes, in the format of {@code taskset -c}; empty for all
+ * @param reserveHeaps commits each heap in huge pages at start-up, which avoids page faults under load. Off by default
+ *     because start-up takes seconds longer and an idle cluster keeps all its memory; turn it on in production. See
+ *     journal/garbage-collectors.md.
  * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.
  */
-public record JvmSettings(long memoryLimitMib, String cpuList, Collector collector, Map<String, List<String>> options) {
+public record JvmSettings(
+        long memoryLimitMib,
+        String cpuList,
+        Collector collector,
+        boolean reserveHeaps,
+        Map<String, List<String>> options) {
     /** A garbage collector. */
     public enum Collector {
         G1,
@@ -24,7 +32,7 @@ public record JvmSettings(long memoryLimitMib, String cpuList, Collector collect
     }
 
     public static final String SECTION = "jvm";
-    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.G1, Map.of());
+    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, false, Map.of());
     static final String ALL_NODES = "all";
 
     public JvmSettings {

@@ -2,6 +2,7 @@ package dev.wildhearth.launcher;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.File;
 import java.lang.management.ManagementFactory;
@@ -20,7 +21,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final double HEAP_FRACTION = 0.55;
 
     private static final long MIN_HEAP_MIB = 128;
-    private static final long MAX_HEAP_MIB_PER_WEIGHT = 1024;
+    private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
     private static final long MAX_INITIAL_HEAP_MIB = 512;
 
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
@@ -40,7 +41,11 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                 .flatMap(key -> settings.options().getOrDefault(key, List.of()).stream())
                 .toList();
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            command.add("-Xms" + Math.min(heapMib / 2, MAX_INITIAL_HEAP_MIB) + "m");
+            command.add(
+                    "-Xms" + (settings.reserveHeaps() ? heapMib : Math.min(heapMib / 2, MAX_INITIAL_HEAP_MIB)) + "m");
+        }
+        if (settings.reserveHeaps()) {
+            command.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
         }
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
@@ -75,8 +80,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                         * (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                                         .getTotalMemorySize()
                                 >> 20);
-        int totalWeight =
-                machineNodes.stream().mapToInt(NodeCommandLine::getMemoryWeight).sum();
+        int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();
         int weight = getMemoryWeight(nodeId);
         return Math.clamp(
                 (long) (HEAP_FRACTION * budgetMib * weight / totalWeight),
@@ -84,11 +88,13 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                 MAX_HEAP_MIB_PER_WEIGHT * weight);
     }
 
-    private static int getMemoryWeight(NodeId nodeId) {
+    private int getMemoryWeight(NodeId nodeId) {
         return switch (nodeId.role()) {
-            case LOCK, ADMIN -> 1;
-            case COMMITLOG, WORKER -> 2;
-            case CHUNKSTORE, GATEWAY -> 4;
+            case LOCK, ADMIN -> 2;
+            case WORKER ->
+                machineNodes.stream().filter(node -> node.role() == Role.WORKER).count() > 4 ? 2 : 4;
+            case COMMITLOG -> 4;
+            case CHUNKSTORE, GATEWAY -> 8;
         };
     }
 
@@ -96,7 +102,13 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return switch (settings.collector()) {
             case G1 -> List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
             case ZGC -> List.of("-XX:+UseZGC");
-            case SHENANDOAH -> List.of("-XX:+UseShenandoahGC", "-XX:ShenandoahGCMode=generational");
+            case SHENANDOAH ->
+                List.of(
+                        "-XX:+UseShenandoahGC",
+                        "-XX:+UnlockExperimentalVMOptions",
+                        // By default the control thread wakes every millisecond, at 2% of a core.
+                        "-XX:ShenandoahControlIntervalMin=10",
+                        "-XX:ShenandoahControlIntervalMax=40");
             case PARALLEL -> List.of("-XX:+UseParallelGC");
             case SERIAL -> List.of("-XX:+UseSerialGC");
         };

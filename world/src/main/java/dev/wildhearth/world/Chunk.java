@@ -66,6 +66,17 @@ public final class Chunk extends Resource {
         return changedType >= 0 ? changedType : getTerrain().getBlock(blockIndex);
     }
 
+    /** Applies only the block changes of {@code delta}, to a copy that gets no delta without any. */
+    public void applyBlockChanges(ResourceDelta delta) {
+        version = delta.version();
+        for (Mutation mutation : delta.mutations()) {
+            if (mutation instanceof SetBlock) {
+                apply(mutation);
+                blockVersion = version;
+            }
+        }
+    }
+
     public long getBlockVersion() {
         return blockVersion;
     }

@@ -72,6 +72,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return STATE_CODEC.encode(new State(resource.version, containers, details));
     }
 
+    /** Encodes the state of {@code chunk} without its containers and machines. */
+    public static byte[] encodeBlockState(Chunk chunk) {
+        return STATE_CODEC.encode(new State(chunk.version, List.of(), captureDetails(chunk, List.of())));
+    }
+
     public static byte[] encodeCustomData(Resource resource) {
         return resource.customData.encodeEntries();
     }
@@ -104,6 +109,10 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         var machines = new ArrayList<SetMachine>();
         chunk.getMachines()
                 .forEach((blockIndex, machine) -> machines.add(new SetMachine(blockIndex, Optional.of(machine))));
+        return captureDetails(chunk, machines);
+    }
+
+    private static ChunkDetails captureDetails(Chunk chunk, List<SetMachine> machines) {
         int[] changes = chunk.getBlockChanges();
         long[] unsignedChanges = new long[changes.length];
         Arrays.setAll(unsignedChanges, index -> Integer.toUnsignedLong(changes[index]));

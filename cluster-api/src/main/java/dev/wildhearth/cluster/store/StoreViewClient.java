@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Subscribes at one store for each partition, and changes store when that one fails, lags or loses the partition. */
 public final class StoreViewClient implements ViewSource {
-    private static final Duration SEND_INTERVAL = Duration.ofMillis(1);
+    private static final Duration SEND_INTERVAL = Duration.ofMillis(4);
     private static final int MAX_OUTSTANDING_REQUESTS = 4096;
 
     private final WorldSettings world;
@@ -53,11 +53,20 @@ public final class StoreViewClient implements ViewSource {
 
     @Override
     public void subscribe(ResourceId resourceId, long minPosition) {
+        requestSnapshot(resourceId, minPosition, false);
+    }
+
+    @Override
+    public void subscribeToBlocks(ResourceId chunkId, long minPosition) {
+        requestSnapshot(chunkId, minPosition, true);
+    }
+
+    private void requestSnapshot(ResourceId resourceId, long minPosition, boolean isBlocksOnly) {
         ViewRoute route = getRoute(resourceId);
         if (!route.hasLink()) {
             switchLink(route, selectLink(route));
         }
-        route.subscribe(resourceId, minPosition);
+        route.subscribe(resourceId, minPosition, isBlocksOnly);
         sendPacer.requestRun();
     }
 

@@ -31,12 +31,14 @@ public final class ViewProtocol {
     public sealed interface Command {}
 
     /**
-     * Starts or replaces a subscription once the store has applied {@code minPosition}.
+     * Starts a subscription once the store has applied {@code minPosition}. An existing one continues meanwhile.
      *
      * @param nextVersion one more than the version that the subscriber has, or 0 if it needs a snapshot
+     * @param isBlocksOnly omits a chunk's containers and machines, and the deltas that set no block
      */
     @Tag(1)
-    public record Subscribe(ResourceId resourceId, long requestId, long minPosition, long nextVersion)
+    public record Subscribe(
+            ResourceId resourceId, long requestId, long minPosition, long nextVersion, boolean isBlocksOnly)
             implements Command {}
 
     /** Ends one subscription. */

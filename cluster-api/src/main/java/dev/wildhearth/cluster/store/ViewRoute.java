@@ -29,10 +29,14 @@ final class ViewRoute {
         /** Identifies the latest request, because replies to earlier ones may still arrive. */
         long requestId;
 
-        /** Whether the latest request has been answered. Until then, deltas are ignored. */
+        /** Whether the current store has answered a request. Until then, deltas are ignored. */
         boolean isActive;
 
-        /** The version of the next delta, or 0 if the listener awaits a snapshot. */
+        boolean awaitsSnapshot;
+        boolean requestsBlocksOnly;
+        /** Whether the latest snapshot was of blocks only, so that deltas may skip versions. */
+        boolean hasBlocksOnly;
+        /** The version of the next delta. */
         long nextVersion;
 
         /** The highest position requested or delivered. No store may serve an older state. */
@@ -67,13 +71,17 @@ final class ViewRoute {
         return link != null && link.isHealthy() ? inactiveCount : 0;
     }
 
-    void subscribe(ResourceId resourceId, long minPosition) {
+    void subscribe(ResourceId resourceId, long minPosition, boolean isBlocksOnly) {
         Subscription subscription = subscriptions.computeIfAbsent(resourceId.value(), _ -> {
             inactiveCount++;
             return new Subscription();
         });
-        deactivate(subscription);
-        subscription.nextVersion = 0;
+        // Deltas continue until the new snapshot, so that the viewers who have the resource see no gap.
+        if (minPosition > Math.max(subscription.minPosition, computeWatermark(subscription))) {
+            deactivate(subscription);
+        }
+        subscription.awaitsSnapshot = true;
+        subscription.requestsBlocksOnly = isBlocksOnly;
         subscription.minPosition = Math.max(subscription.minPosition, minPosition);
         sendRequest(resourceId, subscription);
     }
@@ -110,6 +118,8 @@ final class ViewRoute {
     void handleSnapshot(ViewProtocol.Snapshot snapshot) {
         Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
         if (subscription != null) {
+            subscription.awaitsSnapshot = false;
+            subscription.hasBlocksOnly = subscription.requestsBlocksOnly;
             subscription.nextVersion = snapshot.image().readVersion() + 1;
             listener.onSnapshot(snapshot.image(), snapshot.position());
         }
@@ -124,11 +134,13 @@ final class ViewRoute {
         if (subscription == null || !subscription.isActive || !isRoutedTo(source)) {
             return;
         }
-        if (delta.version() != subscription.nextVersion) {
+        if (subscription.hasBlocksOnly
+                ? delta.version() < subscription.nextVersion
+                : delta.version() != subscription.nextVersion) {
             throw new IllegalStateException("delta is not the next version: resourceId=%s version=%d nextVersion=%d"
                     .formatted(delta.resourceId(), delta.version(), subscription.nextVersion));
         }
-        subscription.nextVersion++;
+        subscription.nextVersion = delta.version() + 1;
         subscription.minPosition = position;
         listener.onDelta(delta, position);
     }
@@ -166,7 +178,11 @@ final class ViewRoute {
         subscription.requestId = ++lastRequestId;
         if (link != null) {
             link.queueCommand(new ViewProtocol.Subscribe(
-                    resourceId, subscription.requestId, subscription.minPosition, subscription.nextVersion));
+                    resourceId,
+                    subscription.requestId,
+                    subscription.minPosition,
+                    subscription.awaitsSnapshot ? 0 : subscription.nextVersion,
+                    subscription.requestsBlocksOnly));
         }
     }
 }

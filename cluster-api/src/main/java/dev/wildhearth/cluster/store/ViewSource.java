@@ -26,6 +26,14 @@ public interface ViewSource {
     /** Requests a snapshot at {@code minPosition} or later, and then deltas. If subscribed, requests a new snapshot. */
     void subscribe(ResourceId resourceId, long minPosition);
 
+    /**
+     * Like {@link #subscribe}, but snapshots may omit containers and machines, and deltas that set no block may be
+     * skipped. It must not follow {@link #subscribe} within one subscription.
+     */
+    default void subscribeToBlocks(ResourceId chunkId, long minPosition) {
+        subscribe(chunkId, minPosition);
+    }
+
     /** Ends a subscription. No further event of it is delivered. */
     void unsubscribe(ResourceId resourceId);
 

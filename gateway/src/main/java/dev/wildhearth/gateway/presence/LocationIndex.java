@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway.presence;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.BlockPosition;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
@@ -12,13 +13,33 @@ import org.jspecify.annotations.Nullable;
 final class LocationIndex {
     /** A player in the index. Viewers keep references to it, and so follow the player without look-ups. */
     static final class IndexedPlayer {
+        final long playerId;
         PlayerLocation location;
+        /** Copies of the location's coordinates, which viewers read with one memory access instead of three. */
+        int x;
+
+        int y;
+        int z;
         NodeId gatewayId;
         boolean isRemoved;
+        /** While one viewer selects its players: this player's index in that viewer's previous selection, or -1. */
+        int shownIndex = -1;
 
         private IndexedPlayer(PlayerLocation location, NodeId gatewayId) {
-            this.location = location;
-            this.gatewayId = gatewayId;
+            playerId = location.playerId();
+            setLocation(location, gatewayId);
+        }
+
+        long computeSquaredDistance(BlockPosition position) {
+            return position.computeSquaredDistance(new BlockPosition(x, y, z));
+        }
+
+        private void setLocation(PlayerLocation newLocation, NodeId newGatewayId) {
+            location = newLocation;
+            gatewayId = newGatewayId;
+            x = location.position().x();
+            y = location.position().y();
+            z = location.position().z();
         }
     }
 
@@ -50,8 +71,7 @@ final class LocationIndex {
                 removeFromArea(player);
                 addToArea(player, location.computeAreaCode());
             }
-            player.location = location;
-            player.gatewayId = gatewayId;
+            player.setLocation(location, gatewayId);
         }
     }
 

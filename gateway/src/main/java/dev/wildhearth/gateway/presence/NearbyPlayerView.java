@@ -7,11 +7,10 @@ import dev.wildhearth.protocol.NearbyPlayers;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Iterator;
-import java.util.PriorityQueue;
+import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,29 +26,18 @@ final class NearbyPlayerView {
     /** A player that is already shown ranks as this much nearer in squared distance, which keeps a crowd stable. */
     private static final int HYSTERESIS_FACTOR = 2;
 
-    private record Candidate(IndexedPlayer player, long rank) {}
-
-    private static final class ShownPlayer {
-        IndexedPlayer player;
-
-        @Nullable
-        BlockPosition sentPosition;
-
-        long selectedAtUpdate;
-
-        ShownPlayer(IndexedPlayer player) {
-            this.player = player;
-        }
-    }
+    private static final long NOT_SENT = -1;
 
     private final LocationIndex index;
     private final LocationSubscriber subscriber;
     private final int rangeBlocks;
     private final int maxPlayerCount;
-    private final Long2ObjectMap<ShownPlayer> shownPlayers = new Long2ObjectOpenHashMap<>(4);
+    /** An element is null once that player has left. */
+    private @Nullable IndexedPlayer[] shownPlayers = {};
+
+    private long[] sentPositions = {};
     private LongArrayList areaCodes = new LongArrayList();
     private long updateNumber;
-    private long lastSelectionUpdate;
 
     NearbyPlayerView(LocationIndex index, LocationSubscriber subscriber, int radiusChunks, int maxPlayerCount) {
         this.index = index;
@@ -61,22 +49,25 @@ final class NearbyPlayerView {
     /** Returns what has changed for a client at {@code viewer}, if anything. */
     @Nullable
     NearbyPlayers computeUpdate(PlayerLocation viewer) {
+        NearbyPlayers.Builder update = NearbyPlayers.newBuilder();
         if (updateNumber % UPDATES_PER_SELECTION == 0) {
             replaceAreas(computeAreas(viewer.position()));
-            selectPlayers(viewer);
+            replaceShownPlayers(viewer, update);
         }
-        NearbyPlayers.Builder update = NearbyPlayers.newBuilder();
-        for (Iterator<ShownPlayer> iterator = shownPlayers.values().iterator(); iterator.hasNext(); ) {
-            ShownPlayer shown = iterator.next();
-            PlayerLocation location = shown.player.location;
-            if (shown.player.isRemoved || shown.selectedAtUpdate != lastSelectionUpdate) {
-                update.addRemovedPlayerIds(location.playerId());
-                iterator.remove();
-            } else if (!location.position().equals(shown.sentPosition) && isUpdateDue(viewer, location)) {
-                shown.sentPosition = location.position();
+        for (int shownIndex = 0; shownIndex < shownPlayers.length; shownIndex++) {
+            IndexedPlayer player = shownPlayers[shownIndex];
+            if (player == null) {
+                continue;
+            }
+            long packedPosition = ((long) player.x << 32) | ((long) player.z << 8) | player.y;
+            if (player.isRemoved) {
+                update.addRemovedPlayerIds(player.playerId);
+                shownPlayers[shownIndex] = null;
+            } else if (packedPosition != sentPositions[shownIndex] && isUpdateDue(viewer, player)) {
+                sentPositions[shownIndex] = packedPosition;
                 update.addMovedPlayers(NearbyPlayer.newBuilder()
-                        .setPlayerId(location.playerId())
-                        .setPosition(WireValues.toPosition(location.position())));
+                        .setPlayerId(player.playerId)
+                        .setPosition(WireValues.toPosition(new BlockPosition(player.x, player.y, player.z))));
             }
         }
         updateNumber++;
@@ -87,40 +78,63 @@ final class NearbyPlayerView {
         replaceAreas(new LongArrayList());
     }
 
-    private boolean isUpdateDue(PlayerLocation viewer, PlayerLocation other) {
-        long squaredDistance = viewer.position().computeSquaredDistance(other.position());
-        return updateNumber == lastSelectionUpdate
+    private boolean isUpdateDue(PlayerLocation viewer, IndexedPlayer other) {
+        long squaredDistance = other.computeSquaredDistance(viewer.position());
+        return updateNumber % UPDATES_PER_SELECTION == 0
                 || squaredDistance <= FULL_RATE_BLOCKS * FULL_RATE_BLOCKS
                 || (squaredDistance <= HALF_RATE_BLOCKS * HALF_RATE_BLOCKS && updateNumber % 2 == 0);
     }
 
-    private void selectPlayers(PlayerLocation viewer) {
-        var farthestFirst = new PriorityQueue<Candidate>((left, right) -> Long.compare(right.rank(), left.rank()));
+    private void replaceShownPlayers(PlayerLocation viewer, NearbyPlayers.Builder update) {
+        @Nullable IndexedPlayer[] previousPlayers = shownPlayers;
+        long[] previousPositions = sentPositions;
+        for (int shownIndex = 0; shownIndex < previousPlayers.length; shownIndex++) {
+            IndexedPlayer player = previousPlayers[shownIndex];
+            if (player != null) {
+                player.shownIndex = shownIndex;
+            }
+        }
+        List<IndexedPlayer> selection = selectPlayers(viewer);
+        shownPlayers = new IndexedPlayer[selection.size()];
+        sentPositions = new long[selection.size()];
+        for (int shownIndex = 0; shownIndex < selection.size(); shownIndex++) {
+            IndexedPlayer player = selection.get(shownIndex);
+            shownPlayers[shownIndex] = player;
+            sentPositions[shownIndex] = player.shownIndex < 0 ? NOT_SENT : previousPositions[player.shownIndex];
+            player.shownIndex = -1;
+        }
+        for (IndexedPlayer player : previousPlayers) {
+            if (player != null && player.shownIndex >= 0) {
+                update.addRemovedPlayerIds(player.playerId);
+                player.shownIndex = -1;
+            }
+        }
+    }
+
+    private List<IndexedPlayer> selectPlayers(PlayerLocation viewer) {
+        var candidates = new ArrayList<IndexedPlayer>();
+        // Each element is a rank above an index in candidates, negated so that the farthest comes first.
+        var nearest = new LongHeapPriorityQueue(maxPlayerCount + 1);
         long squaredRange = (long) rangeBlocks * rangeBlocks;
         long rankLimit = Long.MAX_VALUE;
         for (int areaIndex = 0; areaIndex < areaCodes.size(); areaIndex++) {
             for (IndexedPlayer player : index.getPlayersInArea(areaCodes.getLong(areaIndex))) {
-                long playerId = player.location.playerId();
-                long squaredDistance = viewer.position().computeSquaredDistance(player.location.position());
-                long rankIfShown = squaredDistance / HYSTERESIS_FACTOR;
-                if (squaredDistance > squaredRange || rankIfShown >= rankLimit || playerId == viewer.playerId()) {
-                    continue;
-                }
-                farthestFirst.add(
-                        new Candidate(player, shownPlayers.containsKey(playerId) ? rankIfShown : squaredDistance));
-                if (farthestFirst.size() > maxPlayerCount) {
-                    rankLimit = farthestFirst.remove().rank();
+                long squaredDistance = player.computeSquaredDistance(viewer.position());
+                long rank = player.shownIndex < 0 ? squaredDistance : squaredDistance / HYSTERESIS_FACTOR;
+                if (squaredDistance <= squaredRange && rank < rankLimit && player.playerId != viewer.playerId()) {
+                    nearest.enqueue(-((rank << Integer.SIZE) | candidates.size()));
+                    candidates.add(player);
+                    if (nearest.size() > maxPlayerCount) {
+                        rankLimit = -nearest.dequeueLong() >> Integer.SIZE;
+                    }
                 }
             }
         }
-        lastSelectionUpdate = updateNumber;
-        for (Candidate candidate : farthestFirst) {
-            IndexedPlayer player = candidate.player();
-            ShownPlayer shown =
-                    shownPlayers.computeIfAbsent(player.location.playerId(), (long _) -> new ShownPlayer(player));
-            shown.player = player;
-            shown.selectedAtUpdate = updateNumber;
+        var selection = new ArrayList<IndexedPlayer>(nearest.size());
+        while (!nearest.isEmpty()) {
+            selection.add(candidates.get((int) -nearest.dequeueLong()));
         }
+        return selection;
     }
 
     private LongArrayList computeAreas(BlockPosition center) {

@@ -46,8 +46,9 @@ final class ChangeReader<T> {
         offsets.add(offset);
     }
 
-    /** Writes all unsent changes, or drops them if {@code isCongested}. */
-    void drainChanges(FrameBuilder frame, boolean isCongested) {
+    /** Writes all unsent changes, or drops them if {@code isCongested}. Returns whether all were written. */
+    boolean drainChanges(FrameBuilder frame, boolean isCongested) {
+        boolean areAllWritten = true;
         for (int index = 0; index < changedLogs.size(); index++) {
             ChangeLog<T> log = changedLogs.get(index);
             boolean isWritten = !isCongested && log.tryWriteChanges(frame, frameFieldNumber, offsets.getLong(index));
@@ -55,10 +56,12 @@ final class ChangeReader<T> {
             if (isWritten) {
                 log.addReader(this);
             } else {
+                areAllWritten = false;
                 onChangesLost.accept(log.getSubject());
             }
         }
         changedLogs.clear();
         offsets.clear();
+        return areAllWritten;
     }
 }

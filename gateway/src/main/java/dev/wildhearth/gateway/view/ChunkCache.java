@@ -103,16 +103,34 @@ final class ChunkCache {
 
     /** Requests the contents of {@code entry}, unless they are cached or already requested. */
     void fetchContents(ChunkEntry entry) {
-        if (entry.fetchPeriod != ChunkEntry.NOT_FETCHING || findContents(entry) != null) {
-            return;
+        if (entry.fetchPeriod == ChunkEntry.NOT_FETCHING && findContents(entry) == null) {
+            startFetch(entry);
         }
+    }
+
+    /** Like {@link #fetchContents}, for contents that include the containers. */
+    void fetchContainers(ChunkEntry entry) {
+        if (entry.needsContainers) {
+            fetchContents(entry);
+        } else {
+            entry.needsContainers = true;
+            finishFetch(entry);
+            startFetch(entry);
+        }
+    }
+
+    private void startFetch(ChunkEntry entry) {
         advanceFetchPeriod();
         outstandingFetchCount++;
         fetchCounter.increment();
         entry.fetchPeriod = fetchPeriod;
         entry.isSubscribed = true;
-        source.subscribe(
-                entry.chunkId, Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]));
+        long minPosition = Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]);
+        if (entry.needsContainers) {
+            source.subscribe(entry.chunkId, minPosition);
+        } else {
+            source.subscribeToBlocks(entry.chunkId, minPosition);
+        }
     }
 
     void applySnapshot(Chunk chunk, long position) {
@@ -121,7 +139,7 @@ final class ChunkCache {
         finishFetch(entry);
         entry.applySnapshot(chunk, position);
         evictContents(key);
-        var contents = new ChunkContents(chunk, pagePool);
+        var contents = new ChunkContents(chunk, entry.needsContainers, pagePool);
         contentsById.put(key, contents);
         addContentBytes(contents.estimateHeapBytes());
     }
@@ -132,7 +150,7 @@ final class ChunkCache {
         ChunkContents contents = contentsById.get(key);
         if (contents != null) {
             long previousBytes = contents.estimateHeapBytes();
-            contents.getChunk().apply(delta);
+            contents.applyDelta(delta);
             addContentBytes(contents.estimateHeapBytes() - previousBytes);
             if (contents.needsCompaction()) {
                 evictContents(key);

@@ -4,6 +4,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ResourceDelta;
 import java.util.Arrays;
 
 /** A cached copy of a chunk, and its encoded snapshot. The terrain bytes are those of the store, and are never decoded. */
@@ -16,6 +17,7 @@ final class ChunkContents {
     /** Has no terrain loaded. */
     private final Chunk chunk;
 
+    private final boolean hasContainers;
     private final PagePool pagePool;
     private final PagePool.Allocation terrain;
     private final int initialBlockChangeCount;
@@ -25,7 +27,8 @@ final class ChunkContents {
 
     private long prefixVersion = ChunkEntry.UNKNOWN_VERSION;
 
-    ChunkContents(Chunk chunk, PagePool pagePool) {
+    ChunkContents(Chunk chunk, boolean hasContainers, PagePool pagePool) {
+        this.hasContainers = hasContainers;
         this.chunk = chunk;
         this.pagePool = pagePool;
         terrain = pagePool.storeBytes(chunk.getTerrain().getEncoding());
@@ -35,6 +38,18 @@ final class ChunkContents {
 
     Chunk getChunk() {
         return chunk;
+    }
+
+    boolean hasContainers() {
+        return hasContainers;
+    }
+
+    void applyDelta(ResourceDelta delta) {
+        if (hasContainers) {
+            chunk.apply(delta);
+        } else {
+            chunk.applyBlockChanges(delta);
+        }
     }
 
     long estimateHeapBytes() {

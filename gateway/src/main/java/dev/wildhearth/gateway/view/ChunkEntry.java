@@ -23,6 +23,8 @@ final class ChunkEntry {
 
     int referenceCount;
     boolean isSubscribed;
+    /** Until a player opens a container, only the blocks are subscribed. */
+    boolean needsContainers;
 
     /** The fetch period in which the outstanding snapshot was requested. */
     long fetchPeriod = NOT_FETCHING;

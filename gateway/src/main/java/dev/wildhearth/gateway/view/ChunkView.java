@@ -75,8 +75,9 @@ final class ChunkView {
         return view.getChunkCount() - synchronizedCells.cardinality();
     }
 
-    void drainChanges(FrameBuilder frame, boolean isCongested) {
-        reader.drainChanges(frame, isCongested);
+    /** Returns false if a chunk now needs a snapshot. */
+    boolean drainChanges(FrameBuilder frame, boolean isCongested) {
+        return reader.drainChanges(frame, isCongested);
     }
 
     /** Moves the view. All changes must have been drained, so that synchronized copies are at their latest versions. */

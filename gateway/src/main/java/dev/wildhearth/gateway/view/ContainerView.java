@@ -75,6 +75,10 @@ final class ContainerView {
         }
     }
 
+    boolean isEmpty() {
+        return entries.isEmpty();
+    }
+
     boolean hasPendingContainers() {
         return !pendingPositions.isEmpty();
     }
@@ -103,8 +107,8 @@ final class ContainerView {
         }
         ChunkEntry entry = requireNonNull(entries.get(position));
         ChunkContents contents = cache.findContents(entry);
-        if (contents == null || !cache.hasReached(entry, minPosition)) {
-            cache.fetchContents(entry);
+        if (contents == null || !contents.hasContainers() || !cache.hasReached(entry, minPosition)) {
+            cache.fetchContainers(entry);
             return;
         }
         frame.includePosition(entry.getPosition());

@@ -16,7 +16,8 @@ public record ViewSettings(
         int cacheMib,
         int playerSnapshotKibPerSecond,
         int totalSnapshotMibPerSecond) {
-    public static final ViewSettings DEFAULTS = new ViewSettings(16, 50, 128, 4096, 192);
+    public static final ViewSettings DEFAULTS =
+            new ViewSettings(16, 50, (int) (Runtime.getRuntime().maxMemory() >> 20) / 3, 4096, 192);
 
     public ViewSettings {
         Ranges.requireRange("max_radius_chunks", maxRadiusChunks, 0, 32);

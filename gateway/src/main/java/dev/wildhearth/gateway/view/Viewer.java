@@ -21,6 +21,10 @@ public final class Viewer {
     private final SnapshotBudget budget;
     private final Runnable flushRequester;
     private boolean needsPlayerSnapshot = true;
+    /** These two let most flushes skip the views that have nothing to do, and so their cache misses. */
+    private boolean needsChunks = true;
+
+    private boolean hasOpenContainers;
     private Actor actor;
 
     /**
@@ -62,11 +66,14 @@ public final class Viewer {
         if (containers.hasPendingContainers()) {
             flushRequester.run();
         }
-        return !chunks.isCenteredOn(actor.position().getChunkId());
+        boolean isInOtherChunk = !chunks.isCenteredOn(actor.position().getChunkId());
+        needsChunks |= isInOtherChunk;
+        return isInOtherChunk;
     }
 
     /** Makes the next flush answer with a snapshot or a refusal. Returns false if too many containers are open. */
     public boolean tryOpenContainer(BlockPosition position) {
+        hasOpenContainers = true;
         return containers.tryOpenContainer(position);
     }
 
@@ -77,8 +84,11 @@ public final class Viewer {
     /** Writes all unsent changes. If the connection is congested, they are dropped and later replaced by snapshots. */
     public void writeChanges(FrameBuilder frame, long queuedBytes) {
         boolean isCongested = budget.isCongested(queuedBytes);
-        chunks.drainChanges(frame, isCongested);
-        containers.writeUpdates(frame, actor, isCongested);
+        needsChunks |= !chunks.drainChanges(frame, isCongested);
+        if (hasOpenContainers) {
+            containers.writeUpdates(frame, actor, isCongested);
+            hasOpenContainers = !containers.isEmpty();
+        }
         playerReader.drainChanges(frame, isCongested);
         if (needsPlayerSnapshot && !isCongested) {
             needsPlayerSnapshot = false;
@@ -89,15 +99,16 @@ public final class Viewer {
 
     /** Moves the view to the player and loads missing chunks. Requests another flush while anything is missing. */
     public void writeSnapshots(FrameBuilder frame, long queuedBytes, long nowNanos) {
-        ResourceId center = actor.position().getChunkId();
-        if (!chunks.isCenteredOn(center)) {
-            chunks.moveCenter(center, frame);
-        }
-        if (chunks.getMissingCount() > 0) {
+        if (needsChunks) {
+            ResourceId center = actor.position().getChunkId();
+            if (!chunks.isCenteredOn(center)) {
+                chunks.moveCenter(center, frame);
+            }
             budget.refill(queuedBytes, nowNanos);
             chunks.loadChunks(frame, budget, nowNanos);
+            needsChunks = chunks.getMissingCount() > 0;
         }
-        if (chunks.getMissingCount() > 0 || containers.hasPendingContainers() || needsPlayerSnapshot) {
+        if (needsChunks || needsPlayerSnapshot || (hasOpenContainers && containers.hasPendingContainers())) {
             flushRequester.run();
         }
     }
