@@ -36,8 +36,8 @@ harness was temporary and is not in the repository. The 32-core machine had a lo
 |---|---|---|---|---|---|
 | Defaults | 31, 38, 51, 76, 85 | 2.03, 1.96, 1.84, 1.69, 1.51 | 33,300, 34,000, 29,300, 32,300, 23,100 | 75, 45, 1,399, 107, 675 | 81, 74, 512, 95, 282 |
 | Terrain in separate arrays | 31, 38, 49, 51 | 1.97, 1.86, 2.08, 1.83 | 33,600, 33,900, 34,300, 31,000 | 57, 59, 42, 313 | 80, 75, 69, 149 |
-| `read_interval_micros: 0` | 49 | 1.98 | 33,500 | 52 | 74 |
-| `flush_delay_millis: 70` | 49 | 1.79 | 27,800 | 77 | 104 |
+| `read_interval: 0s` | 49 | 1.98 | 33,500 | 52 | 74 |
+| `flush_delay: 70ms` | 49 | 1.79 | 27,800 | 77 | 104 |
 | No nearby players | 38 | 1.84 | 33,900 | 44 | 69 |
 | One I/O thread | 44, 97 | 1.67, 1.23 | 31,000, 19,000 | 351, 2,876 | 116, 1,713 |
 | ZGC, at the same time as the fourth default run | 79 | 1.70 | 33,800 | 58 | 64 |

@@ -4,7 +4,6 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.ByteWriter;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -119,6 +118,6 @@ final class AuditTrail {
     }
 
     private static long getRetentionMillis(ChunkStoreSettings settings) {
-        return Duration.ofHours(settings.auditRetentionHours()).toMillis();
+        return settings.auditRetention().toMillis();
     }
 }

@@ -47,7 +47,7 @@ final class Checkpointer implements PartitionTable.Listener {
         dirtyBytes = new long[context.world().partitionCount()];
         slicePacer = new Pacer(context.getLoop(), SLICE_INTERVAL, this::encodeSlice);
         writtenBytes = context.getMetrics().getCounter("store_written_bytes_total", "Bytes of flushed rows");
-        Duration flushInterval = Duration.ofMillis(context.settings().flushIntervalMillis());
+        Duration flushInterval = context.settings().flushInterval();
         context.getLoop().scheduleRepeating(flushInterval.dividedBy(GROUP_COUNT), this::flushNextGroup);
         context.partitions().addListener(this);
     }

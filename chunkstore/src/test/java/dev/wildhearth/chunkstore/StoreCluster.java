@@ -40,8 +40,8 @@ final class StoreCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(60);
 
     /** A small cache and a low compaction threshold, so that short tests evict and compact. */
-    static final ChunkStoreSettings SETTINGS =
-            new ChunkStoreSettings(128 << 10, 32 << 20, 600, 8, 256 << 10, 1, 1 << 20, 2);
+    static final ChunkStoreSettings SETTINGS = new ChunkStoreSettings(
+            128 << 10, 32 << 20, Duration.ofMillis(600), 8, 256 << 10, Duration.ofHours(1), 1 << 20, 2);
 
     private static final Map<ResourceId, byte[]> GENERATED_TERRAIN = new ConcurrentHashMap<>();
 

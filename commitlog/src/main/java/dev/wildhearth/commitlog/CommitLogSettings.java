@@ -1,5 +1,6 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.runtime.config.Ranges;
 import java.time.Duration;
 
 /**
@@ -15,10 +16,8 @@ public record CommitLogSettings(long retentionBudgetBytes, Duration storeReplace
             new CommitLogSettings(Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30), Duration.ofMinutes(5), 32);
 
     public CommitLogSettings {
-        if (retentionBudgetBytes < 64 << 10 || storeReplacementTimeout.toSeconds() < 3 || maxConcurrentMoves < 1) {
-            throw new IllegalArgumentException(
-                    "retentionBudgetBytes must be at least 64 KiB, storeReplacementTimeout at least 3 s, and maxConcurrentMoves positive: retentionBudgetBytes=%d storeReplacementTimeout=%s maxConcurrentMoves=%d"
-                            .formatted(retentionBudgetBytes, storeReplacementTimeout, maxConcurrentMoves));
-        }
+        Ranges.requireAtLeast("retention_budget_bytes", retentionBudgetBytes, 64 << 10);
+        Ranges.requireAtLeast("store_replacement_timeout", storeReplacementTimeout, Duration.ofSeconds(3));
+        Ranges.requireAtLeast("max_concurrent_moves", maxConcurrentMoves, 1);
     }
 }

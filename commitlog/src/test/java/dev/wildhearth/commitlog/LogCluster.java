@@ -41,7 +41,8 @@ final class LogCluster {
     static final int PARTITION_COUNT = 12;
     static final WorldSettings WORLD = new WorldSettings(1, 1, 64, PARTITION_COUNT, 1, 0);
     static final CommitLogSettings SETTINGS = new CommitLogSettings(2 << 20, Duration.ofSeconds(20), 4);
-    private static final ConsensusSettings CONSENSUS_SETTINGS = new ConsensusSettings(300, 1000, 8192, 100, 2048);
+    private static final ConsensusSettings CONSENSUS_SETTINGS =
+            new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(1), 8192, 100, 2048);
 
     final Simulation simulation;
     final List<SimulatedNode> replicas = new ArrayList<>();

@@ -19,7 +19,8 @@ import java.util.stream.IntStream;
 final class SimulatedGroup {
     static final Duration TIMEOUT = Duration.ofSeconds(30);
     /** Small limits make snapshots and segment recycling frequent. */
-    static final ConsensusSettings SETTINGS = new ConsensusSettings(300, 1000, 8192, 100, 2048);
+    static final ConsensusSettings SETTINGS =
+            new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(1), 8192, 100, 2048);
 
     final Simulation simulation;
     final CommandHistory history = new CommandHistory();

@@ -12,7 +12,6 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -46,14 +45,10 @@ public final class Gateway implements Server {
                 new Authenticator(loop, tokenVerifier),
                 new RecentLogins(loop),
                 new RequestRouter(
-                        context,
-                        placement,
-                        settings.routing(),
-                        Duration.ofMillis(settings.batchIntervalMillis()),
-                        this::disconnectForIsolation),
+                        context, placement, settings.routing(), settings.batchInterval(), this::disconnectForIsolation),
                 new ViewService(context, settings.views(), world, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
-                new FlushScheduler(loop, Duration.ofMillis(settings.views().flushDelayMillis())),
+                new FlushScheduler(loop, settings.views().flushDelay()),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(

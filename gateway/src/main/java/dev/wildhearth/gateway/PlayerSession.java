@@ -7,6 +7,7 @@ import dev.wildhearth.gateway.limit.TokenBucket;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.config.Durations;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -109,12 +110,12 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         GatewaySettings settings = services.settings();
         if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
             finishSession();
-        } else if (player == null && elapsedMillis >= settings.loginTimeoutMillis()) {
+        } else if (player == null && elapsedMillis >= settings.loginTimeout().toMillis()) {
             disconnect(RefusalException.createUnavailable(
-                    "the login did not complete: login_timeout_millis=" + settings.loginTimeoutMillis()));
-        } else if (player != null && elapsedMillis >= settings.idleTimeoutMillis()) {
+                    "the login did not complete: login_timeout=" + Durations.formatDuration(settings.loginTimeout())));
+        } else if (player != null && elapsedMillis >= settings.idleTimeout().toMillis()) {
             disconnect(RefusalException.createUnavailable(
-                    "the client sent nothing: idle_timeout_millis=" + settings.idleTimeoutMillis()));
+                    "the client sent nothing: idle_timeout=" + Durations.formatDuration(settings.idleTimeout())));
         }
         elapsedMillis += CHECK_PERIOD.toMillis();
     }

@@ -1,6 +1,7 @@
 package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.Ranges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -9,7 +10,7 @@ import java.util.regex.Pattern;
 /**
  * The {@code jvm} section of the cluster file.
  *
- * @param memoryLimitMib the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
+ * @param memoryLimitBytes the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
  * @param cpuList the processors of all nodes, in the format of {@code taskset -c}; empty for all
  * @param reserveHeaps commits each heap in huge pages at start-up, which avoids page faults under load. Off by default
  *     because start-up takes seconds longer and an idle cluster keeps all its memory; turn it on in production. See
@@ -17,7 +18,7 @@ import java.util.regex.Pattern;
  * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.
  */
 public record JvmSettings(
-        long memoryLimitMib,
+        long memoryLimitBytes,
         String cpuList,
         Collector collector,
         boolean reserveHeaps,
@@ -36,10 +37,7 @@ public record JvmSettings(
     static final String ALL_NODES = "all";
 
     public JvmSettings {
-        if (memoryLimitMib < 0) {
-            throw new IllegalArgumentException(
-                    "memory_limit_mib must not be negative: memory_limit_mib=" + memoryLimitMib);
-        }
+        Ranges.requireAtLeast("memory_limit_bytes", memoryLimitBytes, 0);
         if (!cpuList.matches("(\\d+([,-]\\d+)*)?")) {
             throw new IllegalArgumentException("cpu_list must have the form 0-7,16: cpu_list=" + cpuList);
         }

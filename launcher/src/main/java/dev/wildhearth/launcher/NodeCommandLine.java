@@ -74,8 +74,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     }
 
     private long computeHeapMib(NodeId nodeId) {
-        double budgetMib = settings.memoryLimitMib() > 0
-                ? (double) settings.memoryLimitMib()
+        double budgetMib = settings.memoryLimitBytes() > 0
+                ? (double) (settings.memoryLimitBytes() >> 20)
                 : DEFAULT_MEMORY_FRACTION
                         * (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                                         .getTotalMemorySize()

@@ -55,9 +55,9 @@ final class SessionDeadlines {
     private long quorumNanos;
     private long lastConfirmationNanos;
 
-    SessionDeadlines(LockState state, int revocationTimeoutMillis, long nowNanos) {
+    SessionDeadlines(LockState state, Duration revocationTimeout, long nowNanos) {
         this.state = state;
-        revocationTimeoutNanos = TimeUnit.MILLISECONDS.toNanos(revocationTimeoutMillis);
+        revocationTimeoutNanos = revocationTimeout.toNanos();
         lastConfirmationNanos = nowNanos;
         for (Session session : state.sessions.getSessions()) {
             startTerm(session, nowNanos);

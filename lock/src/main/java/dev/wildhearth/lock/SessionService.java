@@ -27,7 +27,7 @@ final class SessionService implements LockState.Observer {
         this.placement = placement;
         sessions = context.state().sessions;
         deadlines = new SessionDeadlines(
-                context.state(), context.settings().revocationTimeoutMillis(), context.getMonotonicNanos());
+                context.state(), context.settings().revocationTimeout(), context.getMonotonicNanos());
     }
 
     ConnectionHandler<SessionProtocol.Request> acceptConnection(Connection<SessionProtocol.Response> connection) {
@@ -109,7 +109,7 @@ final class SessionService implements LockState.Observer {
                             processId,
                             open.isFirstSession(),
                             open.isDraining(),
-                            context.settings().sessionTermMillis(),
+                            Math.toIntExact(context.settings().sessionTerm().toMillis()),
                             placement.getInitialShare()));
                 }
                 case SessionProtocol.Renew renew -> renewSession(renew);

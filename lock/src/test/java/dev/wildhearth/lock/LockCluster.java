@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 final class LockCluster {
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     static final LockSettings SETTINGS = LockSettings.DEFAULTS.withJournalBytes(64 << 20);
-    private static final ConsensusSettings CONSENSUS = new ConsensusSettings(300, 1000, 512 << 10, 100, 16 << 10);
+    private static final ConsensusSettings CONSENSUS =
+            new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(1), 512 << 10, 100, 16 << 10);
 
     final Simulation simulation;
     final List<SimulatedNode> replicas = new ArrayList<>();

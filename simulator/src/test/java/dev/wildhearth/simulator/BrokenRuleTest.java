@@ -24,6 +24,7 @@ import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.BiFunction;
@@ -173,7 +174,8 @@ class BrokenRuleTest {
     private static Verdict runScenario(
             BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory, Consumer<TestCluster> scenario) {
         try (var cluster = new TestCluster(
-                TestCluster.createSettings(1, WorkerSettings.DEFAULTS.maxQueuedRequests()), assemblyFactory)) {
+                TestCluster.createSettings(Duration.ofSeconds(1), WorkerSettings.DEFAULTS.maxQueuedRequests()),
+                assemblyFactory)) {
             scenario.accept(cluster);
             return cluster.verifyRun();
         }

@@ -73,14 +73,14 @@ final class TestCluster implements AutoCloseable {
         return Actions.createItems(NaturalBlocks.STONE, count);
     }
 
-    static SimulationSettings createSettings(int idleLeaseTimeoutSeconds, int maxQueuedRequests) {
+    static SimulationSettings createSettings(Duration idleLeaseTimeout, int maxQueuedRequests) {
         WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
         return SimulationSettings.DEFAULTS.withWorker(new WorkerSettings(
                 defaults.partitionCheck(),
                 defaults.execution(),
-                defaults.batchIntervalMs(),
-                defaults.editDeadlineMs(),
-                idleLeaseTimeoutSeconds,
+                defaults.batchInterval(),
+                defaults.editDeadline(),
+                idleLeaseTimeout,
                 maxQueuedRequests,
                 defaults.cacheBytes()));
     }

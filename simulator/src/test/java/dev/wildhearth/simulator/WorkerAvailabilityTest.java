@@ -164,8 +164,7 @@ class WorkerAvailabilityTest {
 
     @Test
     void overloadedWorkerAnswersRetryAndEveryEditIsSavedOnce() {
-        try (var cluster =
-                new TestCluster(TestCluster.createSettings(WorkerSettings.DEFAULTS.idleLeaseTimeoutS(), 4))) {
+        try (var cluster = new TestCluster(TestCluster.createSettings(WorkerSettings.DEFAULTS.idleLeaseTimeout(), 4))) {
             List<PlayerClient> players =
                     LongStream.rangeClosed(1, 8).mapToObj(cluster::logIn).toList();
             Position chest = Town.CHESTS.getFirst();

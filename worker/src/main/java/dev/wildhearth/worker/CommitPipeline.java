@@ -7,7 +7,6 @@ import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,12 +35,11 @@ final class CommitPipeline {
         this.services = services;
         this.leases = leases;
         openDeltas = new DeltaBuffer(services.world().partitionCount());
-        closePacer =
-                new Pacer(services.loop(), Duration.ofMillis(services.settings().batchIntervalMs()), () -> {
-                    if (closedBatches.size() + submittedBatches.size() < MAX_SMALL_BATCH_COUNT) {
-                        closeBatch();
-                    }
-                });
+        closePacer = new Pacer(services.loop(), services.settings().batchInterval(), () -> {
+            if (closedBatches.size() + submittedBatches.size() < MAX_SMALL_BATCH_COUNT) {
+                closeBatch();
+            }
+        });
     }
 
     boolean isFull() {

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -54,7 +53,7 @@ final class EditScheduler implements LeaseTable.Listener {
     }
 
     void checkDeadlines(long nowNanos) {
-        long deadlineNanos = TimeUnit.MILLISECONDS.toNanos(services.settings().editDeadlineMs());
+        long deadlineNanos = services.settings().editDeadline().toNanos();
         for (PendingEdit edit : List.copyOf(waitingEdits)) {
             if (edit.isQueued) {
                 continue;

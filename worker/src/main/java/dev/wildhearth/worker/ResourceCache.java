@@ -22,7 +22,7 @@ final class ResourceCache {
     ResourceCache(Services services, Consumer<Lease> leaseEvictor) {
         this.services = services;
         this.leaseEvictor = leaseEvictor;
-        Duration idleTimeout = Duration.ofSeconds(services.settings().idleLeaseTimeoutS());
+        Duration idleTimeout = services.settings().idleLeaseTimeout();
         leasesByUse = new RecencyList(idleTimeout);
         leasesByTerrainUse = new RecencyList(idleTimeout);
     }

@@ -1,27 +1,30 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.runtime.config.Ranges;
+import java.time.Duration;
+
 /**
  * The {@code worker} section of the cluster file.
  *
- * @param batchIntervalMs least time between batches under load; an idle worker does not wait
- * @param editDeadlineMs time after which an edit that still waits for leases is recorded as expired
- * @param idleLeaseTimeoutS time after which an unused lease is released
+ * @param batchInterval least time between batches under load; an idle worker does not wait
+ * @param editDeadline time after which an edit that still waits for leases is recorded as expired
+ * @param idleLeaseTimeout time after which an unused lease is released
  * @param maxQueuedRequests player requests beyond this are answered with a retry
  */
 public record WorkerSettings(
         PartitionCheck partitionCheck,
         Execution execution,
-        int batchIntervalMs,
-        int editDeadlineMs,
-        int idleLeaseTimeoutS,
+        Duration batchInterval,
+        Duration editDeadline,
+        Duration idleLeaseTimeout,
         int maxQueuedRequests,
         long cacheBytes) {
     public static final WorkerSettings DEFAULTS = new WorkerSettings(
             PartitionCheck.PROBE,
             Execution.ON_ARRIVAL,
-            2,
-            8_000,
-            120,
+            Duration.ofMillis(2),
+            Duration.ofSeconds(8),
+            Duration.ofMinutes(2),
             40_000,
             Runtime.getRuntime().maxMemory() / 3);
 
@@ -47,16 +50,10 @@ public record WorkerSettings(
     }
 
     public WorkerSettings {
-        requireAtLeast("batch_interval_ms", batchIntervalMs, 0);
-        requireAtLeast("edit_deadline_ms", editDeadlineMs, 100);
-        requireAtLeast("idle_lease_timeout_s", idleLeaseTimeoutS, 1);
-        requireAtLeast("max_queued_requests", maxQueuedRequests, 2);
-        requireAtLeast("cache_bytes", cacheBytes, 1);
-    }
-
-    private static void requireAtLeast(String field, long value, long min) {
-        if (value < min) {
-            throw new IllegalArgumentException("%s must be at least %d: %s=%d".formatted(field, min, field, value));
-        }
+        Ranges.requireAtLeast("batch_interval", batchInterval, Duration.ZERO);
+        Ranges.requireAtLeast("edit_deadline", editDeadline, Duration.ofMillis(100));
+        Ranges.requireAtLeast("idle_lease_timeout", idleLeaseTimeout, Duration.ofSeconds(1));
+        Ranges.requireAtLeast("max_queued_requests", maxQueuedRequests, 2);
+        Ranges.requireAtLeast("cache_bytes", cacheBytes, 1);
     }
 }

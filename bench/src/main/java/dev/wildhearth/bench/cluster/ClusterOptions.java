@@ -56,7 +56,7 @@ public record ClusterOptions(
         values.put("jvm.cpu_list", cpus.formatAffinity(cpus.serverCpus()));
         deployment
                 .serverMemoryLimitGib()
-                .ifPresent(limitGib -> values.put("jvm.memory_limit_mib", (long) (limitGib * 1024)));
+                .ifPresent(limitGib -> values.put("jvm.memory_limit_bytes", (long) (limitGib * (1 << 30))));
         settings.forEach((path, text) -> values.put(
                 path,
                 Objects.requireNonNullElse(new Yaml(new SafeConstructor(new LoaderOptions())).<Object>load(text), "")));

@@ -24,7 +24,12 @@ import java.util.function.Consumer;
 public final class Demo {
     /** Without the optimizing compiler, a dozen JVMs start quickly even on two processors. */
     private static final Map<String, String> SETTINGS = Map.of(
-            "jvm.collector", "serial", "jvm.memory_limit_mib", "6144", "jvm.options.all", "[-XX:TieredStopAtLevel=1]");
+            "jvm.collector",
+            "serial",
+            "jvm.memory_limit_bytes",
+            "6144MiB",
+            "jvm.options.all",
+            "[-XX:TieredStopAtLevel=1]");
 
     private Demo() {}
 

@@ -42,7 +42,7 @@ final class FaultScenario {
                 .matcher(Files.readString(Path.of("..", "scenarios", "faults", name + ".yaml")))
                 .replaceAll(count -> String.valueOf(Integer.parseInt(count.group()) / PLAYER_DIVISOR));
         this.directory = directory;
-        settings.put("jvm.memory_limit_mib", "6000");
+        settings.put("jvm.memory_limit_bytes", "6000MiB");
         // No process lives long enough to repay the optimizing compiler.
         settings.put("jvm.options.all", "[-XX:TieredStopAtLevel=1]");
     }

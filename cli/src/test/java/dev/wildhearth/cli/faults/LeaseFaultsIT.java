@@ -38,7 +38,7 @@ class LeaseFaultsIT {
                 .withReplacement("200000", String.valueOf(TIMER_COUNT))
                 .withReplacement("[450, 450]", "[45, 45]")
                 .withReplacement("512", "64")
-                .withSetting("lock.session_term_millis", "3500")
+                .withSetting("lock.session_term", "3500ms")
                 .runAndCheck();
 
         assertThat(report.summary().get("outstanding_leases_at_fault")).isGreaterThanOrEqualTo(TIMER_COUNT);

@@ -75,7 +75,7 @@ final class Leader {
         this.stepDown = stepDown;
         proposals = new ProposalQueue(raft.node());
         firstIndex = core.getLastIndex() + 1;
-        Duration batchInterval = Duration.ofNanos(raft.settings().batchIntervalMicros() * 1000L);
+        Duration batchInterval = raft.settings().batchInterval();
         appendPacer = createPacer(batchInterval, this::appendProposals);
         heartbeatPacer = createPacer(batchInterval, this::sendHeartbeats);
         applyPacer = createPacer(Duration.ofMillis(1), this::advanceCommitIndex);

@@ -22,7 +22,7 @@ record RaftContext(
 
     /** Returns the period of ticks, and so of heartbeats. */
     Duration getTickPeriod() {
-        return Duration.ofMillis(settings.electionTimeoutMillis()).dividedBy(TICKS_PER_TIMEOUT);
+        return settings.electionTimeout().dividedBy(TICKS_PER_TIMEOUT);
     }
 
     VoterStatus getLocalStatus() {

@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.time.Duration;
 import java.util.OptionalInt;
 
 /** Lets players see each other, also across gateways. It works in rounds, two per update interval. */
@@ -32,7 +31,7 @@ public final class PresenceService {
         this.settings = settings;
         publisher = new LocationPublisher(context);
         subscriber = new LocationSubscriber(context, visiblePlayers);
-        context.loop().scheduleRepeating(Duration.ofMillis(settings.updateIntervalMillis() / 2), this::runRound);
+        context.loop().scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
     }
 
     /**

@@ -52,7 +52,7 @@ final class ChunkCache {
         this.loop = context.loop();
         this.source = source;
         this.world = world;
-        maxContentBytes = (long) settings.cacheMib() << 20;
+        maxContentBytes = settings.cacheBytes();
         positionFloors = new long[world.partitionCount()];
         entryGauge = context.metrics().getGauge("gateway_subscribed_chunks", "Chunks that players hold");
         contentGauge = context.metrics().getGauge("gateway_cache_bytes", "Size of cached chunk contents");

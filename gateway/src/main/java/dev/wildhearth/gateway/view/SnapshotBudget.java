@@ -25,8 +25,9 @@ final class SnapshotBudget {
 
     SnapshotBudget(ViewSettings settings, TokenBucket gatewayBudget) {
         this.gatewayBudget = gatewayBudget;
-        intervalNanos = settings.flushDelayMillis() * 1_000_000L;
-        maxAllowanceBytes = 1024L * settings.playerSnapshotKibPerSecond() * settings.flushDelayMillis() / 1000;
+        intervalNanos = settings.flushDelay().toNanos();
+        maxAllowanceBytes =
+                settings.playerSnapshotBytesPerSecond() * settings.flushDelay().toMillis() / 1000;
         allowanceBytes = INITIAL_ALLOWANCE_BYTES;
         remainingBytes = allowanceBytes;
     }

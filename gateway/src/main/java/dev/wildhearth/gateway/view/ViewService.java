@@ -41,7 +41,7 @@ public final class ViewService {
         source = sourceFactory.apply(new EventDispatcher());
         chunkCache = new ChunkCache(context, settings, world, source);
         metrics = ViewMetrics.register(context.metrics());
-        double bytesPerSecond = settings.totalSnapshotMibPerSecond() * 1024.0 * 1024.0;
+        double bytesPerSecond = (double) settings.totalSnapshotBytesPerSecond();
         snapshotBudget = new TokenBucket(bytesPerSecond, bytesPerSecond * SNAPSHOT_BURST_SECONDS);
     }
 

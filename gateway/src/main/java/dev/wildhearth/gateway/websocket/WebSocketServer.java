@@ -75,7 +75,7 @@ public final class WebSocketServer implements Closeable {
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("player-io", true),
                 NativeTransport.createIoHandlerFactory());
-        Duration readInterval = Duration.ofNanos(1000L * settings.readIntervalMicros());
+        Duration readInterval = settings.readInterval();
         ioThreads.forEach(ioThread -> bridges.put(ioThread, new ThreadBridge(ioThread, logicLoop, readInterval)));
     }
 
@@ -155,7 +155,8 @@ public final class WebSocketServer implements Closeable {
                         new WebSocketFrameAggregator(PlayerConnection.MAX_CLIENT_FRAME_BYTES),
                         connection);
         Future<?> handshakeTimer = channel.eventLoop()
-                .schedule(connection::closeUnlessAccepted, settings.loginTimeoutMillis(), TimeUnit.MILLISECONDS);
+                .schedule(
+                        connection::closeUnlessAccepted, settings.loginTimeout().toMillis(), TimeUnit.MILLISECONDS);
         var _ = channel.closeFuture().addListener(_ -> handshakeTimer.cancel(false));
     }
 }

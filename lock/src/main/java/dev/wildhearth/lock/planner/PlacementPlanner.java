@@ -28,7 +28,7 @@ public final class PlacementPlanner {
     public PlacementPlanner(PlacementSettings settings, List<AreaOverride> overrides, long nowNanos) {
         this.settings = settings;
         startNanos = nowNanos;
-        splitDelay = Duration.ofSeconds(settings.splitDelaySeconds());
+        splitDelay = settings.splitDelay();
         statistics = new LoadStatistics(splitDelay);
         groups = new GroupTable(overrides, nowNanos);
         partitioner = new GroupPartitioner(groups, statistics, settings.maxGroupEditsPerSecond());

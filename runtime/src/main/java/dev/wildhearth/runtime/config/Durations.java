@@ -41,6 +41,9 @@ public final class Durations {
 
     /** Formats {@code duration} in the largest unit that represents it exactly. */
     public static String formatDuration(Duration duration) {
+        if (duration.isZero()) {
+            return "0s";
+        }
         Unit unit = DESCENDING_UNITS.stream()
                 .filter(candidate -> duration.toNanos() % candidate.length().toNanos() == 0)
                 .findFirst()

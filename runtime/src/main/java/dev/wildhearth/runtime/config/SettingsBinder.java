@@ -16,6 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * Binds parsed YAML to records, field by field over a record of defaults, and back. Field names are in snake_case.
  *
  * <p>Component types: {@code int}, {@code long}, {@code double}, {@code boolean}, {@code String}, {@code Duration},
- * enums, records, {@code List}, and {@code Map} with string keys.
+ * enums, records, {@code List}, and {@code Map} with string keys. A {@code _bytes} field may have a unit.
  */
 final class SettingsBinder {
     private final Path file;
@@ -101,6 +102,12 @@ final class SettingsBinder {
     }
 
     private Object bindScalar(String field, @Nullable Object value, Class<?> type) {
+        if ((type == int.class || type == long.class) && field.contains("_bytes") && value instanceof String text) {
+            long byteCount = parseText(field, text, ByteSizes::parseBytes);
+            return byteCount <= Integer.MAX_VALUE
+                    ? bindScalar(field, (int) byteCount, type)
+                    : bindScalar(field, byteCount, type);
+        }
         if (type == int.class) {
             return requireType(field, value, Integer.class, "a 32-bit integer");
         }
@@ -119,11 +126,7 @@ final class SettingsBinder {
             return number.toString();
         }
         if (type == Duration.class) {
-            try {
-                return Durations.parseDuration(String.valueOf(value));
-            } catch (IllegalArgumentException e) {
-                throw createError(field, e.getMessage());
-            }
+            return parseText(field, String.valueOf(value), Durations::parseDuration);
         }
         if (type.isEnum()) {
             List<?> constants = List.of(type.getEnumConstants());
@@ -134,6 +137,14 @@ final class SettingsBinder {
                             field, "expected one of %s: value=%s".formatted(toYamlValue(constants), value)));
         }
         return requireType(field, value, type, "a " + type.getSimpleName().toLowerCase(Locale.ROOT));
+    }
+
+    private <T> T parseText(String field, String text, Function<String, T> parser) {
+        try {
+            return parser.apply(text);
+        } catch (IllegalArgumentException e) {
+            throw createError(field, e.getMessage());
+        }
     }
 
     private Object bindRecord(String field, @Nullable Object value, Class<?> type, @Nullable Object defaults) {

@@ -56,6 +56,14 @@ class ClusterConfigTest {
                 .isEqualTo(new Settings(2, Mode.LEASE_ONLY, new CacheSettings(100, Duration.ofMillis(1500))));
     }
 
+    @ParameterizedTest
+    @CsvSource({"4096, 4096", "64KiB, 65536", "3 GiB, 3221225472"})
+    void readsSizeWithOptionalUnit(String text, long expectedBytes) throws IOException {
+        ClusterConfig config = loadText(VALID_FILE).withField("worker.cache.max_bytes", text);
+
+        assertThat(config.getSettings("worker", DEFAULTS).cache().maxBytes()).isEqualTo(expectedBytes);
+    }
+
     @Test
     void readsWhatItWrites() throws IOException {
         var settings = new Settings(9, Mode.LEASE_ONLY, new CacheSettings(1L << 40, Duration.ofNanos(1500)));
@@ -81,6 +89,8 @@ class ClusterConfigTest {
             mode: lease_only  | thread_count: 0      | field worker                     | thread_count=0
             mode: lease_only  | mode: a, mode: b     | duplicate key mode               | line 6
             1.5s              | 15                   | field worker.cache.idle_timeout  | value=15
+            idle_timeout      | max_bytes            | field worker.cache.max_bytes     | value=1.5s
+            1.5s              | 1s, max_bytes: 8388608TiB | field worker.cache.max_bytes | value=8388608TiB
             """)
     void namesFileFieldAndValue(String validText, String invalidText, String expectedField, String expectedValue) {
         assertThatThrownBy(() ->

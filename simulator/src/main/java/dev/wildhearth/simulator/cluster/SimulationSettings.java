@@ -98,16 +98,16 @@ public record SimulationSettings(
                 new WorldSettings(1, 1, WORLD_SIDE_CHUNKS, selector.selectValue(List.of(4, 1, 6)), 0, 1),
                 selector.selectValue(List.of(
                         ConsensusSettings.DEFAULTS,
-                        new ConsensusSettings(300, 1000, 8192, 100, 2048),
-                        new ConsensusSettings(300, 5000, 32_768, 30, 16_384))),
+                        new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(1), 8192, 100, 2048),
+                        new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(5), 32_768, 30, 16_384))),
                 new LockSettings(
-                        selector.selectValue(List.of(LockSettings.DEFAULTS.sessionTermMillis(), 500)),
-                        selector.selectValue(List.of(LockSettings.DEFAULTS.revocationTimeoutMillis(), 3000)),
+                        selector.selectValue(List.of(LockSettings.DEFAULTS.sessionTerm(), Duration.ofMillis(500))),
+                        selector.selectValue(List.of(LockSettings.DEFAULTS.revocationTimeout(), Duration.ofSeconds(3))),
                         EVIDENCE_BYTES,
                         selector.selectValue(List.of(
                                 PlacementSettings.DEFAULTS,
-                                new PlacementSettings(8, 1000, 1000, 2),
-                                new PlacementSettings(8, 10, 5, 2)))),
+                                new PlacementSettings(8, 1000, 1000, Duration.ofSeconds(2)),
+                                new PlacementSettings(8, 10, 5, Duration.ofSeconds(2))))),
                 new CommitLogSettings(
                         selector.selectValue(List.of(64 << 20, 64 << 10)),
                         selector.selectValue(
@@ -116,10 +116,11 @@ public record SimulationSettings(
                 new ChunkStoreSettings(
                         selector.selectValue(List.of(64 << 20, 64 << 20, 128 << 10)),
                         1 << 20,
-                        selector.selectValue(List.of(3000, 500, 100)),
+                        selector.selectValue(
+                                List.of(Duration.ofSeconds(3), Duration.ofMillis(500), Duration.ofMillis(100))),
                         selector.selectValue(List.of(512, 24)),
                         EVIDENCE_BYTES,
-                        30 * 24,
+                        Duration.ofDays(30),
                         64 << 20,
                         1),
                 createWorkerSettings(selector),
@@ -135,9 +136,9 @@ public record SimulationSettings(
                         WorkerSettings.PartitionCheck.LEASE_ONLY)),
                 selector.selectValue(
                         List.of(defaults.execution(), defaults.execution(), WorkerSettings.Execution.ON_TICK)),
-                selector.selectValue(List.of(defaults.batchIntervalMs(), 0, 20)),
-                selector.selectValue(List.of(defaults.editDeadlineMs(), 2500, 300)),
-                selector.selectValue(List.of(defaults.idleLeaseTimeoutS(), 1)),
+                selector.selectValue(List.of(defaults.batchInterval(), Duration.ZERO, Duration.ofMillis(20))),
+                selector.selectValue(List.of(defaults.editDeadline(), Duration.ofMillis(2500), Duration.ofMillis(300))),
+                selector.selectValue(List.of(defaults.idleLeaseTimeout(), Duration.ofSeconds(1))),
                 selector.selectValue(List.of(defaults.maxQueuedRequests(), defaults.maxQueuedRequests(), 6)),
                 selector.selectValue(List.of(64 << 20, 64 << 20, 48 << 10, 1)));
     }
@@ -146,12 +147,12 @@ public record SimulationSettings(
         GatewaySettings defaults = GatewaySettings.DEFAULTS;
         return new GatewaySettings(
                 defaults.ioThreadCount(),
-                defaults.readIntervalMicros(),
+                defaults.readInterval(),
                 routing,
                 defaults.maxConnections(),
-                defaults.batchIntervalMillis(),
-                defaults.loginTimeoutMillis(),
-                defaults.idleTimeoutMillis(),
+                defaults.batchInterval(),
+                defaults.loginTimeout(),
+                defaults.idleTimeout(),
                 defaults.maxEditsPerSecond(),
                 defaults.maxRequestsPerSecond(),
                 defaults.maxSpeedBlocksPerSecond(),
