@@ -1,0 +1,58 @@
+# Design review
+
+A model that wrote none of the code read it for structure and correctness, read every page of `docs/`, and checked five
+tests that had been changed after a failure. It ran unit and simulator tests, and no real cluster.
+
+## One edit, from socket to disk
+
+The path read was the gateway's login, edit window and routing; the worker's queues, scheduler, leases and commit
+pipeline; the engine and the player rules; the commit log's fences, sessions, retention and feed; and the store's feed
+and checkpoints. It showed no way to lose or duplicate an edit. Raft's internals, the lock service's state machine and
+the delivery of views were not read.
+
+No module depends on a higher one, and there is no cycle. Byte formatting and polling were expected to be duplicated,
+and were not.
+
+| Finding | Change |
+|---|---|
+| Settings had six time suffixes and three size units. Some errors, and `consensus.md`, gave Java names that the file refuses. | Every time is a duration with a unit, and every size is `_bytes` with an optional unit. |
+| Ten settings records validated ranges in five ways. | `runtime.config.Ranges` |
+| Four launchers repeated the JVM path and options. | `JavaCommand`; each process keeps the same options |
+| `world census`, `world generate` and `bench` built their own store clients. | `AdminSession`. The census now waits 30 s for its marker instead of 15 s. |
+| `ArchitectureTest` ignored the eight packages above the servers. | It covers them. |
+| Five unused methods, five vague method names and a duplicate Maven dependency | Removed or renamed |
+
+One suffix such as `_ms` for all times would have been a smaller change, but the values range from 1 ms to 30 days.
+Scenario files keep their own `_s` and `_ms` fields.
+
+Left as they are:
+
+- `WorldSettings` has its own range check, since `world` is part of the plug-in API and must not depend on `runtime`.
+- The lock and log clients each have a `LeaderConnection`. Merging them changes the lock protocol.
+- `RocksRowStore` deletes directories itself, because it needs the checked exception.
+- The console, the evidence collector and `compare` build their own clients, since they are asynchronous or read every copy.
+- Each server's tests have their own simulated cluster fixture.
+- A trade offer to an unused player id creates a small record that is never deleted. Only the edit rate limits this.
+
+## Caveats in the docs
+
+| Caveat | Verdict |
+|---|---|
+| "Never change" the `world` section | A fault. Only stores checked all of it, and the log checked two fields if it had a snapshot. By reading, a worker with another `partition_count` would file deltas under the wrong partitions. `cluster init` and `cluster export` now write `world-identity`, and nodes and commands refuse a difference. A directory without that file is not checked. |
+| Commands do not keep the cluster file's comments | A fault: `cluster add` deleted an operator's notes. Comments now stay on their fields, or move to the end if the field is gone. |
+| Keep `revocation_timeout` "above" the edit deadline | Both default to 8 s. A pin starts before the revocation that it delays, so equal values leave a window of about one tick. It costs a session and no data. The text now says "not below". |
+| Give the 999 guest ids to no player | Kept. Nothing enforces it; using them needs the console's access key. |
+| A backup is not encrypted; a worker without a plug-in rejects its actions; a rule must not block | Kept: an owner-only directory, a clear refusal, and trusted code. |
+| `force-rejoin`, `lease_only`, `bench --dir`, `--world-cache` | Not defaults. |
+
+The fault table stood on two pages and now stands on one.
+
+## Tests changed after a failure
+
+| Test | Was the old one wrong? | Is the new one as strict? |
+|---|---|---|
+| `FaultInjectionTest.deliversHeldMessageAndCloseAfterHeal` | Yes. It tests an orderly close, but unread input made the kernel send a reset. | Yes, with one more assertion. The docs now say that resets pass an injected partition. |
+| `StudioIT.reportsTrimmedAuditTrail` | Yes. A search of the snapshot from before the trim has every record, and rightly says that it is complete. | Stricter: each poll asserts that records are missing exactly when a trim is reported. |
+| `PinningTest.crowdNeitherStarvesNorLivelocks` | Only for `routing: random`, where edits queue for several handovers. Over 4 s the longest wait was 800 ms, and the slowest player saved 8 edits. The limit of 1 s is below the 2 s pin timeout, so it still finds a deadlock. | **No.** The 1 s also applied to the default routing, whose longest wait was 90 ms. That case has 250 ms again. |
+| Shards wait for repair before their final views | Yes. They recorded views while edits were pending, and ignored their own timeout. | Yes. That timeout now invalidates the run, and viewers still get only 3 s to converge. |
+| `WildhearthClientTest` | It had the former default in its constants. | **No.** Setting 3 s left the shipped 6 s untested. It now uses the default, and requires the close within 500 ms of it. |
