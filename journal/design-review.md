@@ -56,3 +56,6 @@ The fault table stood on two pages and now stands on one.
 | `PinningTest.crowdNeitherStarvesNorLivelocks` | Only for `routing: random`, where edits queue for several handovers. Over 4 s the longest wait was 800 ms, and the slowest player saved 8 edits. The limit of 1 s is below the 2 s pin timeout, so it still finds a deadlock. | **No.** The 1 s also applied to the default routing, whose longest wait was 90 ms. That case has 250 ms again. |
 | Shards wait for repair before their final views | Yes. They recorded views while edits were pending, and ignored their own timeout. | Yes. That timeout now invalidates the run, and viewers still get only 3 s to converge. |
 | `WildhearthClientTest` | It had the former default in its constants. | **No.** Setting 3 s left the shipped 6 s untested. It now uses the default, and requires the close within 500 ms of it. |
+
+This review changed one failing test itself. `ChunkViewTest` expects eviction at 128 MiB, but the default cache became a
+third of the heap. Its fixture now sets 128 MiB, and no assertion changed.

@@ -6,9 +6,11 @@ import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +51,7 @@ final class GatewayFixture {
                 return viewSources.getLast();
             };
             gateways.add(new Gateway(
-                    context, GatewaySettings.DEFAULTS, WORLD, placement, sourceFactory, GatewayFixture::parseToken));
+                    context, createSettings(), WORLD, placement, sourceFactory, GatewayFixture::parseToken));
         }
     }
 
@@ -80,5 +82,12 @@ final class GatewayFixture {
         }
         List<String> words = List.of(token.split(" "));
         return new PlayerIdentity(Long.parseLong(words.getFirst()), words.subList(1, words.size()));
+    }
+
+    /** Returns the defaults, with a cache of 128 MiB instead of a share of the test's heap. */
+    private static GatewaySettings createSettings() {
+        return ClusterConfig.create(Path.of("cluster.yaml"), 1, List.of())
+                .withField("gateway.views.cache_bytes", "128MiB")
+                .getSettings("gateway", GatewaySettings.DEFAULTS);
     }
 }
