@@ -33,11 +33,6 @@ import java.util.function.Predicate;
 public final class RunningCluster implements AutoCloseable {
     public static final Duration TIMEOUT = Duration.ofMinutes(3);
 
-    /** A small cluster, on unused ports unless the property {@code test.basePort} is set. */
-    public static final String LAYOUT_OPTIONS =
-            "--workers 1 --gateways 1 --set jvm.memory_limit_bytes=8000MiB --base-port "
-                    + Integer.getInteger("test.basePort", 0);
-
     private final Cluster cluster;
     private final ClientRuntime clients;
 

@@ -57,7 +57,7 @@ class StudioIT {
         CommandResult.runCommand(
                         root,
                         "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
-                                + RunningCluster.LAYOUT_OPTIONS,
+                                + TestClusters.LAYOUT_OPTIONS,
                         "--set",
                         "chunkstore.audit_bytes=1048576",
                         "--set",

@@ -13,6 +13,7 @@ import dev.wildhearth.backup.ProgressListener;
 import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.Main;
 import dev.wildhearth.cli.RunningCluster;
+import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
@@ -58,7 +59,7 @@ class BackupIT {
         CommandResult.runCommand(
                         source,
                         "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
-                                + RunningCluster.LAYOUT_OPTIONS)
+                                + TestClusters.LAYOUT_OPTIONS)
                 .assertSuccess();
         String oldToken;
         int[] expectedBlocks;
@@ -92,7 +93,7 @@ class BackupIT {
         Path target = root.resolve("target");
         CommandResult.runCommand(
                         target,
-                        "backup restore --chunk-stores 4 " + RunningCluster.LAYOUT_OPTIONS,
+                        "backup restore --chunk-stores 4 " + TestClusters.LAYOUT_OPTIONS,
                         root.resolve("backup"))
                 .assertSuccess();
         try (var cluster = new RunningCluster(target)) {

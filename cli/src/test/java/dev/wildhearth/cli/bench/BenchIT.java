@@ -7,6 +7,7 @@ import dev.wildhearth.bench.cluster.NodeRestarter;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.result.Json;
 import dev.wildhearth.cli.Main;
+import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ClusterSpec;
@@ -26,7 +27,6 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the commands on real processes. No assertion depends on speed, so none uses the exit code of {@code bench}. */
 class BenchIT {
-    private static final int BASE_PORT = Integer.getInteger("wildhearth.basePort", 0);
     private static final Path SMOKE_SCENARIO = Path.of("..", "scenarios", "smoke.yaml");
 
     private record Result(int exitCode, String output) {
@@ -41,7 +41,7 @@ class BenchIT {
 
     @Test
     void demoSurvivesItsFaultsAndDeletesItsCluster() {
-        String output = runCommand("demo", "--output", directory, "--base-port", BASE_PORT)
+        String output = runCommand("demo", "--output", directory, "--base-port", TestClusters.BASE_PORT)
                 .requireSuccess();
 
         assertThat(output).contains("Injecting pause", "Injecting kill", "now holds the amulet", "The census balances");
@@ -67,8 +67,7 @@ class BenchIT {
                         "--listen=127.0.0.1:0",
                         "--shard-count=2",
                         "--set=gateway.routing=random",
-                        "--base-port",
-                        BASE_PORT),
+                        TestClusters.OPTIONS),
                 Thread::startVirtualThread);
         Polling.waitUntil(
                 () -> bench.isDone() || Files.exists(accessFile), Duration.ofMinutes(5), () -> "no access file");
@@ -117,7 +116,7 @@ class BenchIT {
                 2,
                 2,
                 3,
-                BASE_PORT,
+                TestClusters.BASE_PORT,
                 false,
                 Map.of("world", Map.of("side_chunks", 48), "lock", Map.of("journal_bytes", 1 << 28)));
         try (Cluster cluster = Cluster.openTemporary(ClusterInitializer.initializeCluster(root, spec))) {
@@ -140,7 +139,10 @@ class BenchIT {
         int exitCode = Main.createCommandLine()
                 .setOut(writer)
                 .setErr(writer)
-                .execute(Stream.of(arguments).map(String::valueOf).toArray(String[]::new));
+                .execute(Stream.of(arguments)
+                        .flatMap(argument -> argument instanceof List<?> list ? list.stream() : Stream.of(argument))
+                        .map(String::valueOf)
+                        .toArray(String[]::new));
         return new Result(exitCode, output.toString());
     }
 }

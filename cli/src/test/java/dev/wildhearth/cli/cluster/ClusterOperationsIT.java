@@ -3,6 +3,7 @@ package dev.wildhearth.cli.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cli.CommandResult;
+import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -21,7 +22,9 @@ class ClusterOperationsIT {
     void losesNoEditDuringOperations() throws Exception {
         var directory = new ClusterDirectory(root);
         try (var cluster = Cluster.openTemporary(directory)) {
-            runCommand("cluster up --workers 1 --gateways 1 --set world.side_chunks=16 --set world.partition_count=8");
+            // Unlike the other tests, this one covers the default JVM settings.
+            runCommand("cluster up --workers 1 --gateways 1 --set world.side_chunks=16 --set world.partition_count=8"
+                    + " --base-port " + TestClusters.BASE_PORT);
             runCommand("keys add-ca");
             try (var player = new ContinuousPlayer(directory)) {
                 player.waitForProgress();

@@ -10,6 +10,7 @@ import dev.wildhearth.bench.run.BenchOptions;
 import dev.wildhearth.bench.run.BenchRun;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.bench.scenario.Size;
+import dev.wildhearth.cli.TestClusters;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,7 +23,6 @@ import java.util.regex.Pattern;
 
 /** Runs a file of {@code scenarios/faults} on real processes, with a tenth of its players. */
 final class FaultScenario {
-    private static final int BASE_PORT = Integer.getInteger("wildhearth.basePort", 0);
     private static final int PLAYER_DIVISOR = 10;
 
     /** The scenarios' other limits depend on the speed of the machine. */
@@ -34,7 +34,7 @@ final class FaultScenario {
     private static final String SKIPPED_FAULTS = "faults: requested=";
 
     private final Path directory;
-    private final Map<String, String> settings = new LinkedHashMap<>();
+    private final Map<String, String> settings = new LinkedHashMap<>(TestClusters.JVM_SETTINGS);
     private String text;
 
     FaultScenario(String name, Path directory) throws IOException {
@@ -42,9 +42,6 @@ final class FaultScenario {
                 .matcher(Files.readString(Path.of("..", "scenarios", "faults", name + ".yaml")))
                 .replaceAll(count -> String.valueOf(Integer.parseInt(count.group()) / PLAYER_DIVISOR));
         this.directory = directory;
-        settings.put("jvm.memory_limit_bytes", "6000MiB");
-        // No process lives long enough to repay the optimizing compiler.
-        settings.put("jvm.options.all", "[-XX:TieredStopAtLevel=1]");
     }
 
     FaultScenario withSetting(String path, String value) {
@@ -67,7 +64,7 @@ final class FaultScenario {
         BenchOptions options = BenchOptions.createLocal(
                 new ScenarioSource(text, Size.ONE_MACHINE),
                 directory,
-                ClusterOptions.createDefaults(BASE_PORT, settings));
+                ClusterOptions.createDefaults(TestClusters.BASE_PORT, settings));
         var output = new StringJoiner("\n");
         Report report = new BenchRun(options, new RunLog(output::add))
                 .runScenario(_ -> operator.accept(directory.resolve("bench-cluster")))

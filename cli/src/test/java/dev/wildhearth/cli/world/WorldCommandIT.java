@@ -3,6 +3,7 @@ package dev.wildhearth.cli.world;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cli.Main;
+import dev.wildhearth.cli.TestClusters;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;
@@ -19,7 +20,9 @@ class WorldCommandIT {
     void generatesWorldAndTakesCensus() {
         try {
             runCommand(
-                    0, "cluster up --workers 1 --gateways 1 --set world.side_chunks=10 --set world.partition_count=4");
+                    0,
+                    "cluster up --set world.side_chunks=10 --set world.partition_count=4 "
+                            + TestClusters.LAYOUT_OPTIONS);
 
             assertThat(runCommand(0, "world generate --region 5,5,2,2,200000"))
                     .contains("12 of 12 partition copies, 300 chunk copies");
