@@ -129,8 +129,7 @@ class ChunkViewTest {
         fixture.runMillis(5000);
         var metrics = fixture.simulation.getNode(new NodeId(Role.GATEWAY, 0)).getMetrics();
         long fetchCount = metrics.getValue("gateway_chunk_fetches_total");
-        assertThat(metrics.getValue("gateway_cache_bytes"))
-                .isBetween(GatewayFixture.CACHE_BYTES - (1 << 20), GatewayFixture.CACHE_BYTES);
+        assertThat(metrics.getValue("gateway_cache_bytes")).isBetween(127L << 20, 128L << 20);
 
         fixture.log.setBlock(SPAWN, 5);
         TestClient second = fixture.logIn("2");

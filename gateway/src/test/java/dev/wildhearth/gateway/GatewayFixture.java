@@ -1,7 +1,6 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.cluster.store.ViewSource;
-import dev.wildhearth.gateway.view.ViewSettings;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.runtime.NodeContext;
@@ -21,9 +20,6 @@ import java.util.function.Function;
 /** Two simulated gateways with fake workers and stores. A token is a player id and permissions, separated by spaces. */
 final class GatewayFixture {
     static final WorldSettings WORLD = new WorldSettings(1, 1, 192, 16, 0, 77);
-
-    /** Replaces the default, which depends on the heap size. */
-    static final long CACHE_BYTES = 128L << 20;
 
     /** Its area belongs to worker 0. */
     static final BlockPosition SPAWN = Movement.computeSpawnPosition(WORLD);
@@ -57,29 +53,6 @@ final class GatewayFixture {
             gateways.add(new Gateway(
                     context, createSettings(), WORLD, placement, sourceFactory, GatewayFixture::parseToken));
         }
-    }
-
-    private static GatewaySettings createSettings() {
-        GatewaySettings defaults = GatewaySettings.DEFAULTS;
-        ViewSettings views = defaults.views();
-        return new GatewaySettings(
-                defaults.ioThreadCount(),
-                defaults.readInterval(),
-                defaults.routing(),
-                defaults.maxConnections(),
-                defaults.batchInterval(),
-                defaults.loginTimeout(),
-                defaults.idleTimeout(),
-                defaults.maxEditsPerSecond(),
-                defaults.maxRequestsPerSecond(),
-                defaults.maxSpeedBlocksPerSecond(),
-                new ViewSettings(
-                        views.maxRadiusChunks(),
-                        views.flushDelay(),
-                        CACHE_BYTES,
-                        views.playerSnapshotBytesPerSecond(),
-                        views.totalSnapshotBytesPerSecond()),
-                defaults.presence());
     }
 
     static BlockPosition offsetSpawn(int offsetX) {
