@@ -45,7 +45,7 @@ public record ChunkStoreSettings(
         return new ChunkStoreSettings(
                 heapBytes / 3,
                 heapBytes / 4,
-                Duration.ofSeconds(3),
+                Duration.ofSeconds(8),
                 512,
                 diskBytes / 10,
                 Duration.ofDays(30),

@@ -33,7 +33,7 @@ public record GatewaySettings(
             Duration.ofMillis(1),
             RoutingMode.PLACEMENT,
             20_000,
-            Duration.ofMillis(2),
+            Duration.ofMillis(4),
             Duration.ofSeconds(10),
             Duration.ofSeconds(30),
             100,

@@ -108,7 +108,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                         "-XX:+UnlockExperimentalVMOptions",
                         // By default the control thread wakes every millisecond, at 2% of a core.
                         "-XX:ShenandoahControlIntervalMin=10",
-                        "-XX:ShenandoahControlIntervalMax=40");
+                        "-XX:ShenandoahControlIntervalMax=40",
+                        // Pacing delays an allocating event loop by up to 10 ms at a time.
+                        "-XX:-ShenandoahPacing");
             case PARALLEL -> List.of("-XX:+UseParallelGC");
             case SERIAL -> List.of("-XX:+UseSerialGC");
         };

@@ -22,7 +22,7 @@ public record WorkerSettings(
     public static final WorkerSettings DEFAULTS = new WorkerSettings(
             PartitionCheck.PROBE,
             Execution.ON_ARRIVAL,
-            Duration.ofMillis(2),
+            Duration.ofMillis(5),
             Duration.ofSeconds(8),
             Duration.ofMinutes(2),
             40_000,
