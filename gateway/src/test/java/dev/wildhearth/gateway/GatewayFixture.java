@@ -84,10 +84,22 @@ final class GatewayFixture {
         return new PlayerIdentity(Long.parseLong(words.getFirst()), words.subList(1, words.size()));
     }
 
-    /** Returns the defaults, with a cache of 128 MiB instead of a share of the test's heap. */
+    /** The tests' timings and sizes are derived from this flush delay and cache size. */
     private static GatewaySettings createSettings() {
-        return ClusterConfig.create(Path.of("cluster.yaml"), 1, List.of())
-                .withField("gateway.views.cache_bytes", "128MiB")
-                .getSettings("gateway", GatewaySettings.DEFAULTS);
+        var defaults = GatewaySettings.DEFAULTS;
+        var views = new ViewSettings(16, Duration.ofMillis(50), 128 << 20, 4 << 20, 192 << 20);
+        return new GatewaySettings(
+                defaults.ioThreadCount(),
+                defaults.readInterval(),
+                defaults.routing(),
+                defaults.maxConnections(),
+                defaults.batchInterval(),
+                defaults.loginTimeout(),
+                defaults.idleTimeout(),
+                defaults.maxEditsPerSecond(),
+                defaults.maxRequestsPerSecond(),
+                defaults.maxSpeedBlocksPerSecond(),
+                views,
+                defaults.presence());
     }
 }
