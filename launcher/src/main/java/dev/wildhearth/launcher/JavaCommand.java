@@ -21,9 +21,7 @@ public final class JavaCommand {
             // Less inlining shortens the warm-up, during which the compilers compete with the nodes.
             "-XX:FreqInlineSize=100",
             "-XX:InlineSmallCode=1000",
-            "-XX:MaxInlineLevel=9",
-            // Code that runs once per batch would otherwise stay in its slow, profiling form for minutes.
-            "-XX:CompileThresholdScaling=0.3");
+            "-XX:MaxInlineLevel=9");
 
     private JavaCommand() {}
 

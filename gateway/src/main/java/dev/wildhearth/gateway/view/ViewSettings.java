@@ -18,7 +18,7 @@ public record ViewSettings(
         long playerSnapshotBytesPerSecond,
         long totalSnapshotBytesPerSecond) {
     public static final ViewSettings DEFAULTS =
-            new ViewSettings(16, Duration.ofMillis(65), Runtime.getRuntime().maxMemory() / 3, 4 << 20, 192 << 20);
+            new ViewSettings(16, Duration.ofMillis(60), Runtime.getRuntime().maxMemory() / 3, 4 << 20, 192 << 20);
 
     public ViewSettings {
         Ranges.requireRange("max_radius_chunks", maxRadiusChunks, 0, 32);
