@@ -84,22 +84,11 @@ final class GatewayFixture {
         return new PlayerIdentity(Long.parseLong(words.getFirst()), words.subList(1, words.size()));
     }
 
-    /** The tests' timings and sizes are derived from this flush delay and cache size. */
+    /** Returns the defaults, with the cache size and flush delay from which the tests derive their values. */
     private static GatewaySettings createSettings() {
-        var defaults = GatewaySettings.DEFAULTS;
-        var views = new ViewSettings(16, Duration.ofMillis(50), 128 << 20, 4 << 20, 192 << 20);
-        return new GatewaySettings(
-                defaults.ioThreadCount(),
-                defaults.readInterval(),
-                defaults.routing(),
-                defaults.maxConnections(),
-                defaults.batchInterval(),
-                defaults.loginTimeout(),
-                defaults.idleTimeout(),
-                defaults.maxEditsPerSecond(),
-                defaults.maxRequestsPerSecond(),
-                defaults.maxSpeedBlocksPerSecond(),
-                views,
-                defaults.presence());
+        return ClusterConfig.create(Path.of("cluster.yaml"), 1, List.of())
+                .withField("gateway.views.cache_bytes", "128MiB")
+                .withField("gateway.views.flush_delay", "50ms")
+                .getSettings("gateway", GatewaySettings.DEFAULTS);
     }
 }
