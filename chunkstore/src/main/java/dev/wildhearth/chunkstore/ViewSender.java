@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.Role;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +16,11 @@ import java.util.List;
 
 /** The ordered stream of events to one gateway. */
 final class ViewSender {
-    private static final Duration SEND_INTERVAL = Duration.ofMillis(4);
+    private static final Duration MIN_SEND_INTERVAL = Duration.ofMillis(4);
+
+    /** Limits the messages that a gateway receives from all stores, however many there are. See journal/scale.md. */
+    private static final Duration SEND_INTERVAL_PER_STORE = Duration.ofNanos(200_000);
+
     private static final int MAX_MESSAGE_BYTES = 128 << 10;
 
     private final PartitionTable partitions;
@@ -38,7 +43,16 @@ final class ViewSender {
         this.connection = connection;
         partitions = context.partitions();
         sentWatermarks = new long[context.world().partitionCount()];
-        sendPacer = new Pacer(context.getLoop(), SEND_INTERVAL, this::sendChanges);
+        int storeCount = context.node().topology().getNodes(Role.CHUNKSTORE).size();
+        long intervalNanos = Math.clamp(
+                SEND_INTERVAL_PER_STORE.toNanos() * storeCount,
+                MIN_SEND_INTERVAL.toNanos(),
+                ViewProtocol.HEARTBEAT_INTERVAL.toNanos() / 2);
+        sendPacer = new Pacer(context.getLoop(), Duration.ofNanos(intervalNanos), this::sendChanges);
+    }
+
+    void requestSend() {
+        sendPacer.requestRun();
     }
 
     void addPartition(int partition) {
@@ -86,7 +100,7 @@ final class ViewSender {
         unacknowledgedBytes -= byteCount;
     }
 
-    void sendChanges() {
+    private void sendChanges() {
         finishDeltas();
         long[] watermarks = collectWatermarks();
         if (!events.isEmpty() || watermarks.length > 0) {

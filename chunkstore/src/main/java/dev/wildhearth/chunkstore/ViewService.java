@@ -23,7 +23,7 @@ final class ViewService implements PartitionTable.Listener {
         fullSubscribers = new SubscriberTable(context.world().partitionCount());
         blockSubscribers = new SubscriberTable(context.world().partitionCount());
         watermarkPacer = new Pacer(
-                context.getLoop(), WATERMARK_INTERVAL, () -> sessions.forEach(session -> session.sender.sendChanges()));
+                context.getLoop(), WATERMARK_INTERVAL, () -> sessions.forEach(session -> session.sender.requestSend()));
         context.getLoop()
                 .scheduleRepeating(
                         ViewProtocol.HEARTBEAT_INTERVAL,

@@ -8,8 +8,8 @@ import java.time.Duration;
  */
 public final class Pacer {
     private final EventLoop loop;
-    private final long minIntervalNanos;
     private final Runnable action;
+    private long minIntervalNanos;
     private long nextRunNanos;
     private boolean isScheduled;
 
@@ -17,6 +17,11 @@ public final class Pacer {
         this.loop = loop;
         this.minIntervalNanos = minInterval.toNanos();
         this.action = action;
+    }
+
+    /** Takes effect after the next run. */
+    public void setMinInterval(Duration minInterval) {
+        minIntervalNanos = minInterval.toNanos();
     }
 
     /** Ensures that the action runs after this call returns. */

@@ -7,6 +7,7 @@ import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +21,12 @@ final class CommitPipeline {
     private static final long MAX_UNCOMMITTED_BYTES = 24 << 20;
     /** During an outage, further edits join one growing batch instead of forming thousands of small ones. */
     private static final int MAX_SMALL_BATCH_COUNT = 64;
+
+    /**
+     * Limits all workers together to 8,000 batches per second, however many there are. Each batch costs the log's leader
+     * and two lock replicas a request and a reply. See journal/scale.md.
+     */
+    private static final long BATCH_INTERVAL_NANOS_PER_WORKER = 125_000;
 
     private final ArrayDeque<PendingBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
@@ -148,6 +155,7 @@ final class CommitPipeline {
         }
         uncommittedBytes += openBatch.getSizeBytes();
         closedBatches.add(takeOpenBatch());
+        closePacer.setMinInterval(computeBatchInterval());
         submitBatches();
     }
 
@@ -156,5 +164,12 @@ final class CommitPipeline {
         batch.deltas = openDeltas.drainDeltas();
         openBatch = new PendingBatch();
         return batch;
+    }
+
+    private Duration computeBatchInterval() {
+        return Duration.ofNanos(Math.max(
+                services.settings().batchInterval().toNanos(),
+                BATCH_INTERVAL_NANOS_PER_WORKER
+                        * services.placement().getLiveWorkers().size()));
     }
 }

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
  * cannot complete a majority with a replica that knows of the removal.
  */
 final class MajorityProber {
-    private static final Duration HEDGE_DELAY = Duration.ofMillis(5);
+    private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+    private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(25).toNanos();
+
+    /** The number of samples over which the round trip is averaged. */
+    private static final int SMOOTHING_SAMPLE_COUNT = 16;
 
     private final NodeContext context;
     private final LongConsumer onConfirmed;
@@ -32,6 +36,12 @@ final class MajorityProber {
     private long confirmedNumber;
     private boolean isClosed;
 
+    /** One unconfirmed probe at a time is timed. */
+    private long timedNumber;
+
+    private long timedSendNanos;
+    private long meanRoundTripNanos;
+
     MajorityProber(NodeContext context, LongConsumer onConfirmed) {
         this.context = context;
         this.onConfirmed = onConfirmed;
@@ -39,6 +49,10 @@ final class MajorityProber {
 
     long sendProbe() {
         lastNumber++;
+        if (timedNumber <= confirmedNumber) {
+            timedNumber = lastNumber;
+            timedSendNanos = context.loop().getMonotonicNanos();
+        }
         if (!isClosed) {
             maintainConnections();
             sendLastProbe(preferredReplicas);
@@ -77,7 +91,8 @@ final class MajorityProber {
     private void scheduleHedge() {
         if (hedgeTimer == null && confirmedNumber < lastNumber) {
             long awaitedNumber = lastNumber;
-            hedgeTimer = context.loop().schedule(HEDGE_DELAY, () -> hedgeProbe(awaitedNumber));
+            long delayNanos = Math.clamp(2 * meanRoundTripNanos, MIN_HEDGE_DELAY_NANOS, MAX_HEDGE_DELAY_NANOS);
+            hedgeTimer = context.loop().schedule(Duration.ofNanos(delayNanos), () -> hedgeProbe(awaitedNumber));
         }
     }
 
@@ -98,6 +113,11 @@ final class MajorityProber {
         }
     }
 
+    private void recordRoundTrip() {
+        long sampleNanos = Math.min(context.loop().getMonotonicNanos() - timedSendNanos, MAX_HEDGE_DELAY_NANOS);
+        meanRoundTripNanos += (sampleNanos - meanRoundTripNanos) / SMOOTHING_SAMPLE_COUNT;
+    }
+
     private void countAnswers(List<NodeId> members) {
         var respondents = new ArrayList<NodeId>();
         long lowestNumber = lastNumber;
@@ -110,6 +130,9 @@ final class MajorityProber {
             }
         }
         if (respondents.size() > members.size() / 2) {
+            if (confirmedNumber < timedNumber && timedNumber <= lowestNumber) {
+                recordRoundTrip();
+            }
             preferredReplicas = respondents;
             confirmedNumber = lowestNumber;
             if (confirmedNumber == lastNumber) {
