@@ -31,6 +31,10 @@ final class SessionDeadlines {
     /** Time for workers to find a new leader, in addition to a whole term. */
     private static final long FAILOVER_GRACE_NANOS = Duration.ofMillis(500).toNanos();
 
+    /** Further time while most workers have not found the new leader, because they all reconnect to it at once. */
+    private static final long RECONNECT_GRACE_NANOS_PER_SESSION =
+            Duration.ofMillis(50).toNanos();
+
     /** Limit on the sum of one session's leases, queued acquisitions and unacknowledged events. */
     private static final int MAX_SESSION_ENTRIES = 8_000_000;
 
@@ -52,6 +56,11 @@ final class SessionDeadlines {
     private final long revocationTimeoutNanos;
     private final Map<SessionId, Deadline> deadlines = new HashMap<>();
     private final Set<SessionId> sessionsWithoutStorage = new HashSet<>();
+
+    /** The sessions of earlier leadership terms that have not been renewed in this one. */
+    private final Set<SessionId> inheritedSessions = new HashSet<>();
+
+    private long remainingReconnectGraceNanos;
     private long quorumNanos;
     private long lastConfirmationNanos;
 
@@ -62,7 +71,9 @@ final class SessionDeadlines {
         for (Session session : state.sessions.getSessions()) {
             startTerm(session, nowNanos);
             getDeadline(session).quorumNanos += FAILOVER_GRACE_NANOS;
+            inheritedSessions.add(session.getId());
         }
+        remainingReconnectGraceNanos = RECONNECT_GRACE_NANOS_PER_SESSION * inheritedSessions.size();
     }
 
     void startTerm(Session session, long nowNanos) {
@@ -70,6 +81,7 @@ final class SessionDeadlines {
         long termNanos = TimeUnit.MILLISECONDS.toNanos(session.termMillis);
         deadline.monotonicNanos = nowNanos + termNanos;
         deadline.quorumNanos = quorumNanos + termNanos;
+        inheritedSessions.remove(session.getId());
     }
 
     void setStorageReachable(SessionId sessionId, boolean isReachable) {
@@ -90,13 +102,13 @@ final class SessionDeadlines {
 
     void removeSession(SessionId sessionId) {
         deadlines.remove(sessionId);
+        inheritedSessions.remove(sessionId);
         sessionsWithoutStorage.remove(sessionId);
     }
 
     /** Advances the quorum clock after a majority has confirmed the leader, and returns the sessions to expire. */
     List<SessionId> decideExpiries(long nowNanos) {
-        quorumNanos += Math.min(nowNanos - lastConfirmationNanos, MAX_CONFIRMATION_GAP_NANOS);
-        lastConfirmationNanos = nowNanos;
+        advanceQuorumClock(nowNanos);
         var expiredIds = new ArrayList<SessionId>();
         for (Session session : state.sessions.getSessions()) {
             Deadline deadline = getDeadline(session);
@@ -118,6 +130,15 @@ final class SessionDeadlines {
             }
         }
         return expiredIds;
+    }
+
+    private void advanceQuorumClock(long nowNanos) {
+        long elapsedNanos = Math.min(nowNanos - lastConfirmationNanos, MAX_CONFIRMATION_GAP_NANOS);
+        boolean isMajorityReconnecting = 2 * inheritedSessions.size() > deadlines.size();
+        long graceNanos = isMajorityReconnecting ? Math.min(elapsedNanos, remainingReconnectGraceNanos) : 0;
+        remainingReconnectGraceNanos -= graceNanos;
+        quorumNanos += elapsedNanos - graceNanos;
+        lastConfirmationNanos = nowNanos;
     }
 
     private void trackOldestRevocation(Session session, Deadline deadline) {
