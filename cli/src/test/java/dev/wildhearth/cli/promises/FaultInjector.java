@@ -1,0 +1,152 @@
+package dev.wildhearth.cli.promises;
+
+import dev.wildhearth.bench.cluster.DataFiles;
+import dev.wildhearth.cli.RunningCluster;
+import dev.wildhearth.cli.promises.History.Interval;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.NodeStatus;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+
+/** Injects one fault at a time into a local cluster, and repairs it. */
+final class FaultInjector {
+    enum FaultType {
+        KILL_LEADERS,
+        KILL_WORKERS_AND_GATEWAY,
+        KILL_ALL,
+        PAUSE_WORKER,
+        PAUSE_LEADERS,
+        PAUSE_STORE_AND_GATEWAY,
+        ISOLATE_LOCK_MAJORITY,
+        ISOLATE_LEADERS,
+        DELAY_WORKER_BATCHES,
+        WIPE_DISKS,
+        ROLL_BACK_DISKS
+    }
+
+    private final Cluster cluster;
+    private final SplittableRandom random;
+    private final List<NodeId> allNodes;
+    private final List<Interval> lockOutages = new ArrayList<>();
+
+    FaultInjector(Cluster cluster, SplittableRandom random) {
+        this.cluster = cluster;
+        this.random = random;
+        allNodes = cluster.getConfig().getAllNodes();
+    }
+
+    List<Interval> getLockOutages() {
+        return lockOutages;
+    }
+
+    /** Returns when every node serves again. */
+    void runFault(FaultType type) throws InterruptedException {
+        NodeId lockLeader = findLeader(Role.LOCK);
+        NodeId logLeader = findLeader(Role.COMMITLOG);
+        NodeId store = selectNode(Role.CHUNKSTORE);
+        NodeId worker = selectNode(Role.WORKER);
+        NodeId gateway = selectNode(Role.GATEWAY);
+        switch (type) {
+            case KILL_LEADERS -> killTemporarily(List.of(lockLeader, logLeader, store, worker));
+            case KILL_WORKERS_AND_GATEWAY ->
+                killTemporarily(filterNodes(id -> id.role() == Role.WORKER || id.equals(gateway)));
+            case KILL_ALL -> cluster.killNodes(allNodes);
+            case PAUSE_WORKER -> pauseNodes(List.of(worker));
+            case PAUSE_LEADERS -> pauseNodes(List.of(lockLeader, logLeader));
+            case PAUSE_STORE_AND_GATEWAY -> pauseNodes(List.of(store, gateway));
+            case ISOLATE_LOCK_MAJORITY ->
+                lockOutages.add(isolateNodes(filterNodes(id -> id.role() == Role.LOCK && !id.equals(lockLeader))));
+            case ISOLATE_LEADERS -> isolateNodes(List.of(lockLeader, logLeader, store, worker, gateway));
+            case DELAY_WORKER_BATCHES -> delayBatches(worker);
+            case WIPE_DISKS -> wipeDisks(List.of(lockLeader, logLeader, store));
+            case ROLL_BACK_DISKS -> rollBackDisks(List.of(lockLeader, logLeader, store));
+        }
+        startAllNodes();
+    }
+
+    private void startAllNodes() {
+        cluster.startNodes(allNodes);
+        cluster.waitUntilServing(allNodes, RunningCluster.TIMEOUT);
+    }
+
+    private void killTemporarily(List<NodeId> nodeIds) throws InterruptedException {
+        cluster.killNodes(nodeIds);
+        sleepForFaultDuration();
+    }
+
+    private void pauseNodes(List<NodeId> nodeIds) throws InterruptedException {
+        cluster.pauseNodes(nodeIds);
+        sleepForFaultDuration();
+        cluster.resumeNodes(nodeIds);
+    }
+
+    private Interval isolateNodes(List<NodeId> nodeIds) throws InterruptedException {
+        List<NodeId> otherNodes = filterNodes(id -> !nodeIds.contains(id));
+        nodeIds.forEach(id -> cluster.getFaults().blockTraffic(id, otherNodes, otherNodes));
+        long startMillis = System.currentTimeMillis();
+        sleepForFaultDuration();
+        var interval = new Interval(startMillis, System.currentTimeMillis());
+        nodeIds.forEach(cluster.getFaults()::clearFaults);
+        return interval;
+    }
+
+    /** Holds a worker's batches while it is paused, so that they can reach the log after its leases have moved. */
+    private void delayBatches(NodeId worker) throws InterruptedException {
+        cluster.getFaults().blockTraffic(worker, List.of(), cluster.getConfig().getNodes(Role.COMMITLOG));
+        Thread.sleep(100);
+        pauseNodes(List.of(worker));
+        cluster.getFaults().clearFaults(worker);
+    }
+
+    private void wipeDisks(List<NodeId> nodeIds) {
+        cluster.killNodes(nodeIds);
+        nodeIds.forEach(
+                id -> DurableFiles.deleteRecursively(cluster.getDirectory().getDataDirectory(id)));
+    }
+
+    private void rollBackDisks(List<NodeId> nodeIds) throws InterruptedException {
+        ClusterDirectory directory = cluster.getDirectory();
+        Path images = directory.root().resolve("disk-images");
+        cluster.killNodes(nodeIds);
+        nodeIds.forEach(id -> DataFiles.copyDirectory(directory.getDataDirectory(id), images.resolve(id.toString())));
+        startAllNodes();
+        sleepForFaultDuration();
+        wipeDisks(nodeIds);
+        nodeIds.forEach(id -> DataFiles.copyDirectory(images.resolve(id.toString()), directory.getDataDirectory(id)));
+        DurableFiles.deleteRecursively(images);
+    }
+
+    /** Most durations exceed the default session term. */
+    private void sleepForFaultDuration() throws InterruptedException {
+        Thread.sleep(random.nextInt(3000, 7000));
+    }
+
+    private NodeId findLeader(Role role) {
+        var leaders = new ArrayList<NodeId>();
+        Polling.waitUntil(
+                () -> leaders.addAll(cluster.fetchStatuses(cluster.getConfig().getNodes(role)).stream()
+                        .filter(NodeStatus::leader)
+                        .map(NodeStatus::id)
+                        .toList()),
+                RunningCluster.TIMEOUT,
+                () -> "no leader: role=" + role);
+        return leaders.getFirst();
+    }
+
+    private NodeId selectNode(Role role) {
+        List<NodeId> nodeIds = cluster.getConfig().getNodes(role);
+        return nodeIds.get(random.nextInt(nodeIds.size()));
+    }
+
+    private List<NodeId> filterNodes(Predicate<NodeId> condition) {
+        return allNodes.stream().filter(condition).toList();
+    }
+}

@@ -1,0 +1,110 @@
+package dev.wildhearth.cli.promises;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.cli.CommandResult;
+import dev.wildhearth.cli.RunningCluster;
+import dev.wildhearth.cli.promises.FaultInjector.FaultType;
+import dev.wildhearth.cli.promises.History.Account;
+import dev.wildhearth.cli.promises.History.Interval;
+import dev.wildhearth.cli.promises.History.MarkerObservation;
+import dev.wildhearth.cli.promises.History.Observation;
+import dev.wildhearth.cli.promises.History.Reply;
+import dev.wildhearth.cli.promises.History.Request;
+import dev.wildhearth.cli.promises.History.WorldState;
+import dev.wildhearth.cli.promises.PromiseChecker.Check;
+import dev.wildhearth.protocol.Outcome;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Checks the guarantees from the clients' side, under every {@link FaultType} in the order of {@code promises.seed}. */
+class PromisesIT {
+    private static final long SEED = Long.getLong("promises.seed", 1);
+    private static final String LAYOUT_OPTIONS = "--workers 3 --gateways 2 --set jvm.memory_limit_bytes=8000MiB"
+            + " --set jvm.options.all=[-XX:TieredStopAtLevel=1] --replicas "
+            + Integer.getInteger("promises.replicaCount", 3)
+            + " --set testing.fault_injection=true --base-port " + Integer.getInteger("test.basePort", 0);
+
+    @Test
+    void keepsPromisesUnderFaultsAndInBackup(@TempDir Path directory) throws Exception {
+        Path original = directory.resolve("original");
+        Path backup = directory.resolve("backup");
+        CommandResult.runCommand(original, "cluster init " + LAYOUT_OPTIONS).assertSuccess();
+        PromiseChecker checker;
+        long backupMillis;
+        try (var running = new RunningCluster(original);
+                var workload = new Workload(running.getCluster(), SEED)) {
+            WorldState initialState = workload.startLoad();
+            workload.waitForProgress(30);
+            long healthyStartMillis = System.currentTimeMillis();
+            workload.waitForProgress(50);
+            var healthyInterval = new Interval(healthyStartMillis, System.currentTimeMillis());
+            workload.waitForProgress(10);
+
+            var random = new SplittableRandom(SEED);
+            var faults = new FaultInjector(running.getCluster(), random);
+            var schedule = new ArrayList<>(List.of(FaultType.values()));
+            Collections.shuffle(schedule, random);
+            for (FaultType type : schedule) {
+                System.out.printf("time=%s fault=%s%n", Instant.now(), type);
+                faults.runFault(type);
+                workload.waitForProgress(10);
+            }
+            backupMillis = System.currentTimeMillis();
+            running.runCommand("backup create", "--output", backup).assertSuccess();
+            workload.waitForProgress(10);
+            workload.stopLoad();
+            workload.waitForViews(new PromiseChecker(workload.copyHistory(), initialState).computeBalances(_ -> true));
+
+            faults.runFault(FaultType.KILL_ALL);
+            WorldState finalState = workload.readWorldState();
+            History history = workload.copyHistory();
+            checker = new PromiseChecker(history, initialState);
+            System.out.printf("seed=%d %s%n", SEED, checker.formatSummary(healthyInterval));
+            assertThat(checker.findViolations(finalState, Long.MAX_VALUE, faults.getLockOutages()))
+                    .isEmpty();
+            assertThat(new PromiseChecker(corruptHistory(history), initialState)
+                            .findViolations(initialState, Long.MAX_VALUE, List.of(healthyInterval)))
+                    .containsOnlyKeys(Check.values());
+        }
+
+        Path restored = directory.resolve("restored");
+        CommandResult.runCommand(restored, "backup restore " + LAYOUT_OPTIONS, backup)
+                .assertSuccess();
+        try (var running = new RunningCluster(restored);
+                var workload = new Workload(running.getCluster(), SEED)) {
+            WorldState restoredState = workload.readWorldState();
+            assertThat(checker.findViolations(restoredState, backupMillis, List.of()))
+                    .isEmpty();
+            assertThat(checker.findViolations(restoredState, Long.MAX_VALUE, List.of()))
+                    .as("the loss of the edits after the backup is detected")
+                    .containsOnlyKeys(Check.DURABILITY, Check.BALANCES);
+        }
+    }
+
+    /** Returns a copy with one false record for each check of replies and views, to prove that those can fail. */
+    private static History corruptHistory(History history) {
+        History copy = history.createCopy();
+        Request transfer = history.requests().stream()
+                .filter(request -> request.operation().isPrivate())
+                .findFirst()
+                .orElseThrow();
+        int supersededClientIndex = history.logins().getFirst().clientIndex();
+        Reply lastReply = history.replies().getLast();
+        copy.replies().addFirst(new Reply(transfer.clientIndex(), transfer.id(), Outcome.REJECTED, 0));
+        copy.replies().add(new Reply(supersededClientIndex, lastReply.id(), lastReply.outcome(), 0));
+
+        Observation last = copy.observations().removeLast();
+        var stale = new Observation(last.clientIndex(), last.holder(), 0, last.contentHash() + 1, last.timeMillis());
+        var forked = new Observation(last.clientIndex(), last.holder(), 0, last.contentHash(), last.timeMillis());
+        copy.observations().addAll(List.of(stale, last, forked));
+        copy.markerObservations().add(new MarkerObservation(new Account(last.holder(), 1, 1), false, 0));
+        return copy;
+    }
+}

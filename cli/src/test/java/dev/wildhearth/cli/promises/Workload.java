@@ -1,0 +1,206 @@
+package dev.wildhearth.cli.promises;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cli.RunningCluster;
+import dev.wildhearth.cli.promises.History.Account;
+import dev.wildhearth.cli.promises.History.Holder;
+import dev.wildhearth.cli.promises.History.Kind;
+import dev.wildhearth.cli.promises.History.Operation;
+import dev.wildhearth.cli.promises.History.WorldState;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.netty.ClientLoop;
+import dev.wildhearth.client.netty.ClientRuntime;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.auth.TokenIssuer;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** Players who edit, trade, resend, reconnect and log in twice. Its state belongs to one client loop. */
+final class Workload implements AutoCloseable {
+    private static final int PLAYER_COUNT = 40;
+    private static final int MAX_PENDING_EDITS = 12;
+
+    private final History history = new History();
+    private final Map<Integer, String> tokens = new TreeMap<>();
+    private final Map<Integer, RecordingClient> clients = new TreeMap<>();
+    private final ClientRuntime runtime;
+    private final ClientLoop loop;
+    private final SplittableRandom random;
+    private final OperationFactory operations;
+    private int clientCount;
+    private boolean isStopped;
+
+    Workload(Cluster cluster, long seed) throws IOException {
+        ClusterConfig config = cluster.getConfig();
+        var gateways = config.getNodes(Role.GATEWAY).stream()
+                .map(id -> config.getNode(id).resolvePlayerBindAddress())
+                .toList();
+        runtime = new ClientRuntime(gateways, cluster.getDirectory().getTrustedCertificatesFile(), 1);
+        loop = runtime.selectLoop();
+        random = new SplittableRandom(seed);
+        operations = new OperationFactory(random);
+        TokenIssuer issuer = cluster.createTokenIssuer();
+        Instant expiration = Instant.now().plus(Duration.ofDays(1));
+        for (int playerId = 1; playerId <= PLAYER_COUNT; playerId++) {
+            tokens.put(playerId, issuer.issueToken(playerId, List.of("admin", "remote", "teleport"), expiration));
+        }
+    }
+
+    /** Stocks an empty world, starts the load, and returns the state between the two. */
+    WorldState startLoad() {
+        loop.execute(() -> tokens.keySet().forEach(playerId -> {
+            RecordingClient client = connectPlayer(playerId);
+            OperationFactory.createSetup(playerId, PLAYER_COUNT)
+                    .forEach(setup -> client.submitOperation(setup, _ -> {}));
+        }));
+        waitForClients("setup outcomes", client -> client.isReady(0));
+        WorldState initialState = readWorldState();
+        loop.execute(() -> tokens.keySet().forEach(this::runPlayerStep));
+        return initialState;
+    }
+
+    void stopLoad() {
+        loop.execute(() -> isStopped = true);
+        waitForClients("outcomes of all edits", client -> client.isReady(0));
+    }
+
+    /** Waits until every player has received {@code editCount} further {@code SAVED} replies. */
+    void waitForProgress(int editCount) {
+        int firstIndex = callOnLoop(() -> history.replies().size());
+        waitUntil("saved edits of every player", () -> {
+            var savedCounts = new int[PLAYER_COUNT];
+            history.replies().subList(firstIndex, history.replies().size()).stream()
+                    .filter(PromiseChecker::isSaved)
+                    .forEach(reply -> savedCounts[reply.id().playerId() - 1]++);
+            return Arrays.stream(savedCounts).allMatch(count -> count >= editCount);
+        });
+    }
+
+    /** Waits until the views that the current clients built from updates add up to {@code expectedBalances}. */
+    void waitForViews(Map<Account, Long> expectedBalances) {
+        waitForClients("views that show all saved edits", client -> {
+            var expected = new HashMap<>(expectedBalances);
+            expected.keySet().removeIf(account -> !client.getViews().containsKey(account.holder()));
+            var actual = new HashMap<Account, Long>();
+            client.getViews().forEach((holder, view) -> view.addBalances(holder, actual));
+            return actual.equals(expected);
+        });
+    }
+
+    /** Replaces every client with a new one, and returns what their first snapshots show. */
+    WorldState readWorldState() {
+        loop.execute(() -> {
+            clients.values().forEach(RecordingClient::close);
+            tokens.keySet().forEach(this::connectPlayer);
+        });
+        waitForClients("snapshots", client -> client.getViews().size() == Kind.values().length);
+        return callOnLoop(() -> {
+            var state = new WorldState(new HashMap<>(), new HashMap<>());
+            var views = new HashMap<Holder, HolderView>();
+            clients.values().forEach(client -> views.putAll(client.getViews()));
+            views.forEach((holder, view) -> view.addBalances(holder, state.balances()));
+            history.logins()
+                    .forEach(login -> state.lastSequenceNumbers().put(login.playerId(), login.lastSequenceNumber()));
+            return state;
+        });
+    }
+
+    History copyHistory() {
+        return callOnLoop(history::createCopy);
+    }
+
+    @Override
+    public void close() {
+        runtime.close();
+    }
+
+    private RecordingClient connectPlayer(int playerId) {
+        String token = requireNonNull(tokens.get(playerId));
+        var client = new RecordingClient(loop, history, clientCount++, playerId, token, clients.get(playerId));
+        clients.put(playerId, client);
+        return client;
+    }
+
+    private RecordingClient getClient(int playerId) {
+        return requireNonNull(clients.get(playerId));
+    }
+
+    private void runPlayerStep(int playerId) {
+        if (isStopped) {
+            return;
+        }
+        loop.schedule(Duration.ofMillis(random.nextInt(300)), () -> runPlayerStep(playerId));
+        RecordingClient client = getClient(playerId);
+        if (!client.isReady(Integer.MAX_VALUE)) {
+            return;
+        }
+        for (int count = random.nextInt(1, 5); count > 0 && client.isReady(MAX_PENDING_EDITS); count--) {
+            client.submitOperation(operations.createRandomOperation(playerId, client.getViews()), _ -> {});
+        }
+        int choice = random.nextInt(200);
+        if (choice == 0) {
+            connectPlayer(playerId);
+            editUntilSuperseded(playerId, client);
+        } else if (choice == 1) {
+            loop.execute(client::switchGateway);
+        } else if (choice < 20) {
+            client.resendEdit(random.nextInt(64));
+        } else if (choice < 60 && client.isReady(MAX_PENDING_EDITS)) {
+            startTrade(playerId, (playerId + random.nextInt(PLAYER_COUNT - 1)) % PLAYER_COUNT + 1);
+        }
+    }
+
+    private void editUntilSuperseded(int playerId, RecordingClient client) {
+        if (!isStopped && client.isReady(2 * MAX_PENDING_EDITS)) {
+            client.submitOperation(operations.createRandomOperation(playerId, client.getViews()), _ -> {});
+            loop.schedule(Duration.ofMillis(5), () -> editUntilSuperseded(playerId, client));
+        }
+    }
+
+    private void startTrade(int senderId, int recipientId) {
+        var sender = new Holder(Kind.PLAYER, senderId);
+        var recipient = new Holder(Kind.PLAYER, recipientId);
+        Items offered = operations.selectItems(getClient(senderId).getViews().get(sender));
+        Items requested =
+                operations.selectItems(getClient(recipientId).getViews().get(recipient));
+        Action offer = Actions.offerTrade(recipientId, List.of(offered), List.of(requested));
+        getClient(senderId).submitOperation(new Operation(offer, Map.of(), false), result -> {
+            if (result.isSaved() && !isStopped && getClient(recipientId).isReady(MAX_PENDING_EDITS)) {
+                Action acceptance = Actions.acceptTrade(senderId, result.sequenceNumber());
+                getClient(recipientId)
+                        .submitOperation(
+                                OperationFactory.createSwap(acceptance, sender, offered, recipient, requested),
+                                _ -> {});
+            }
+        });
+    }
+
+    private void waitForClients(String description, Predicate<RecordingClient> condition) {
+        waitUntil(description, () -> clients.values().stream().allMatch(condition));
+    }
+
+    private void waitUntil(String description, Supplier<Boolean> condition) {
+        Polling.waitUntil(
+                () -> callOnLoop(condition), RunningCluster.TIMEOUT, () -> "clients did not receive " + description);
+    }
+
+    private <T> T callOnLoop(Supplier<T> function) {
+        return RunningCluster.awaitResult(CompletableFuture.supplyAsync(function, loop::execute));
+    }
+}
