@@ -86,6 +86,35 @@ class RejoinTest {
         assertThat(leader.getConfirmationCount()).isZero();
     }
 
+    /** {@code SERVING} tells an operator that the next disk may be replaced. */
+    @Test
+    void reportsServingOnlyOnceRefilledLogIsDurable() {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode follower = group.getFollowers().getFirst();
+        group.commitCommands(1);
+        follower.crash();
+        follower.getDisk().wipe();
+        // Only the term fits. The rejoin entry commits during its fsync, so one request then carries the whole log.
+        follower.getDisk().setCapacityBytes(100);
+        follower.getDisk().setSyncDelay(Duration.ofMillis(500));
+        group.startNode(follower);
+        group.simulation.runFor(OBSERVATION_PERIOD);
+        assertThat(group.getService(follower).getAppliedCount()).isPositive();
+        assertThat(group.getService(follower).isServing()).isFalse();
+
+        follower.getDisk().setCapacityBytes(Long.MAX_VALUE);
+        assertThat(group.simulation.runUntil(() -> group.getService(follower).isServing(), OBSERVATION_PERIOD))
+                .isTrue();
+
+        SimulatedNode leader = group.waitForLeader();
+        group.getNodes().forEach(SimulatedNode::losePower);
+        leader.getDisk().wipe();
+        group.getNodes().forEach(group::startNode);
+
+        group.commitCommands(1);
+        group.waitUntilConverged();
+    }
+
     @Test
     void resumesWithFourOfFiveAfterPowerLoss() {
         var group = SimulatedGroup.startServing(5);

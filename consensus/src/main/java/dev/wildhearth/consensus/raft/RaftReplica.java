@@ -40,6 +40,12 @@ public final class RaftReplica implements Replica {
     /** Whether {@code leader} has applied an entry of its term, and so has been announced to the listener. */
     private boolean isLeadershipAnnounced;
 
+    /**
+     * Whether the local log is durable up to the rejoin entry. Entries are applied once others have stored them, so
+     * until then this disk may still be empty or old, and the group cannot tolerate the loss of another.
+     */
+    private boolean isRejoinDurable;
+
     private boolean isStopping;
 
     private RaftReplica(
@@ -110,7 +116,7 @@ public final class RaftReplica implements Replica {
 
     @Override
     public State getState() {
-        if (!raft.rejoin().hasRejoined() || !getMembers().contains(context.nodeId())) {
+        if (!isRejoinDurable || !getMembers().contains(context.nodeId())) {
             return State.RECOVERING;
         }
         return isStopping ? State.STOPPING : State.SERVING;
@@ -188,12 +194,19 @@ public final class RaftReplica implements Replica {
         }
     }
 
+    private void applyRejoin(Operation.Rejoin operation) {
+        raft.rejoin().applyRejoin(operation);
+        if (raft.rejoin().hasRejoined()) {
+            raft.store().runWhenDurable(() -> isRejoinDurable = true);
+        }
+    }
+
     private final class CommitListener implements RaftCore.Listener {
         @Override
         public void applyEntry(LogRecord.Entry entry) {
             switch (entry.operation()) {
                 case Operation.Commands(var commands) -> commands.forEach(stateMachine::apply);
-                case Operation.Rejoin rejoin -> raft.rejoin().applyRejoin(rejoin);
+                case Operation.Rejoin rejoin -> applyRejoin(rejoin);
                 case Membership _ -> {}
             }
             compactor.handleAppliedEntry(entry, leader);
