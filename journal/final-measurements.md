@@ -57,3 +57,50 @@ parentheses, the p99 in ms. An asterisk means that no load level had a p99 of at
   ratios are 5.5 and 2.8.
 - Several batched PostgreSQL variants were much slower in round 1, and Wildhearth's edit rates fell in each round.
   Neither cause was investigated.
+
+## The standard scenario, before and after the speed work
+
+Three rounds alternated the tag `baseline` (fa01146) and ada227b, in this order. The scenario file is the same in both,
+with 12,000 players and 16 cores for the servers. Each commit used its own bots, and generated its world in round 1.
+
+```sh
+./wildhearth bench scenarios/standard.yaml --size one_machine --output DIR --world-cache DIR_PER_COMMIT
+```
+
+| Metric | Baseline 1 | Baseline 2 | Baseline 3 | ada227b 1 | ada227b 2 | ada227b 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| `worst_class_ack_p99_ms` (limit 50) | Infinite | Infinite | Infinite | 86.08 | 64.99 | 63.62 |
+| `visibility_p99_ms` (limit 100) | 26,477 | 492.54 | 366.59 | 84.16 | 77.70 | 75.26 |
+| `chunk_load_p99_ms` (limit 200) | 64,881 | 54,034 | 52,560 | 84.99 | 76.67 | 73.47 |
+| `saved_edits_per_s` | 17,772 | 30,638 | 30,276 | 35,439 | 35,440 | 35,444 |
+| `failed_fraction` (limit 0) | 0.59 | 0.20 | 0.22 | 0 | 0 | 0 |
+| `missed_machine_step_count` | 40,392 | 7,914 | 13,165 | 0 | 0 | 0 |
+| `generator_lag_p99_ms` | 2.50 | 2.25 | 2.40 | 0.77 | 0.74 | 0.69 |
+| `server_memory_gib` | 35.50 | 29.37 | 31.89 | 56.39 | 56.35 | 56.31 |
+| `server_cpu_cores` | 14.97 | 14.76 | 14.77 | 13.28 | 13.40 | 13.33 |
+| Cores of the gateways | 5.58 | 6.72 | 6.49 | 6.36 | 6.43 | 6.37 |
+| Cores of the workers | 4.18 | 2.99 | 3.24 | 2.84 | 2.87 | 2.88 |
+| Cores of the chunk stores | 3.60 | 3.25 | 3.33 | 1.92 | 1.88 | 1.85 |
+| Cores of the commit log | 0.84 | 0.94 | 0.91 | 1.10 | 1.13 | 1.12 |
+| Cores of the lock service | 0.77 | 0.86 | 0.80 | 1.07 | 1.09 | 1.10 |
+| Cores of the bots | 5.35 | 6.57 | 6.29 | 7.67 | 7.83 | 7.65 |
+| Seconds that the virtual CPUs waited for the host | 17.5 | 9.1 | 3.1 | 7.8 | 1.7 | 2.0 |
+| Invariants that hold, of 14 | 14 | 14 | 14 | 14 | 14 | 14 |
+| Missed limits | 23 | 23 | 23 | 11 | 11 | 2 |
+| Result | FAILED | FAILED | FAILED | FAILED | FAILED | FAILED |
+
+The baseline is overloaded. Every run missed `ack_p99_ms` in 13 or 14 classes, `outcome_max_ms`, `lock_wait_p999_ms`
+(787, 892 and 1,460 ms), `visibility_p99_ms`, `visibility_p999_ms`, `chunk_load_p99_ms` and `failed_fraction`. Round 1
+also missed `ticks_per_s`, with 18.89.
+
+ada227b sustains the load without a failed edit, in 1.8 times the memory, with reserved heaps. It missed only
+`ack_p99_ms`, but did so in every run. The worst class was always the builders' trades, whose p50 was 21-24 ms.
+
+| `ack_p99_ms` of ada227b | Round 1 | Round 2 | Round 3 |
+|---|--:|--:|--:|
+| Builders' trades | 86.08 | 64.99 | 63.62 |
+| Builders' explosions | 75.26 | 54.40 | 51.33 |
+| The other nine player classes | 68.86-74.50 | 50.18-53.76 | At most 50 |
+
+Round 1 was the worst for both commits. It followed the generation of the world and had the most waiting for the host;
+these runs do not separate the two effects.
