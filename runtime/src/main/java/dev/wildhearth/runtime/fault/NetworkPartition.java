@@ -36,12 +36,32 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
         // Netty dismantles the pipeline of a closed channel, so the peer's close must leave the channel open.
         channel.config().setOption(ChannelOption.ALLOW_HALF_CLOSURE, true);
         channel.pipeline().addAfter(channel.pipeline().context(SslHandler.class).name(), "partition", handler);
+        channel.pipeline().addFirst(new CloseReplyFilter(channel.pipeline().get(SslHandler.class)));
     }
 
     void blockTraffic(List<NodeId> inboundPeers, List<NodeId> outboundPeers) {
         blockedInboundPeers = Set.copyOf(inboundPeers);
         blockedOutboundPeers = Set.copyOf(outboundPeers);
         List.copyOf(handlers).forEach(HoldingHandler::releaseEvents);
+    }
+
+    /** Drops the TLS reply to a peer's close. It would provoke a reset, which a partition cannot hold. */
+    private static final class CloseReplyFilter extends ChannelDuplexHandler {
+        private final SslHandler tlsHandler;
+
+        CloseReplyFilter(SslHandler tlsHandler) {
+            this.tlsHandler = tlsHandler;
+        }
+
+        @Override
+        public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
+            if (tlsHandler.engine().isInboundDone()) {
+                ReferenceCountUtil.release(bytes);
+                promise.trySuccess();
+            } else {
+                var _ = context.write(bytes, promise);
+            }
+        }
     }
 
     private final class HoldingHandler extends ChannelDuplexHandler {
