@@ -78,7 +78,15 @@ class ReleasedWorldIT {
         cluster.waitForJson(
                 "inspect hottest --sample 500ms",
                 report -> report.at("/chunks/0/machine_step_count").asLong() > 0);
-        RunningCluster.saveEdit(cluster.connectPlayer(cluster.issueToken(2)), Actions.acceptTrade(1, 7));
+        assertThat(cluster.queryJson("inspect player 2")
+                        .path("custom_data")
+                        .path("client/trade/1")
+                        .asText())
+                .isEqualTo("CAEQBxoECBIQAiIECAgQASje5vabrzQ=");
+        RunningCluster.saveEdit(
+                cluster.connectPlayer(cluster.issueToken(2)),
+                Actions.exchangeItems(
+                        Actions.createPosition(8, 220, 8), Actions.createItems(8, 5), Actions.createItems(1, 1)));
     }
 
     private static int readBlock(RunningCluster cluster, String coordinates) {
