@@ -8,11 +8,14 @@ import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.game.Materials;
+import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.Base64;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -33,7 +36,7 @@ class ReleasedWorldIT {
         CommandResult.runCommand(
                         root,
                         "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
-                                + TestClusters.LAYOUT_OPTIONS)
+                                + "--set chunkstore.audit_retention=36500d " + TestClusters.LAYOUT_OPTIONS)
                 .assertSuccess();
         // Only the keys and ports are new, because certificates expire.
         DurableFiles.deleteRecursively(root.resolve("bootstrap"));
@@ -65,7 +68,7 @@ class ReleasedWorldIT {
         }
     }
 
-    private static void assertReleasedContents(RunningCluster cluster) {
+    private static void assertReleasedContents(RunningCluster cluster) throws Exception {
         JsonNode census = cluster.queryJson("world census");
         assertThat(census.path("totals_by_type")).hasToString("{\"1\":1000,\"8\":5,\"18\":9,\"20001\":2}");
         assertThat(census.path("unique_item_count").asInt()).isEqualTo(2);
@@ -78,11 +81,14 @@ class ReleasedWorldIT {
         cluster.waitForJson(
                 "inspect hottest --sample 500ms",
                 report -> report.at("/chunks/0/machine_step_count").asLong() > 0);
-        assertThat(cluster.queryJson("inspect player 2")
-                        .path("custom_data")
-                        .path("client/trade/1")
-                        .asText())
-                .isEqualTo("CAEQBxoECBIQAiIECAgQASje5vabrzQ=");
+        String encodedOffer = cluster.queryJson("inspect player 2")
+                .path("custom_data")
+                .path("client/trade/1")
+                .asText();
+        TradeOffer offer = TradeOffer.parseFrom(Base64.getDecoder().decode(encodedOffer));
+        assertThat(List.of(offer.getSenderId(), offer.getOfferId())).containsExactly(1L, 7L);
+        assertThat(offer.getOfferedList()).containsExactly(Actions.createItems(18, 2));
+        assertThat(offer.getRequestedList()).containsExactly(Actions.createItems(8, 1));
         RunningCluster.saveEdit(
                 cluster.connectPlayer(cluster.issueToken(2)),
                 Actions.exchangeItems(
