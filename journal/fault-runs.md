@@ -72,6 +72,10 @@ A separate 13-minute run without faults or checker had small limits. A 256 KiB l
 247 KiB once full. With a 4 MB audit trail, tables stayed between 26 and 29 MiB. The store's resident memory was still
 rising at its end, from 322 to 411 MiB.
 
+A second 30-minute run, on ada227b with `--random-faults 9001`, had 154 faults. All 14 invariants held, no edit failed
+and no process exited unplanned. The servers' memory peaked at 4.7 GiB, with a `memory_drift_ratio` of 0.98. `bench` marked
+it invalid for generator lag (24 ms). Disk use was not sampled again.
+
 ## Open
 
 - Lock clients fail over with a new TLS handshake, which they abandon after 900 ms at most. That may explain the 12 s
