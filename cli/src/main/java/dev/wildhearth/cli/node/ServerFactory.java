@@ -3,6 +3,7 @@ package dev.wildhearth.cli.node;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.cli.plugin.PluginLoader;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.gateway.Gateway;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
@@ -16,11 +17,9 @@ import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
 import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.ServiceLoader;
 import java.util.concurrent.Executors;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
@@ -84,7 +83,6 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
         for (Path jar : directory.listPluginJars()) {
             jars.add(jar.toUri().toURL());
         }
-        return ServiceLoader.load(
-                GamePlugin.class, new URLClassLoader(jars.toArray(URL[]::new), GamePlugin.class.getClassLoader()));
+        return PluginLoader.loadPlugins(jars);
     }
 }

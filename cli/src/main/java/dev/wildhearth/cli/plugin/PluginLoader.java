@@ -1,0 +1,55 @@
+package dev.wildhearth.cli.plugin;
+
+import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.MachineTransaction;
+import dev.wildhearth.api.Recipe;
+import dev.wildhearth.api.Rule;
+import java.net.URL;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.ServiceLoader;
+
+/** Finds the game's plug-ins, and limits the run time of the rules that come from plug-in jars. */
+public final class PluginLoader {
+    private PluginLoader() {}
+
+    /** Returns the plug-ins of the class path and of {@code jars}. Their rules must all run on one thread. */
+    public static List<GamePlugin> loadPlugins(List<URL> jars) {
+        var classLoader = new InstrumentingClassLoader(jars);
+        var watchdog = new RuleWatchdog();
+        if (!jars.isEmpty()) {
+            watchdog.startThread();
+        }
+        var plugins = new ArrayList<GamePlugin>();
+        for (GamePlugin plugin : ServiceLoader.load(GamePlugin.class, classLoader)) {
+            boolean isFromJar = classLoader.equals(plugin.getClass().getClassLoader());
+            plugins.add(isFromJar ? registry -> plugin.registerRules(new TimingRegistry(registry, watchdog)) : plugin);
+        }
+        return plugins;
+    }
+
+    private record TimingRegistry(GameRegistry registry, RuleWatchdog watchdog) implements GameRegistry {
+        @Override
+        public void addAction(int ruleId, Rule<?, ActionTransaction> rule) {
+            registry.addAction(ruleId, new TimeLimitedRule<>(ruleId, rule, watchdog));
+        }
+
+        @Override
+        public void addMachine(int ruleId, Rule<?, MachineTransaction> rule) {
+            registry.addMachine(ruleId, new TimeLimitedRule<>(ruleId, rule, watchdog));
+        }
+
+        @Override
+        public void addRecipe(Recipe recipe) {
+            registry.addRecipe(recipe);
+        }
+
+        @Override
+        public Optional<Recipe> findRecipe(String name) {
+            return registry.findRecipe(name);
+        }
+    }
+}

@@ -1,0 +1,110 @@
+package dev.wildhearth.cli.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Outcome;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.spi.ToolProvider;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PluginLoaderTest {
+    private static final Actor ACTOR = new Actor(1, new BlockPosition(0, 220, 0), List.of());
+    private static final int FAULTY_RULE_ID = 1000;
+    private static final int CORRECT_RULE_ID = 1001;
+
+    /** The faulty rule runs the statement while it decodes an empty payload, or else after it has created an item. */
+    private static final String SOURCE = """
+            import dev.wildhearth.api.*;
+            import dev.wildhearth.world.*;
+
+            public class TestPlugin implements GamePlugin {
+                record CreateItem(boolean isFaulty) implements Rule<ItemStack, ActionTransaction> {
+                    public ItemStack decodePayload(byte[] payload) {
+                        runStatement(isFaulty && payload.length == 0);
+                        return ItemStack.of(1, 1);
+                    }
+
+                    public void apply(ItemStack item, ActionTransaction transaction) {
+                        transaction.declareCreated(item);
+                        transaction.getActorInventory().addItems(item);
+                        runStatement(isFaulty);
+                    }
+                }
+
+                public void registerRules(GameRegistry registry) {
+                    registry.addAction(1000, new CreateItem(true));
+                    registry.addAction(1001, new CreateItem(false));
+                }
+
+                static long countLeaves(int depth) {
+                    return depth == 0 ? 1 : countLeaves(depth - 1) + countLeaves(depth - 1);
+                }
+
+                static void runStatement(boolean isEnabled) {
+                    try {
+                        if (isEnabled) { STATEMENT }
+                    } catch (Exception ignored) {}
+                }
+            }
+            """;
+
+    @TempDir
+    private Path directory;
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "while (true) {}",
+                "while (true) { try { while (true) {} } catch (Throwable e) {} }",
+                "countLeaves(100);",
+                "java.util.stream.Stream.iterate(1, value -> value).anyMatch(value -> value == 0);",
+                "Thread.sleep(Long.MAX_VALUE);"
+            })
+    void rejectsAndSuspendsOnlyTheRuleThatDoesNotTerminate(String statement) throws IOException {
+        TestWorld world = loadPlugin(statement);
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                .isEqualTo("rule timed out: ruleId=1000");
+
+        assertThat(Thread.currentThread().isInterrupted()).isFalse();
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule is suspended");
+        assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
+        assertThat(world.countPlayerItems(1, 1)).isEqualTo(1);
+    }
+
+    @Test
+    void limitsDecodingTime() throws IOException {
+        TestWorld world = loadPlugin("while (true) {}");
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[0]).reason()).startsWith("rule timed out");
+    }
+
+    private TestWorld loadPlugin(String statement) throws IOException {
+        Path source = Files.writeString(directory.resolve("TestPlugin.java"), SOURCE.replace("STATEMENT", statement));
+        Path classes = directory.resolve("classes");
+        Path services = Files.createDirectories(classes.resolve("META-INF/services"));
+        Files.writeString(services.resolve(GamePlugin.class.getName()), "TestPlugin");
+        Path jar = directory.resolve("plugin.jar");
+        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes.toString(), source.toString());
+        runTool("jar", "-cf", jar.toString(), "-C", classes.toString(), ".");
+        return new TestWorld(
+                PluginLoader.loadPlugins(List.of(jar.toUri().toURL())).toArray(GamePlugin[]::new));
+    }
+
+    private static void runTool(String name, String... arguments) {
+        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
+                .isZero();
+    }
+}
