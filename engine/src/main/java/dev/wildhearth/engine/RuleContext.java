@@ -72,6 +72,11 @@ abstract class RuleContext implements Transaction {
     }
 
     @Override
+    public boolean hasPlayer(long playerId) {
+        return getPlayer(playerId).getVersion() > 0;
+    }
+
+    @Override
     public Inventory getInventory(long playerId) {
         return new ContainerAccess(workingSet, getPlayer(playerId), PlayerRecord.INVENTORY_KEY);
     }

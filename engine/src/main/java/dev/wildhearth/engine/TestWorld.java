@@ -49,8 +49,16 @@ public final class TestWorld {
         engine = new Engine(new RuleRegistry(List.of(plugins)), WorldSettings.DEFAULTS);
     }
 
+    /** Gives the player a record, as a login does. */
+    public void createPlayer(long playerId) {
+        resources
+                .computeIfAbsent(ResourceId.ofPlayer(playerId), this::createResource)
+                .advanceVersion(List.of());
+    }
+
     /** Runs a player's edit. */
     public Outcome runAction(Actor actor, int actionId, byte[] payload) {
+        createPlayer(actor.playerId());
         return executeEdit(engine.prepareAction(actor, ++lastSequenceNumber, actionId, payload));
     }
 
@@ -116,7 +124,11 @@ public final class TestWorld {
     }
 
     private Outcome executeEdit(PreparedEdit edit) {
-        return engine.executeEdit(edit, environment) instanceof ExecutionResult.Rejected(String reason)
+        ExecutionResult result = engine.executeEdit(edit, environment);
+        if (result instanceof ExecutionResult.Applied(List<ResourceChange> changes)) {
+            changes.forEach(change -> change.resource().advanceVersion(change.mutations()));
+        }
+        return result instanceof ExecutionResult.Rejected(String reason)
                 ? new Outcome(Outcome.Status.REJECTED, reason)
                 : Outcome.SAVED;
     }

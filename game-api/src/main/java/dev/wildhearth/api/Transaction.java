@@ -30,6 +30,12 @@ public interface Transaction {
     /** Removes a container and returns its contents, which the rule must store elsewhere or declare as destroyed. */
     List<ItemStack> removeContainer(BlockPosition position);
 
+    /**
+     * Returns whether the player has a record, which the first login creates. Check an id from a payload before
+     * changing that player's inventory or data, because a change creates a permanent record.
+     */
+    boolean hasPlayer(long playerId);
+
     Inventory getInventory(long playerId);
 
     Optional<Machine> findMachine(BlockPosition position);

@@ -64,7 +64,7 @@ final class TradeRules {
                 == 0) {
             throw new RejectionException("offer has no items");
         }
-        CustomData offers = transaction.getPlayerData(action.getRecipientId());
+        CustomData offers = getOffers(transaction, action.getRecipientId());
         TradeOffer offer = TradeOffer.newBuilder()
                 .setSenderId(senderId)
                 .setOfferId(transaction.getSequenceNumber())
@@ -101,7 +101,14 @@ final class TradeRules {
         if (playerId != action.getSenderId() && playerId != action.getRecipientId()) {
             throw new RejectionException("player is not a party to the offer: playerId=" + playerId);
         }
-        transaction.getPlayerData(action.getRecipientId()).removeValue(KEY_PREFIX + action.getSenderId());
+        getOffers(transaction, action.getRecipientId()).removeValue(KEY_PREFIX + action.getSenderId());
+    }
+
+    private static CustomData getOffers(ActionTransaction transaction, long recipientId) {
+        if (!transaction.hasPlayer(recipientId)) {
+            throw new RejectionException("no such player: recipientId=" + recipientId);
+        }
+        return transaction.getPlayerData(recipientId);
     }
 
     private static TradeOffer readOffer(CustomData offers, String key) {

@@ -113,6 +113,22 @@ class WildhearthPluginTest {
     }
 
     @Test
+    void createsNoRecordForUnknownRecipient() {
+        Outcome offer = runAction(
+                FIRST_PLAYER,
+                ActionId.OFFER_TRADE,
+                OfferTrade.newBuilder().setRecipientId(99).addOffered(toItems(LOG, 1)));
+        Outcome cancellation = runAction(
+                FIRST_PLAYER,
+                ActionId.CANCEL_TRADE,
+                CancelTrade.newBuilder().setSenderId(1).setRecipientId(99));
+
+        assertThat(List.of(offer.reason(), cancellation.reason())).containsOnly("no such player: recipientId=99");
+        assertThat(world.<Boolean>query(transaction -> transaction.hasPlayer(99)))
+                .isFalse();
+    }
+
+    @Test
     void swapsOfferedItemsOnce() {
         long offerId = offerLogsForStone(3);
 
