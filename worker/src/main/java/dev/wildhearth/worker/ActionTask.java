@@ -65,14 +65,38 @@ final class ActionTask extends PlayerTask {
         return isInHotArea ? Priority.CROWD : Priority.PLAYER;
     }
 
-    /** A resend that queued behind its expired original must not wait for the same unavailable resources again. */
     @Override
-    void onDequeued() {
-        if (session.findResource(ResourceId.ofPlayer(getPlayerId())) instanceof PlayerRecord player
+    boolean isSameEdit(PlayerTask other) {
+        return other instanceof ActionTask action
+                && request.sequenceNumber() == action.request.sequenceNumber()
+                && request.epoch() == action.request.epoch();
+    }
+
+    @Override
+    boolean followsEdit(PlayerTask other) {
+        return other instanceof ActionTask action && request.sequenceNumber() > action.request.sequenceNumber();
+    }
+
+    /** Behind an expired edit the deadline counts from the arrival, so that a backlog's deadlines do not add up. */
+    @Override
+    void onDequeued(PlayerTask predecessor) {
+        if (predecessor instanceof ActionTask action && action.isExpired) {
+            waitStartNanos = arrivalNanos;
+        }
+    }
+
+    /** The resend of an edit that has an outcome needs only the player record. */
+    @Override
+    boolean tryReduceResources() {
+        if (!isDuplicate
+                && !isExpired
+                && session.findResource(ResourceId.ofPlayer(getPlayerId())) instanceof PlayerRecord player
                 && request.sequenceNumber() <= player.getLastSequenceNumber()) {
             isDuplicate = true;
             edit = prepareEmptyEdit();
+            return true;
         }
+        return false;
     }
 
     @Override

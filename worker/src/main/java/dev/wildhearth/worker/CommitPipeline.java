@@ -19,6 +19,7 @@ import java.util.List;
 final class CommitPipeline {
     private static final long TARGET_BATCH_BYTES = 1 << 20;
     private static final long MAX_UNCOMMITTED_BYTES = 24 << 20;
+    private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     /** During an outage, further edits join one growing batch instead of forming thousands of small ones. */
     private static final int MAX_SMALL_BATCH_COUNT = 64;
 
@@ -51,6 +52,12 @@ final class CommitPipeline {
 
     boolean isFull() {
         return uncommittedBytes > MAX_UNCOMMITTED_BYTES;
+    }
+
+    /** Returns whether a batch has been uncommitted for much longer than a commit takes. */
+    boolean isStalled(long nowNanos) {
+        PendingBatch oldest = submittedBatches.isEmpty() ? closedBatches.peekFirst() : submittedBatches.getFirst();
+        return oldest != null && nowNanos - oldest.closeNanos > STALL_TIMEOUT_NANOS;
     }
 
     boolean isEmpty() {

@@ -53,17 +53,13 @@ final class EditScheduler implements LeaseTable.Listener {
     }
 
     void checkDeadlines(long nowNanos) {
-        long deadlineNanos = services.settings().editDeadline().toNanos();
+
         for (PendingEdit edit : List.copyOf(waitingEdits)) {
-            if (edit.isQueued) {
-                continue;
-            }
-            if (nowNanos - edit.waitStartNanos > deadlineNanos) {
-                edit.waitStartNanos = nowNanos;
-                expireEdit(edit);
-            } else if (nowNanos - edit.lastProgressNanos > PIN_TIMEOUT_NANOS) {
+            if (!edit.isQueued
+                    && !expireIfOverdue(edit, nowNanos)
+                    && nowNanos - edit.lastProgressNanos > PIN_TIMEOUT_NANOS) {
                 edit.lastProgressNanos = nowNanos;
-                restartEdit(edit);
+                restartEdit(edit, countLoadingPins(edit));
             }
         }
     }
@@ -95,7 +91,7 @@ final class EditScheduler implements LeaseTable.Listener {
 
     @Override
     public void onLeaseInvalidated(Lease lease) {
-        waitingEdits.stream().filter(edit -> edit.pins.contains(lease)).toList().forEach(this::restartEdit);
+        waitingEdits.stream().filter(edit -> edit.pins.contains(lease)).toList().forEach(edit -> restartEdit(edit, 0));
     }
 
     private void advanceEdit(PendingEdit edit) {
@@ -110,9 +106,17 @@ final class EditScheduler implements LeaseTable.Listener {
             }
             unpinFrom(edit, countOrderedPins(edit));
         }
+        if (edit.tryReduceResources()) {
+            restartEdit(edit, 0);
+            return;
+        }
         if (waitingEdits.add(edit)) {
-            edit.waitStartNanos = services.loop().getMonotonicNanos();
-            edit.lastProgressNanos = edit.waitStartNanos;
+            edit.lastProgressNanos = services.loop().getMonotonicNanos();
+            if (edit.waitStartNanos == 0) {
+                edit.waitStartNanos = edit.lastProgressNanos;
+            } else if (expireIfOverdue(edit, edit.lastProgressNanos)) {
+                return;
+            }
         }
         edit.awaitedLease = pinResources(edit);
         edit.awaitedLease.waiters.add(edit);
@@ -170,6 +174,15 @@ final class EditScheduler implements LeaseTable.Listener {
         return count;
     }
 
+    /**
+     * Returns how many leading pins are still loading. They survive a timeout, or else workers that contend for a slow
+     * resource would each surrender it before its load ends.
+     */
+    private static int countLoadingPins(PendingEdit edit) {
+        return (int)
+                edit.pins.stream().takeWhile(lease -> lease.resource == null).count();
+    }
+
     private void pinLease(PendingEdit edit, Lease lease) {
         lease.pinCount++;
         edit.pins.add(lease);
@@ -188,14 +201,23 @@ final class EditScheduler implements LeaseTable.Listener {
         }
     }
 
-    private void restartEdit(PendingEdit edit) {
-        unpinFrom(edit, 0);
+    private void restartEdit(PendingEdit edit, int keptPinCount) {
+        unpinFrom(edit, keptPinCount);
         runQueue.addEdit(edit, PendingEdit.Priority.RESUMED);
+    }
+
+    private boolean expireIfOverdue(PendingEdit edit, long nowNanos) {
+        if (nowNanos - edit.waitStartNanos <= services.settings().editDeadline().toNanos()) {
+            return false;
+        }
+        edit.waitStartNanos = nowNanos;
+        expireEdit(edit);
+        return true;
     }
 
     private void expireEdit(PendingEdit edit) {
         if (edit.tryExpire()) {
-            restartEdit(edit);
+            restartEdit(edit, 0);
         } else {
             edit.onAborted();
             unscheduleEdit(edit);

@@ -22,6 +22,7 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
     private final Supplier<Optional<Session>> servingSession;
     private final Pacer replyPacer;
     private List<PlayerReply> replies = new ArrayList<>();
+    private boolean isClosed;
 
     GatewayConnection(
             EventLoop loop, Connection<EditProtocol.Replies> connection, Supplier<Optional<Session>> servingSession) {
@@ -33,9 +34,7 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
 
     @Override
     public void onMessage(EditProtocol.Requests message) {
-        if (message.requests().isEmpty()) {
-            replyPacer.requestRun();
-        }
+
         Session session = servingSession.get().orElse(null);
         List<PlayerRequest> requests = message.requests();
         if (session == null) {
@@ -43,6 +42,9 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
             return;
         }
         long nowNanos = loop.getMonotonicNanos();
+        if (requests.isEmpty() && !session.pipeline.isStalled(nowNanos)) {
+            connection.send(new EditProtocol.Replies(List.of()));
+        }
         for (int start = 0; start < requests.size(); start += REQUESTS_PER_PREFETCH) {
             admitRequests(
                     session,
@@ -51,9 +53,14 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
         }
     }
 
-    /** Admitted requests still run; the gateway resends them and gets their recorded outcomes. */
     @Override
-    public void onClose() {}
+    public void onClose() {
+        isClosed = true;
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
 
     void sendReply(PlayerReply reply) {
         replies.add(reply);

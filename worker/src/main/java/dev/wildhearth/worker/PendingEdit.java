@@ -37,6 +37,11 @@ abstract class PendingEdit {
     /** Runs with all resources usable. Returns false, with nothing changed, if the resource set has changed. */
     abstract boolean tryExecute();
 
+    /** The edit is about to wait. Returns true if it has found that it needs fewer resources. */
+    boolean tryReduceResources() {
+        return false;
+    }
+
     /** Gives up waiting. Returns true if the edit is to run with fewer resources, and false if it is to be aborted. */
     abstract boolean tryExpire();
 

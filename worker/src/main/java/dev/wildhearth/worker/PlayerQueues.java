@@ -27,6 +27,10 @@ final class PlayerQueues {
     }
 
     void admitRequest(PlayerTask task) {
+        ArrayDeque<PlayerTask> queue = queuesByPlayer.get(task.getPlayerId());
+        if (queue != null && tryMergeResend(queue, task)) {
+            return;
+        }
         int limit = services.settings().maxQueuedRequests();
         // A crowd can fill only half of the queue, which leaves room for the rest of the world.
         if (queuedCount >= (task.getPriority() == PendingEdit.Priority.CROWD ? limit / 2 : limit)) {
@@ -34,7 +38,10 @@ final class PlayerQueues {
             return;
         }
         queuedCount++;
-        ArrayDeque<PlayerTask> queue = queuesByPlayer.computeIfAbsent(task.getPlayerId(), _ -> new ArrayDeque<>(2));
+        if (queue == null) {
+            queue = new ArrayDeque<>(2);
+            queuesByPlayer.put(task.getPlayerId(), queue);
+        }
         queue.add(task);
         if (queue.size() > 1) {
             // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
@@ -57,12 +64,17 @@ final class PlayerQueues {
 
     /**
      * Starts the player's next request, now that the first has left the scheduler. A backlog for an area that has moved
-     * goes back to the gateway, since each of its edits would take a lease from the new owner.
+     * goes back to the gateway, since each of its edits would take a lease from the new owner. One from a closed
+     * connection is dropped, since it would compete with its own resend.
      */
     void advanceQueue(long playerId) {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
-        queue.removeFirst();
+        PlayerTask predecessor = queue.removeFirst();
         queuedCount--;
+        while (queue.peekFirst() instanceof ActionTask next && next.isOrphaned()) {
+            queue.removeFirst();
+            queuedCount--;
+        }
         if (!queue.isEmpty() && queue.getFirst().tryRedirectToOwner()) {
             queue.stream().skip(1).forEach(PlayerTask::onAborted);
             queuedCount -= queue.size();
@@ -72,7 +84,7 @@ final class PlayerQueues {
             queuesByPlayer.remove(playerId);
         } else {
             prefetchBacklog(queue);
-            queue.getFirst().onDequeued();
+            queue.getFirst().onDequeued(predecessor);
             scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
         }
     }
@@ -85,6 +97,19 @@ final class PlayerQueues {
     void abortRequests() {
         deferredRequests.forEach(PlayerTask::onAborted);
         queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted));
+    }
+
+    /** A resend takes the position of its original, so that timeouts do not lengthen the queue that caused them. */
+    private static boolean tryMergeResend(ArrayDeque<PlayerTask> queue, PlayerTask task) {
+        if (!task.followsEdit(queue.getLast())) {
+            for (PlayerTask original : queue) {
+                if (task.isSameEdit(original)) {
+                    original.adoptResend(task);
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     /** What was prefetched on arrival has left the CPU cache while the backlog waited. */

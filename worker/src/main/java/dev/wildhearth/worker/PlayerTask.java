@@ -17,10 +17,10 @@ abstract class PlayerTask extends PendingEdit {
     final Session session;
 
     // Copied, because the request has left the CPU cache by the time of the reply.
-    final long requestId;
+    long requestId;
     private final long playerId;
 
-    private final GatewayConnection gateway;
+    private GatewayConnection gateway;
     private @Nullable LongFunction<PlayerReply> replyFactory;
     boolean isPrefetchedInBacklog;
 
@@ -36,7 +36,29 @@ abstract class PlayerTask extends PendingEdit {
     }
 
     /** The player's previous request has left the scheduler, and this one is about to enter it. */
-    void onDequeued() {}
+    void onDequeued(PlayerTask predecessor) {}
+
+    /** Returns whether this and {@code other}, of the same player, are transmissions of one edit. */
+    boolean isSameEdit(PlayerTask other) {
+        return false;
+    }
+
+    /** Returns whether this and {@code other} are edits, and this one has the higher sequence number. */
+    boolean followsEdit(PlayerTask other) {
+        return false;
+    }
+
+    /** Answers {@code resend} with this task's result. The gateway ignores the retry for the earlier transmission. */
+    void adoptResend(PlayerTask resend) {
+        sendReply(new PlayerReply.Retry(requestId));
+        requestId = resend.requestId;
+        gateway = resend.gateway;
+    }
+
+    /** Returns whether the gateway has closed the connection, and so has sent the request again. */
+    boolean isOrphaned() {
+        return gateway.isClosed();
+    }
 
     Priority getPriority() {
         return Priority.PLAYER;

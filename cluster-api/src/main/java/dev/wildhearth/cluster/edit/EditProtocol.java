@@ -12,7 +12,7 @@ public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL =
             Protocol.of("edit", 1, Requests.class, Replies.class, Role.GATEWAY);
 
-    /** Requests of many players. An empty list is a ping, which the worker answers with {@link Replies}. */
+    /** Requests of many players. An empty list is a ping, which a worker that can commit answers with no replies. */
     public record Requests(List<PlayerRequest> requests) {}
 
     /** Replies to many players. */

@@ -15,8 +15,9 @@ import org.jspecify.annotations.Nullable;
 final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private static final int MAX_BATCH_REQUESTS = 1024;
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
+    private static final int PING_DELAY_CHECKS = 4;
 
-    /** Consecutive checks in which requests were waiting and none completed. */
+    /** Consecutive checks in which requests were waiting and the worker neither completed one nor answered a ping. */
     int stalledCheckCount;
 
     /** Remaining checks for which the worker's requests go to a substitute. */
@@ -75,12 +76,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     void checkProgress() {
         boolean isStalled = (unansweredCount > 0 || hasSentSinceCheck) && !hasCompletedSinceCheck;
         stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
-        if (suspendedCheckCount > 0 && !hasAnswered) {
+        boolean awaitsFirstAnswer = suspendedCheckCount > 0 && !hasAnswered;
+        if (awaitsFirstAnswer || (stalledCheckCount >= PING_DELAY_CHECKS && connection != null)) {
             ensureConnected().send(new EditProtocol.Requests(List.of()));
-            suspendedCheckCount = Math.max(1, suspendedCheckCount - 1);
-        } else {
-            suspendedCheckCount = Math.max(0, suspendedCheckCount - 1);
         }
+        suspendedCheckCount = Math.max(awaitsFirstAnswer ? 1 : 0, suspendedCheckCount - 1);
         hasSentSinceCheck = false;
         hasCompletedSinceCheck = false;
     }
@@ -107,6 +107,8 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     public void onMessage(EditProtocol.Replies message) {
         hasAnswered = true;
         isReachable = true;
+        // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
+        hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
         for (PlayerReply reply : message.replies()) {
             hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);

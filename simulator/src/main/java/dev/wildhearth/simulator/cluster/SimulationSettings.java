@@ -66,6 +66,20 @@ public record SimulationSettings(
                 gateway);
     }
 
+    public SimulationSettings withWorkerCount(int newWorkerCount) {
+        return new SimulationSettings(
+                replicaCount,
+                storeCount,
+                newWorkerCount,
+                world,
+                consensus,
+                lock,
+                commitLog,
+                chunkStore,
+                worker,
+                gateway);
+    }
+
     public SimulationSettings withRouting(RoutingMode routing) {
         return new SimulationSettings(
                 replicaCount,
