@@ -40,6 +40,9 @@ public interface Replica extends Server {
      */
     void confirmLeadership(Runnable onConfirmed);
 
+    /** Returns the current Raft term. A later leader has a higher one. */
+    int getTerm();
+
     /** Returns the replica that this one believes to lead. */
     Optional<NodeId> getLeaderHint();
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.lock;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.cluster.lock.LeaderMessage;
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.runtime.Connection;
@@ -7,31 +8,27 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
-import java.time.Duration;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Listens for a protocol that only the leader serves. A follower keeps new connections open and tells them of each new
- * leader, so that clients wait for an election without repeating handshakes.
+ * Listens for a protocol that only the leader serves. Clients stay connected to followers too, so a new leader reaches
+ * all of them with one message each.
  */
 final class LeaderEndpoint<Q, R> {
-    private final NodeId nodeId;
     private final Replica replica;
     private final Set<Client> clients = new LinkedHashSet<>();
 
     /** Present while this replica leads. */
     private @Nullable Function<Connection<R>, ConnectionHandler<Q>> acceptor;
 
-    LeaderEndpoint(
-            NodeContext context, Replica replica, Protocol<Q, LeaderMessage<R>> protocol, Duration heartbeatInterval) {
-        this.nodeId = context.nodeId();
+    LeaderEndpoint(NodeContext context, Replica replica, Protocol<Q, LeaderMessage<R>> protocol) {
         this.replica = replica;
         context.network().listen(protocol, this::addClient);
-        context.loop().scheduleRepeating(heartbeatInterval, () -> clients.forEach(Client::sendHeartbeat));
+        context.loop()
+                .scheduleRepeating(LeaderConnection.HEARTBEAT_INTERVAL, () -> clients.forEach(Client::sendHeartbeat));
     }
 
     void startServing(Function<Connection<R>, ConnectionHandler<Q>> leaderAcceptor) {
@@ -39,19 +36,10 @@ final class LeaderEndpoint<Q, R> {
         clients.forEach(client -> client.startServing(leaderAcceptor));
     }
 
-    /** Closes every connection. The handlers get no callback, because they are discarded with the leadership term. */
+    /** The handlers get no callback, because they are discarded with the leadership term. */
     void stopServing() {
         acceptor = null;
-        List.copyOf(clients).forEach(Client::close);
-    }
-
-    /** Tells waiting clients of a leader that they have not been told of. */
-    void redirectClients() {
-        if (acceptor == null) {
-            replica.getLeaderHint()
-                    .filter(leader -> !leader.equals(nodeId))
-                    .ifPresent(leader -> clients.forEach(client -> client.sendRedirect(leader)));
-        }
+        clients.forEach(client -> client.handler = null);
     }
 
     private ConnectionHandler<Q> addClient(Connection<LeaderMessage<R>> connection) {
@@ -60,14 +48,12 @@ final class LeaderEndpoint<Q, R> {
         if (acceptor != null) {
             client.startServing(acceptor);
         }
-        redirectClients();
         return client;
     }
 
     private final class Client implements Connection<R>, ConnectionHandler<Q> {
         private final Connection<LeaderMessage<R>> connection;
         private @Nullable ConnectionHandler<Q> handler;
-        private @Nullable NodeId announcedLeader;
 
         Client(Connection<LeaderMessage<R>> connection) {
             this.connection = connection;
@@ -75,20 +61,11 @@ final class LeaderEndpoint<Q, R> {
 
         void startServing(Function<Connection<R>, ConnectionHandler<Q>> leaderAcceptor) {
             handler = leaderAcceptor.apply(this);
-            sendHeartbeat();
+            connection.send(new LeaderMessage.TermStarted<>(replica.getTerm()));
         }
 
         void sendHeartbeat() {
-            if (handler != null) {
-                connection.send(new LeaderMessage.Heartbeat<>());
-            }
-        }
-
-        void sendRedirect(NodeId leader) {
-            if (!leader.equals(announcedLeader)) {
-                announcedLeader = leader;
-                connection.send(new LeaderMessage.Redirect<>(leader));
-            }
+            connection.send(new LeaderMessage.Heartbeat<>());
         }
 
         @Override

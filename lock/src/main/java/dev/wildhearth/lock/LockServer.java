@@ -15,7 +15,6 @@ import java.util.Optional;
 
 /** One replica of the lock service, which keeps sessions, leases, fencing tokens and the placement. */
 public final class LockServer implements Server {
-    private static final Duration REDIRECT_INTERVAL = Duration.ofMillis(20);
     private static final Duration GAUGE_INTERVAL = Duration.ofMillis(100);
 
     private final ReplicaContext context;
@@ -35,18 +34,15 @@ public final class LockServer implements Server {
                 replicaFactory.startReplica(new JournaledStateMachine(state, journal), new LeadershipListener());
         context = new ReplicaContext(node, settings, state, replica, journal, metrics);
 
-        sessionEndpoint =
-                new LeaderEndpoint<>(node, replica, SessionProtocol.PROTOCOL, SessionProtocol.HEARTBEAT_INTERVAL);
-        leaseEndpoint = new LeaderEndpoint<>(node, replica, LeaseProtocol.PROTOCOL, LeaseProtocol.HEARTBEAT_INTERVAL);
-        placementEndpoint =
-                new LeaderEndpoint<>(node, replica, PlacementProtocol.PROTOCOL, PlacementProtocol.HEARTBEAT_INTERVAL);
+        sessionEndpoint = new LeaderEndpoint<>(node, replica, SessionProtocol.PROTOCOL);
+        leaseEndpoint = new LeaderEndpoint<>(node, replica, LeaseProtocol.PROTOCOL);
+        placementEndpoint = new LeaderEndpoint<>(node, replica, PlacementProtocol.PROTOCOL);
         endpoints = List.of(sessionEndpoint, leaseEndpoint, placementEndpoint);
         node.network()
                 .listen(ProbeProtocol.PROTOCOL, connection -> new ProbeHandler(node.nodeId(), replica, connection));
         node.network()
                 .listen(LockAdminProtocol.PROTOCOL, connection -> new AdminHandler(context, () -> term, connection));
 
-        node.loop().scheduleRepeating(REDIRECT_INTERVAL, () -> endpoints.forEach(LeaderEndpoint::redirectClients));
         node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state.sessions));
     }
 

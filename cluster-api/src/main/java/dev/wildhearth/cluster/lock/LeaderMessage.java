@@ -1,18 +1,20 @@
 package dev.wildhearth.cluster.lock;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.codec.Codecs;
-import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The envelope of responses in protocols that only the lock service's leader serves. */
 public sealed interface LeaderMessage<R> {
-    /** The sender leads. The first heartbeat of a connection permits the client to send. */
+    /** Sent by every replica, so that a client notices a broken connection before it needs it. */
     record Heartbeat<R>() implements LeaderMessage<R> {}
 
-    /** The sender believes that {@code leader} leads. It keeps the connection open, and reports each change. */
-    record Redirect<R>(NodeId leader) implements LeaderMessage<R> {}
+    /** The sender leads in the Raft term {@code epoch}, and has no state of this connection from an earlier term. */
+    record TermStarted<R>(long epoch) implements LeaderMessage<R>, LeaderConnection.Announcement {}
 
     /** A response from the leader. */
     record Payload<R>(R response) implements LeaderMessage<R> {}
@@ -26,5 +28,18 @@ public sealed interface LeaderMessage<R> {
                 Set.of(clientRoles),
                 Codecs.derive(requestType),
                 new LeaderMessageCodec<>(Codecs.derive(responseType)));
+    }
+
+    /** Connects to every lock replica. {@code onTermStarted} must resend all unanswered requests. */
+    static <Q, R> LeaderConnection<Q, LeaderMessage<R>> openConnection(
+            NodeContext context,
+            Protocol<Q, LeaderMessage<R>> protocol,
+            Runnable onTermStarted,
+            Consumer<R> onResponse) {
+        return new LeaderConnection<>(context, Role.LOCK, protocol, onTermStarted, message -> {
+            if (message instanceof Payload<R> payload) {
+                onResponse.accept(payload.response());
+            }
+        });
     }
 }

@@ -3,23 +3,21 @@ package dev.wildhearth.cluster.lock;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
-import dev.wildhearth.codec.Codecs;
-import dev.wildhearth.runtime.NodeId;
 
 /** Encodes the generic {@link LeaderMessage}, for which no codec can be derived. */
 record LeaderMessageCodec<R>(Codec<R> responseCodec) implements Codec<LeaderMessage<R>> {
-    private static final Codec<NodeId> NODE_CODEC = Codecs.derive(NodeId.class);
+
     private static final int HEARTBEAT_TAG = 0;
-    private static final int REDIRECT_TAG = 1;
+    private static final int TERM_STARTED_TAG = 1;
     private static final int PAYLOAD_TAG = 2;
 
     @Override
     public void write(ByteWriter writer, LeaderMessage<R> message) {
         switch (message) {
             case LeaderMessage.Heartbeat<R> _ -> writer.writeInt(HEARTBEAT_TAG);
-            case LeaderMessage.Redirect<R> redirect -> {
-                writer.writeInt(REDIRECT_TAG);
-                NODE_CODEC.write(writer, redirect.leader());
+            case LeaderMessage.TermStarted<R> started -> {
+                writer.writeInt(TERM_STARTED_TAG);
+                writer.writeLong(started.epoch());
             }
             case LeaderMessage.Payload<R> payload -> {
                 writer.writeInt(PAYLOAD_TAG);
@@ -32,7 +30,7 @@ record LeaderMessageCodec<R>(Codec<R> responseCodec) implements Codec<LeaderMess
     public LeaderMessage<R> read(ByteReader reader) {
         return switch (reader.readIndex(PAYLOAD_TAG + 1)) {
             case HEARTBEAT_TAG -> new LeaderMessage.Heartbeat<>();
-            case REDIRECT_TAG -> new LeaderMessage.Redirect<>(NODE_CODEC.read(reader));
+            case TERM_STARTED_TAG -> new LeaderMessage.TermStarted<>(reader.readLong());
             default -> new LeaderMessage.Payload<>(responseCodec.read(reader));
         };
     }

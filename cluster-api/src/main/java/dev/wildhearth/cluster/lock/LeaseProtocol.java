@@ -5,7 +5,6 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
-import java.time.Duration;
 
 /**
  * Carries a session's lease requests and events. Batches in each direction are numbered from 1, and both numbers are
@@ -14,8 +13,7 @@ import java.time.Duration;
 @SuppressWarnings("ArrayRecordComponent") // Batches are immutable primitive arrays, and are never compared.
 public final class LeaseProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-lease", 1, Request.class, Response.class, Role.WORKER);
-    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+            LeaderMessage.createProtocol("lock-lease", 2, Request.class, Response.class, Role.WORKER);
     public static final int MAX_BATCH_REQUESTS = 2048;
     public static final int MAX_UNAPPLIED_BATCHES = 16;
 

@@ -1,8 +1,8 @@
 package dev.wildhearth.cluster.lock;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
@@ -33,8 +33,8 @@ public final class LockClient implements LockSession {
     private final NodeContext context;
     private final Listener listener;
     private final long processId;
-    private final LeaderConnection<SessionProtocol.Request, SessionProtocol.Response> sessionConnection;
-    private final LeaderConnection<LeaseProtocol.Request, LeaseProtocol.Response> leaseConnection;
+    private final LeaderConnection<SessionProtocol.Request, LeaderMessage<SessionProtocol.Response>> sessionConnection;
+    private final LeaderConnection<LeaseProtocol.Request, LeaderMessage<LeaseProtocol.Response>> leaseConnection;
     private final MajorityProber prober;
     private final Pacer requestPacer;
 
@@ -59,18 +59,13 @@ public final class LockClient implements LockSession {
         prober = new MajorityProber(context, listener::onProbeConfirmed);
         requestPacer =
                 new Pacer(context.loop(), BATCH_INTERVAL, () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
-        leaseConnection = new LeaderConnection<>(
+        leaseConnection = LeaderMessage.openConnection(
                 context,
                 LeaseProtocol.PROTOCOL,
-                LeaseProtocol.HEARTBEAT_INTERVAL.multipliedBy(2),
-                _ -> stream.ifPresent(LeaseStream::resumeSession),
+                () -> stream.ifPresent(LeaseStream::resumeSession),
                 this::handleLeaseResponse);
-        sessionConnection = new LeaderConnection<>(
-                context,
-                SessionProtocol.PROTOCOL,
-                SessionProtocol.HEARTBEAT_INTERVAL.multipliedBy(3),
-                this::handleNewLeader,
-                this::handleSessionResponse);
+        sessionConnection = LeaderMessage.openConnection(
+                context, SessionProtocol.PROTOCOL, this::handleNewLeader, this::handleSessionResponse);
     }
 
     @Override
@@ -157,10 +152,7 @@ public final class LockClient implements LockSession {
         }
     }
 
-    private void handleNewLeader(NodeId leader) {
-        if (!isClosing) {
-            leaseConnection.followLeader(leader);
-        }
+    private void handleNewLeader() {
         if (stream.isPresent()) {
             nextRequestNanos = 0;
         } else {

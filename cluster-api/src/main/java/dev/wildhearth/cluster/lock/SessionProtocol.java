@@ -4,7 +4,6 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
-import java.time.Duration;
 
 /**
  * Opens, renews and closes sessions, on a connection that carries no bulk traffic. A {@code processId} is random, and
@@ -12,8 +11,7 @@ import java.time.Duration;
  */
 public final class SessionProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-session", 1, Request.class, Response.class, Role.WORKER);
-    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(100);
+            LeaderMessage.createProtocol("lock-session", 2, Request.class, Response.class, Role.WORKER);
 
     private SessionProtocol() {}
 

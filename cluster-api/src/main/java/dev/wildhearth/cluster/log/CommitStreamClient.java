@@ -2,6 +2,7 @@ package dev.wildhearth.cluster.log;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
@@ -9,6 +10,7 @@ import dev.wildhearth.cluster.log.CommitRequest.UpdateFences;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
@@ -33,7 +35,7 @@ public final class CommitStreamClient implements CommitStream {
     private static final Duration RETIREMENT_PERIOD = Duration.ofSeconds(1);
 
     private final Listener listener;
-    private final LeaderConnection<CommitRequest> leader;
+    private final LeaderConnection<CommitRequest, LeaderMessage> leader;
     private final Pacer fencePacer;
     private final EventLoop.Timer retirementTimer;
     private final BitSet blockedPartitions = new BitSet();
@@ -56,7 +58,8 @@ public final class CommitStreamClient implements CommitStream {
 
     public CommitStreamClient(NodeContext context, Listener listener) {
         this.listener = listener;
-        leader = new LeaderConnection<>(context, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
+        leader = new LeaderConnection<>(
+                context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
         fencePacer = new Pacer(context.loop(), FENCE_INTERVAL, this::sendFences);
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
     }

@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
@@ -12,12 +13,9 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(0)
     record Heartbeat() implements LeaderMessage {}
 
-    /**
-     * The sender now accepts requests, and may have dropped earlier ones. The replica that announced the highest
-     * {@code epoch} is the latest leader.
-     */
+    /** An epoch starts with each term, and after the leader has dropped requests in an overload. */
     @Tag(1)
-    record EpochStarted(long epoch) implements LeaderMessage {}
+    record EpochStarted(long epoch) implements LeaderMessage, LeaderConnection.Announcement {}
 
     /**
      * The cumulative answer to a session's latest stream.

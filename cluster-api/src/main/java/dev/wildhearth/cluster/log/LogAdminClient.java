@@ -1,6 +1,8 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.Role;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -12,12 +14,13 @@ public final class LogAdminClient {
     private record PendingRequest(LogAdminRequest request, Consumer<LeaderMessage> callback) {}
 
     private final RandomGenerator random;
-    private final LeaderConnection<LogAdminRequest> leader;
+    private final LeaderConnection<LogAdminRequest, LeaderMessage> leader;
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
 
     public LogAdminClient(NodeContext context) {
         random = context.random();
-        leader = new LeaderConnection<>(context, LogProtocols.ADMIN, this::resendRequests, this::handleMessage);
+        leader = new LeaderConnection<>(
+                context, Role.COMMITLOG, LogProtocols.ADMIN, this::resendRequests, this::handleMessage);
     }
 
     /**

@@ -1,18 +1,21 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import java.util.ArrayList;
 import java.util.List;
 
 /** Receives the partition map from the leader, and keeps the last one while there is no leader. */
 public final class PartitionViewClient implements PartitionView {
-    private final LeaderConnection<LogProtocols.NoRequest> leader;
+    private final LeaderConnection<LogProtocols.NoRequest, LeaderMessage> leader;
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
 
     public PartitionViewClient(NodeContext context) {
-        leader = new LeaderConnection<>(context, LogProtocols.PARTITIONS, () -> {}, this::handleMessage);
+        leader =
+                new LeaderConnection<>(context, Role.COMMITLOG, LogProtocols.PARTITIONS, () -> {}, this::handleMessage);
     }
 
     @Override

@@ -1,9 +1,11 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.Role;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -16,13 +18,14 @@ final class ProgressReporter {
     private static final Duration MAX_REPORT_INTERVAL = Duration.ofMillis(500);
 
     private final Map<Integer, ProgressReport.Entry> entriesByPartition = new TreeMap<>();
-    private final LeaderConnection<ProgressReport> leader;
+    private final LeaderConnection<ProgressReport, LeaderMessage> leader;
     private final Pacer pacer;
     private final EventLoop.Timer timer;
     private long leaderPosition = -1;
 
     ProgressReporter(NodeContext context) {
-        leader = new LeaderConnection<>(context, LogProtocols.PROGRESS, this::sendReport, this::handleMessage);
+        leader = new LeaderConnection<>(
+                context, Role.COMMITLOG, LogProtocols.PROGRESS, this::sendReport, this::handleMessage);
         pacer = new Pacer(context.loop(), MIN_REPORT_INTERVAL, this::sendReport);
         timer = context.loop().scheduleRepeating(MAX_REPORT_INTERVAL, pacer::requestRun);
     }

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.placement;
 
-import dev.wildhearth.cluster.lock.LeaderConnection;
+import dev.wildhearth.cluster.leader.LeaderConnection;
+import dev.wildhearth.cluster.lock.LeaderMessage;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -15,7 +16,7 @@ import java.util.Optional;
 
 /** A {@link PlacementView} that follows the lock service's leader, and keeps its last version while there is none. */
 public final class PlacementClient implements PlacementView {
-    private final LeaderConnection<PlacementProtocol.Subscribe, PlacementProtocol.Update> connection;
+    private final LeaderConnection<PlacementProtocol.Subscribe, LeaderMessage<PlacementProtocol.Update>> connection;
     private final Long2ObjectMap<AreaOverride> overrides = new Long2ObjectOpenHashMap<>();
     private final LongSet openSessionIds = new LongOpenHashSet();
     private final List<Runnable> listeners = new ArrayList<>();
@@ -25,12 +26,8 @@ public final class PlacementClient implements PlacementView {
     private long version;
 
     public PlacementClient(NodeContext context) {
-        connection = new LeaderConnection<>(
-                context,
-                PlacementProtocol.PROTOCOL,
-                PlacementProtocol.HEARTBEAT_INTERVAL.multipliedBy(2),
-                _ -> sendSubscription(),
-                this::applyUpdate);
+        connection = LeaderMessage.openConnection(
+                context, PlacementProtocol.PROTOCOL, this::sendSubscription, this::applyUpdate);
     }
 
     @Override

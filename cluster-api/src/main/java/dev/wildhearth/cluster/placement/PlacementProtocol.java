@@ -4,14 +4,12 @@ import dev.wildhearth.cluster.lock.LeaderMessage;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
-import java.time.Duration;
 import java.util.List;
 
 /** Streams committed versions of the placement from the lock service's leader. */
 public final class PlacementProtocol {
     public static final Protocol<Subscribe, LeaderMessage<Update>> PROTOCOL = LeaderMessage.createProtocol(
-            "placement", 1, Subscribe.class, Update.class, Role.WORKER, Role.GATEWAY, Role.COMMITLOG, Role.ADMIN);
-    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(250);
+            "placement", 2, Subscribe.class, Update.class, Role.WORKER, Role.GATEWAY, Role.COMMITLOG, Role.ADMIN);
 
     private PlacementProtocol() {}
 

@@ -11,7 +11,12 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Detects the loss of the leader, then collects pre-votes and votes until this replica or another one leads. */
+/**
+ * Detects the loss of the leader, then collects pre-votes and votes until this replica or another one leads.
+ *
+ * <p>The first round after the loss of a leader has no random delay. Followers then ask for pre-votes at about the same
+ * time, and all but the one with the longest log and the lowest id withdraw. Later rounds are randomized.
+ */
 final class Election {
     /** Each failed candidacy doubles the random delay, so that it outgrows a slow disk or network. */
     private static final int MAX_BACKOFF_EXPONENT = 6;
@@ -31,6 +36,11 @@ final class Election {
     private int candidacyCount;
     private boolean isCampaigningDisabled;
 
+    /** The last term in which this replica followed a leader. No election is in progress in that term. */
+    private int followedTerm;
+
+    private boolean isAwaitingDisk;
+
     Election(RaftContext raft, Runnable onElected) {
         this.raft = raft;
         this.core = raft.core();
@@ -46,10 +56,14 @@ final class Election {
     }
 
     void suspectLeader() {
+        if (campaignTimer != null) {
+            return;
+        }
         if (core.getLeader().isPresent()) {
             core.becomeFollower(core.getTerm(), Optional.empty());
-        }
-        if (campaignTimer == null) {
+            schedulePreVote(raft.getTickPeriod().toNanos());
+            requestPreVotesWhenDurable();
+        } else {
             schedulePreVote(0);
         }
     }
@@ -63,6 +77,7 @@ final class Election {
             throw new IllegalStateException("two leaders in one term: term=%d firstLeader=%s secondLeader=%s"
                     .formatted(core.getTerm(), knownLeader.get(), leader));
         }
+        followedTerm = core.getTerm();
         candidacyCount = 0;
         resetTimeout();
     }
@@ -81,15 +96,28 @@ final class Election {
         isCampaigningDisabled = true;
     }
 
-    /** A replica whose disk is busy refuses, because it may be casting a vote that another election would void. */
-    boolean grantsPreVote(RaftRequest.PreVote request) {
-        return core.getLeader().isEmpty()
-                && !raft.store().hasPendingWrites()
-                && request.lastEntry().isAtLeast(core.getLastPosition());
+    /** Returns whether the pre-vote is granted. A replica that may be writing a vote refuses, to keep that vote useful. */
+    boolean handlePreVote(NodeId candidate, RaftRequest.PreVote request) {
+        if (core.getLeader().isPresent()
+                || (core.getTerm() != followedTerm && raft.store().hasPendingWrites())) {
+            return false;
+        }
+        if (!request.lastEntry().isAtLeast(core.getLastPosition())) {
+            // The candidate may have refused this replica's first round, before it noticed the loss of the leader.
+            if (core.getTerm() == followedTerm) {
+                requestPreVotesWhenDurable();
+            }
+            return false;
+        }
+        if (!request.lastEntry().equals(core.getLastPosition()) || candidate.compareTo(nodeId) < 0) {
+            preVotes.clear();
+        }
+        return true;
     }
 
     void countPreVote(NodeId voter, VoterStatus status) {
-        if (campaignTimer != null && addGrant(preVotes, voter, status)) {
+        boolean isRoundOpen = voter.equals(nodeId) || preVotes.containsKey(nodeId);
+        if (isRoundOpen && addGrant(preVotes, voter, status)) {
             startCandidacy();
         }
     }
@@ -123,13 +151,25 @@ final class Election {
     private void schedulePreVote(long minDelayNanos) {
         long rangeNanos = raft.getTickPeriod().toNanos() << Math.min(candidacyCount, MAX_BACKOFF_EXPONENT);
         Duration delay = Duration.ofNanos(minDelayNanos + raft.node().random().nextLong(rangeNanos));
-        campaignTimer = raft.node().loop().schedule(delay, this::requestPreVotes);
+        campaignTimer = raft.node().loop().schedule(delay, () -> {
+            schedulePreVote(raft.getTickPeriod().toNanos());
+            requestPreVotes();
+        });
+    }
+
+    private void requestPreVotesWhenDurable() {
+        if (!isAwaitingDisk) {
+            isAwaitingDisk = true;
+            raft.store().runWhenDurable(() -> {
+                isAwaitingDisk = false;
+                requestPreVotes();
+            });
+        }
     }
 
     /** A candidate keeps counting the votes of its term until this pre-vote succeeds. */
     private void requestPreVotes() {
-        schedulePreVote(raft.getTickPeriod().toNanos());
-        if (canCampaign() && !raft.store().hasPendingWrites()) {
+        if (campaignTimer != null && canCampaign() && !raft.store().hasPendingWrites()) {
             broadcastRequest(new RaftRequest(core.getTerm(), new RaftRequest.PreVote(core.getLastPosition())));
             countPreVote(nodeId, raft.getLocalStatus());
         }

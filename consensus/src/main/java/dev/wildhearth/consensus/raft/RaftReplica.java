@@ -105,6 +105,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public int getTerm() {
+        return core.getTerm();
+    }
+
+    @Override
     public Optional<NodeId> getLeaderHint() {
         return core.getLeader();
     }
@@ -234,7 +239,7 @@ public final class RaftReplica implements Replica {
             }
             switch (request.body()) {
                 case RaftRequest.PreVote preVote -> {
-                    if (election.grantsPreVote(preVote)) {
+                    if (election.handlePreVote(peer, preVote)) {
                         connection.send(createResponse(new RaftResponse.PreVoteGranted()));
                     }
                 }

@@ -1,4 +1,4 @@
-package dev.wildhearth.cluster.log;
+package dev.wildhearth.cluster.leader;
 
 import static java.util.Objects.requireNonNull;
 
@@ -18,10 +18,21 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends requests to the commit log's latest leader. It stays connected to every replica, and a new leader announces
- * itself, so a failover costs neither a timeout nor a handshake.
+ * Sends requests to the latest leader of the lock service or the commit log. It stays connected to every replica, and a
+ * new leader announces itself, so a failover costs neither a timeout nor a handshake.
  */
-final class LeaderConnection<Q> {
+public final class LeaderConnection<Q, R> {
+    /**
+     * A message whose sender now accepts requests, and may have dropped earlier ones. The replica that announced the
+     * highest epoch is the latest leader.
+     */
+    public interface Announcement {
+        long epoch();
+    }
+
+    /** Every replica sends a message at least this often, so that a client replaces a broken connection early. */
+    public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
+
     private static final Duration CHECK_PERIOD = Duration.ofMillis(200);
 
     /** Silence is counted in checks, so that a local pause does not count against the replica. */
@@ -31,21 +42,24 @@ final class LeaderConnection<Q> {
     private static final int MAX_EXTRA_CHECKS = 12;
 
     private final NodeContext context;
-    private final Protocol<Q, LeaderMessage> protocol;
+    private final Role replicaRole;
+    private final Protocol<Q, R> protocol;
     private final Runnable onEpochStarted;
-    private final Consumer<LeaderMessage> onLeaderMessage;
+    private final Consumer<R> onLeaderMessage;
     private final Map<NodeId, ReplicaLink> links = new TreeMap<>();
     private EventLoop.Timer checkTimer;
     private @Nullable ReplicaLink leaderLink;
     private long epoch;
 
     /** {@code onEpochStarted} must resend all unanswered requests. */
-    LeaderConnection(
+    public LeaderConnection(
             NodeContext context,
-            Protocol<Q, LeaderMessage> protocol,
+            Role replicaRole,
+            Protocol<Q, R> protocol,
             Runnable onEpochStarted,
-            Consumer<LeaderMessage> onLeaderMessage) {
+            Consumer<R> onLeaderMessage) {
         this.context = context;
+        this.replicaRole = replicaRole;
         this.protocol = protocol;
         this.onEpochStarted = onEpochStarted;
         this.onLeaderMessage = onLeaderMessage;
@@ -53,22 +67,22 @@ final class LeaderConnection<Q> {
     }
 
     /** Sends {@code request}, or drops it while no leader is known. */
-    void send(Q request) {
+    public void send(Q request) {
         if (leaderLink != null) {
             requireNonNull(leaderLink.connection).send(request);
         }
     }
 
-    long getEpoch() {
+    public long getEpoch() {
         return epoch;
     }
 
-    Optional<NodeId> findLeader() {
+    public Optional<NodeId> findLeader() {
         return Optional.ofNullable(leaderLink).map(link -> link.replica);
     }
 
     /** Returns the other replicas whose connections have delivered a recent heartbeat. */
-    List<NodeId> listResponsiveFollowers() {
+    public List<NodeId> listResponsiveFollowers() {
         return links.values().stream()
                 .filter(link -> !link.equals(leaderLink)
                         && link.hasAnswered
@@ -77,13 +91,13 @@ final class LeaderConnection<Q> {
                 .toList();
     }
 
-    void close() {
+    public void close() {
         checkTimer.cancel();
         links.values().forEach(ReplicaLink::disconnect);
     }
 
     private void checkLinks() {
-        List<NodeId> replicas = context.topology().getNodes(Role.COMMITLOG);
+        List<NodeId> replicas = context.topology().getNodes(replicaRole);
         replicas.forEach(replica -> links.computeIfAbsent(replica, ReplicaLink::new));
         links.values().forEach(ReplicaLink::checkSilence);
         // A replica that left the topology may lead until its removal commits, so its connection is kept while open.
@@ -92,7 +106,7 @@ final class LeaderConnection<Q> {
         checkTimer = context.loop().schedule(CHECK_PERIOD, this::checkLinks);
     }
 
-    private final class ReplicaLink implements ConnectionHandler<LeaderMessage> {
+    private final class ReplicaLink implements ConnectionHandler<R> {
         private final NodeId replica;
         private @Nullable Connection<Q> connection;
         private int silentCheckCount;
@@ -104,13 +118,13 @@ final class LeaderConnection<Q> {
         }
 
         @Override
-        public void onMessage(LeaderMessage message) {
+        public void onMessage(R message) {
             silentCheckCount = 0;
             timeoutCount = 0;
             hasAnswered = true;
-            if (message instanceof LeaderMessage.EpochStarted started) {
-                if (started.epoch() > epoch || (started.epoch() == epoch && leaderLink == null)) {
-                    epoch = started.epoch();
+            if (message instanceof Announcement announcement) {
+                if (announcement.epoch() > epoch || (announcement.epoch() == epoch && leaderLink == null)) {
+                    epoch = announcement.epoch();
                     leaderLink = this;
                     onEpochStarted.run();
                 }
