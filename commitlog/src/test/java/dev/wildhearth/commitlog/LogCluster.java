@@ -216,6 +216,11 @@ final class LogCluster {
         }
 
         @Override
+        public boolean isConnected() {
+            return true;
+        }
+
+        @Override
         public List<NodeId> getLiveWorkers() {
             return List.of();
         }

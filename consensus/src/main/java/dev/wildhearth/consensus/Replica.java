@@ -43,7 +43,7 @@ public interface Replica extends Server {
     /** Returns the current Raft term. A later leader has a higher one. */
     int getTerm();
 
-    /** Returns the replica that this one believes to lead. */
+    /** Returns the replica that this one believes to lead, which may not have committed an entry yet. */
     Optional<NodeId> getLeaderHint();
 
     /** Returns the voting members of the latest committed configuration, or none before one is known. */

@@ -45,7 +45,11 @@ public final class Gateway implements Server {
                 new Authenticator(loop, tokenVerifier),
                 new RecentLogins(loop),
                 new RequestRouter(
-                        context, placement, settings.routing(), settings.batchInterval(), this::disconnectForIsolation),
+                        context,
+                        placement,
+                        settings.routing(),
+                        settings.batchInterval(),
+                        () -> List.copyOf(sessions).forEach(Gateway::disconnectForIsolation)),
                 new ViewService(context, settings.views(), world, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
                 new FlushScheduler(loop, settings.views().flushDelay()),
@@ -62,6 +66,8 @@ public final class Gateway implements Server {
         services.metrics().connections.set(sessions.size());
         if (isStopping) {
             disconnectForStop(session);
+        } else if (services.router().isIsolated()) {
+            disconnectForIsolation(session);
         } else if (sessions.size() > services.settings().maxConnections()) {
             session.disconnect(RefusalException.createUnavailable("the gateway is full: max_connections="
                     + services.settings().maxConnections()));
@@ -74,7 +80,9 @@ public final class Gateway implements Server {
         if (isStopping) {
             return State.STOPPING;
         }
-        return placement.getLiveWorkers().isEmpty() ? State.RECOVERING : State.SERVING;
+        return placement.getLiveWorkers().isEmpty() || services.router().isIsolated()
+                ? State.RECOVERING
+                : State.SERVING;
     }
 
     /** Tells every client to reconnect elsewhere, and waits a few seconds at most for their positions to be saved. */
@@ -87,10 +95,8 @@ public final class Gateway implements Server {
     }
 
     /** A client cannot detect a partition behind its gateway, which still answers pings. */
-    private void disconnectForIsolation() {
-        List.copyOf(sessions)
-                .forEach(session ->
-                        session.disconnect(RefusalException.createUnavailable("the gateway reaches no worker")));
+    private static void disconnectForIsolation(PlayerSession session) {
+        session.disconnect(RefusalException.createUnavailable("the gateway is cut off from the cluster"));
     }
 
     private void removeSession(PlayerSession session) {

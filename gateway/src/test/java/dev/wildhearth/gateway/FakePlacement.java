@@ -34,6 +34,11 @@ final class FakePlacement implements PlacementView {
     }
 
     @Override
+    public boolean isConnected() {
+        return true;
+    }
+
+    @Override
     public List<NodeId> getLiveWorkers() {
         return liveWorkers;
     }

@@ -39,7 +39,7 @@ final class LeaderEndpoint<Q, R> {
     /** The handlers get no callback, because they are discarded with the leadership term. */
     void stopServing() {
         acceptor = null;
-        clients.forEach(client -> client.handler = null);
+        clients.forEach(Client::stopServing);
     }
 
     private ConnectionHandler<Q> addClient(Connection<LeaderMessage<R>> connection) {
@@ -62,6 +62,11 @@ final class LeaderEndpoint<Q, R> {
         void startServing(Function<Connection<R>, ConnectionHandler<Q>> leaderAcceptor) {
             handler = leaderAcceptor.apply(this);
             connection.send(new LeaderMessage.TermStarted<>(replica.getTerm()));
+        }
+
+        void stopServing() {
+            handler = null;
+            connection.send(new LeaderMessage.TermEnded<>());
         }
 
         void sendHeartbeat() {

@@ -28,10 +28,12 @@ final class SessionDeadlines {
     private static final long MAX_CONFIRMATION_GAP_NANOS =
             Duration.ofMillis(150).toNanos();
 
-    /** Time for workers to find a new leader, in addition to a whole term. */
-    private static final long FAILOVER_GRACE_NANOS = Duration.ofMillis(500).toNanos();
+    /**
+     * A new leader's quorum clock stops for up to this long, plus the time per session, while most workers have not renewed.
+     * That happens when a partition or a restart has closed their connections, and all of them reconnect at once.
+     */
+    private static final long RECONNECT_GRACE_NANOS = Duration.ofMillis(500).toNanos();
 
-    /** Further time while most workers have not found the new leader, because they all reconnect to it at once. */
     private static final long RECONNECT_GRACE_NANOS_PER_SESSION =
             Duration.ofMillis(50).toNanos();
 
@@ -70,10 +72,11 @@ final class SessionDeadlines {
         lastConfirmationNanos = nowNanos;
         for (Session session : state.sessions.getSessions()) {
             startTerm(session, nowNanos);
-            getDeadline(session).quorumNanos += FAILOVER_GRACE_NANOS;
+
             inheritedSessions.add(session.getId());
         }
-        remainingReconnectGraceNanos = RECONNECT_GRACE_NANOS_PER_SESSION * inheritedSessions.size();
+        remainingReconnectGraceNanos =
+                RECONNECT_GRACE_NANOS + RECONNECT_GRACE_NANOS_PER_SESSION * inheritedSessions.size();
     }
 
     void startTerm(Session session, long nowNanos) {

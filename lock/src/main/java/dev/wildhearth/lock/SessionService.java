@@ -149,6 +149,8 @@ final class SessionService implements LockState.Observer {
                         connection.send(new SessionProtocol.Renewed(sessionId, renew.sentAtNanos()));
                     }
                 });
+            } else {
+                connection.send(new SessionProtocol.RenewalRefused());
             }
         }
     }

@@ -35,7 +35,7 @@ class SessionDeadlinesTest {
 
     @Test
     void expiresMinorityWithoutFurtherDelay() {
-        assertThat(collectExpiries(Duration.ofMillis(1900), 40)).isEmpty();
+        assertThat(collectExpiries(Duration.ofMillis(1400), 40)).isEmpty();
         assertThat(collectExpiries(Duration.ofMillis(100), 40)).hasSize(20);
     }
 

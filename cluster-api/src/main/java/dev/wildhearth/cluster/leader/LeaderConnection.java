@@ -30,6 +30,9 @@ public final class LeaderConnection<Q, R> {
         long epoch();
     }
 
+    /** A message whose sender has stopped leading. */
+    public interface Resignation {}
+
     /** Every replica sends a message at least this often, so that a client replaces a broken connection early. */
     public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
@@ -128,6 +131,8 @@ public final class LeaderConnection<Q, R> {
                     leaderLink = this;
                     onEpochStarted.run();
                 }
+            } else if (message instanceof Resignation) {
+                forgetLeadership();
             } else if (equals(leaderLink)) {
                 onLeaderMessage.accept(message);
             }
@@ -137,6 +142,10 @@ public final class LeaderConnection<Q, R> {
         public void onClose() {
             connection = null;
             hasAnswered = false;
+            forgetLeadership();
+        }
+
+        void forgetLeadership() {
             if (equals(leaderLink)) {
                 leaderLink = null;
             }

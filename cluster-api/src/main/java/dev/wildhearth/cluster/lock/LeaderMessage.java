@@ -16,6 +16,9 @@ public sealed interface LeaderMessage<R> {
     /** The sender leads in the Raft term {@code epoch}, and has no state of this connection from an earlier term. */
     record TermStarted<R>(long epoch) implements LeaderMessage<R>, LeaderConnection.Announcement {}
 
+    /** The sender no longer leads, and ignores requests. */
+    record TermEnded<R>() implements LeaderMessage<R>, LeaderConnection.Resignation {}
+
     /** A response from the leader. */
     record Payload<R>(R response) implements LeaderMessage<R> {}
 

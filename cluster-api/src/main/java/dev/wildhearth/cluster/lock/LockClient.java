@@ -46,6 +46,10 @@ public final class LockClient implements LockSession {
     private long validUntilNanos;
     private long nextRequestNanos;
     private long lastSessionId;
+
+    /** A renewal waits for the answer to the previous one, so a worker that can send but not receive loses its session. */
+    private boolean isRenewalUnanswered;
+
     private boolean isSuperseded;
     private boolean isDraining;
     private boolean isStorageReachable = true;
@@ -87,7 +91,7 @@ public final class LockClient implements LockSession {
 
     @Override
     public void renewIfDue() {
-        if (!isClosing && context.loop().getMonotonicNanos() >= nextRequestNanos) {
+        if (!isClosing && !isRenewalUnanswered && context.loop().getMonotonicNanos() >= nextRequestNanos) {
             sendSessionRequest();
             stream.ifPresent(LeaseStream::acknowledgeEvents);
         }
@@ -144,6 +148,7 @@ public final class LockClient implements LockSession {
             sessionConnection.send(new SessionProtocol.Close(processId));
         } else if (stream.isPresent()) {
             nextRequestNanos = nowNanos + termNanos / RENEWALS_PER_TERM;
+            isRenewalUnanswered = true;
             sessionConnection.send(new SessionProtocol.Renew(
                     processId, stream.get().getSessionId(), nowNanos, isDraining, isStorageReachable));
         } else if (isStorageReachable) {
@@ -155,6 +160,7 @@ public final class LockClient implements LockSession {
     private void handleNewLeader() {
         if (stream.isPresent()) {
             nextRequestNanos = 0;
+            isRenewalUnanswered = false;
         } else {
             sendSessionRequest();
         }
@@ -170,6 +176,7 @@ public final class LockClient implements LockSession {
         switch (response) {
             case SessionProtocol.Opened opened -> startSession(opened);
             case SessionProtocol.Renewed renewed -> extendSession(renewed);
+            case SessionProtocol.RenewalRefused _ -> isRenewalUnanswered = false;
             case SessionProtocol.Ended ended -> endSession(ended.sessionId());
             case SessionProtocol.Superseded superseded -> logSuperseded(superseded.successorId());
             case SessionProtocol.Closed _ -> finishClosing();
@@ -192,6 +199,7 @@ public final class LockClient implements LockSession {
 
     private void extendSession(SessionProtocol.Renewed renewed) {
         if (isCurrent(renewed.sessionId())) {
+            isRenewalUnanswered = false;
             validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
             listener.onSessionRenewed();
         }
@@ -222,6 +230,7 @@ public final class LockClient implements LockSession {
     private void discardSession() {
         stream = Optional.empty();
         validUntilNanos = 0;
+        isRenewalUnanswered = false;
     }
 
     private void finishClosing() {

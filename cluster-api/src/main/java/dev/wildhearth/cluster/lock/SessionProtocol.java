@@ -54,4 +54,8 @@ public final class SessionProtocol {
     /** The process has no session any more. */
     @Tag(5)
     public record Closed() implements Response {}
+
+    /** The session is open, but the renewal did not extend it. */
+    @Tag(6)
+    public record RenewalRefused() implements Response {}
 }

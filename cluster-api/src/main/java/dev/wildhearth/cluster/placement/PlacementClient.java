@@ -45,6 +45,11 @@ public final class PlacementClient implements PlacementView {
     }
 
     @Override
+    public boolean isConnected() {
+        return connection.findLeader().isPresent();
+    }
+
+    @Override
     public List<NodeId> getLiveWorkers() {
         return slots.getLiveWorkers();
     }

@@ -17,6 +17,9 @@ public interface PlacementView {
     /** Returns the workers that have a session and are not draining, in ascending order. */
     List<NodeId> getLiveWorkers();
 
+    /** Returns whether this view receives updates from a lock leader. */
+    boolean isConnected();
+
     /** Returns true only if {@code sessionId} has ended for good. This is committed state, never a guess. */
     boolean hasSessionEnded(SessionId sessionId);
 

@@ -28,7 +28,10 @@ final class Leader {
 
     private record Confirmation(long round, Runnable callback) {}
 
-    /** A leader steps down after this many ticks in which no quorum answered a heartbeat. */
+    /**
+     * A new leader, whose followers may still be replaying their logs, steps down after this many ticks in which no quorum
+     * answered a heartbeat. After its first commit, the limit is one election timeout.
+     */
     static final int QUORUM_TIMEOUT_TICKS = 3 * RaftContext.TICKS_PER_TIMEOUT;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
@@ -127,7 +130,10 @@ final class Leader {
     void handleTick() {
         long backlogBytes =
                 Math.max(proposals.getUncommittedBytes(), raft.store().getPendingBytes());
-        if (++unconfirmedTickCount > QUORUM_TIMEOUT_TICKS) {
+        int timeoutTicks = core.getCommitIndex() < firstIndex ? QUORUM_TIMEOUT_TICKS : RaftContext.TICKS_PER_TIMEOUT;
+        if (++unconfirmedTickCount > timeoutTicks) {
+            // Followers that still receive from this replica then start the election without a timeout of their own.
+            raft.peers().updateConnections(List.of());
             stepDown.accept("no quorum answers heartbeats");
             return;
         }

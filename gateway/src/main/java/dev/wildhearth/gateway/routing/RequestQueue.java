@@ -67,6 +67,7 @@ public final class RequestQueue {
             }
         } else if (request.finalReply == null) {
             request.finalReply = reply;
+            router.getIsolationDetector().resetSilence();
             completeRequests();
             sendRequests();
         }

@@ -40,9 +40,6 @@ public final class RequestRouter {
 
     private static final int SUSPENSION_CHECKS = 20;
 
-    /** Longer than a session term, after which workers that have failed are no longer live. */
-    private static final int ISOLATION_TIMEOUT_CHECKS = 12;
-
     private final NodeContext context;
     private final PlacementView placement;
     private final RoutingMode mode;
@@ -52,22 +49,20 @@ public final class RequestRouter {
     private final Set<RequestQueue> queues = new LinkedHashSet<>();
     private final Long2ObjectMap<PendingRequest> requestsByKey = new Long2ObjectOpenHashMap<>(4096);
     private final Metrics.Counter resendCounter;
-    private final Runnable onIsolated;
+    private final IsolationDetector isolation;
     private long lastRequestKey;
-
-    /** Consecutive checks in which requests were waiting and no live worker was reachable. */
-    private int isolatedCheckCount;
 
     private boolean hasSuspendedWorker;
 
-    /** {@code onIsolated} runs every few seconds while requests wait and no live worker is reachable. */
+    /** {@code onIsolated} runs when {@link #isIsolated} becomes true. */
     public RequestRouter(
             NodeContext context,
             PlacementView placement,
             RoutingMode mode,
             Duration batchInterval,
             Runnable onIsolated) {
-        this.onIsolated = onIsolated;
+        isolation =
+                new IsolationDetector(placement, workerId -> getLink(workerId).sendPing(), onIsolated);
         this.mode = mode;
         this.context = context;
         this.placement = placement;
@@ -82,6 +77,15 @@ public final class RequestRouter {
         var queue = new RequestQueue(this);
         queues.add(queue);
         return queue;
+    }
+
+    /** Returns whether this gateway is cut off from the cluster. */
+    public boolean isIsolated() {
+        return isolation.isIsolated();
+    }
+
+    IsolationDetector getIsolationDetector() {
+        return isolation;
     }
 
     NodeContext getContext() {
@@ -180,20 +184,8 @@ public final class RequestRouter {
         queues.forEach(RequestQueue::onPlacementChanged);
     }
 
-    private void checkIsolation() {
-        if (requestsByKey.isEmpty()
-                || placement.getLiveWorkers().isEmpty()
-                || links.values().stream().anyMatch(WorkerLink::isReachable)) {
-            isolatedCheckCount = 0;
-        } else if (++isolatedCheckCount >= ISOLATION_TIMEOUT_CHECKS) {
-            LOG.warn("no worker is reachable: workers={}", placement.getLiveWorkers());
-            isolatedCheckCount = 0;
-            onIsolated.run();
-        }
-    }
-
     private void checkProgress() {
-        checkIsolation();
+        isolation.checkSilence(!requestsByKey.isEmpty());
         queues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);
         long failingCount = links.values().stream()

@@ -28,7 +28,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private List<PlayerRequest> batch = new ArrayList<>();
     private @Nullable Connection<EditProtocol.Requests> connection;
     private boolean isLive = true;
-    private boolean isReachable = true;
+
     private boolean isReconnectDelayed;
     private int unansweredCount;
     private boolean hasSentSinceCheck;
@@ -46,9 +46,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         return isLive;
     }
 
-    /** Returns false from the loss of a connection until the next reply. */
-    boolean isReachable() {
-        return isReachable;
+    /** A worker answers an empty batch at once. */
+    void sendPing() {
+        ensureConnected().send(new EditProtocol.Requests(List.of()));
     }
 
     void send(PlayerRequest request) {
@@ -78,7 +78,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
         boolean awaitsFirstAnswer = suspendedCheckCount > 0 && !hasAnswered;
         if (awaitsFirstAnswer || (stalledCheckCount >= PING_DELAY_CHECKS && connection != null)) {
-            ensureConnected().send(new EditProtocol.Requests(List.of()));
+            sendPing();
         }
         suspendedCheckCount = Math.max(awaitsFirstAnswer ? 1 : 0, suspendedCheckCount - 1);
         hasSentSinceCheck = false;
@@ -91,7 +91,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             connection.close();
             connection = null;
         }
-        isReachable = false;
+
         batch.clear();
         hasAnswered = false;
         unansweredCount = 0;
@@ -106,7 +106,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     @Override
     public void onMessage(EditProtocol.Replies message) {
         hasAnswered = true;
-        isReachable = true;
+        router.getIsolationDetector().recordWorkerMessage(workerId);
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
