@@ -62,7 +62,7 @@ public record ClusterSpec(
                 hosts.add(new HostConfig("local-" + index, "127.0.0.1", "", "", "zone-" + index, nodes)));
         int portCount = Collections.max(countsByRole.values()) * NodeConfig.PORTS_PER_INDEX;
         ClusterConfig config =
-                ClusterConfig.create(file, basePort == 0 ? PortRanges.findUnusedRange(portCount) : basePort, hosts);
+                ClusterConfig.create(file, basePort == 0 ? PortRanges.reserveRange(portCount) : basePort, hosts);
         for (var section : new TreeMap<>(sections).entrySet()) {
             config = config.withSection(section.getKey(), section.getValue());
         }

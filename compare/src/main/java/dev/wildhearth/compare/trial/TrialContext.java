@@ -48,6 +48,6 @@ public record TrialContext(
     }
 
     public int selectBasePort(int portCount) {
-        return settings.basePort() == 0 ? PortRanges.findUnusedRange(portCount) : settings.basePort();
+        return settings.basePort() == 0 ? PortRanges.reserveRange(portCount) : settings.basePort();
     }
 }
