@@ -8,6 +8,7 @@ import java.util.List;
 /** The services and timers that exist while a replica leads. Starting them does no work per lease. */
 final class LeadershipTerm {
     private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofMillis(50);
+    private static final Duration DEFERRED_SEND_INTERVAL = Duration.ofMillis(100);
 
     final PlacementService placement;
     final SessionService sessions;
@@ -27,6 +28,7 @@ final class LeadershipTerm {
         EventLoop loop = context.node().loop();
         timers = List.of(
                 loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::removeExpiredState),
+                loop.scheduleRepeating(DEFERRED_SEND_INTERVAL, leases::sendDeferredProgress),
                 loop.scheduleRepeating(PlacementPlanner.PLAN_INTERVAL, placement::planPlacement));
     }
 

@@ -38,7 +38,7 @@ final class LeaseJournal implements LockState.EventRecorder {
         loop = context.loop();
         files = new JournalFiles(context.disk(), maxBytes);
         writeQueue = new JournalWriteQueue(files, context.metrics());
-        executor = maxBytes == 0 ? null : loop.createBlockingExecutor("lease-journal", 1);
+        executor = maxBytes == 0 ? null : loop.createBackgroundExecutor("lease-journal");
         writePacer = new Pacer(loop, WRITE_INTERVAL, () -> flushEntries(() -> {}));
     }
 

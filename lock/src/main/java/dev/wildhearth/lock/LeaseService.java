@@ -10,6 +10,8 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Pacer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -36,6 +38,7 @@ final class LeaseService implements LockState.Observer {
     private static final int MAX_UNSAMPLED_REQUESTS = 512;
 
     private static final int SAMPLE_STRIDE = 61;
+    private static final int MAX_UNACKNOWLEDGED_BATCHES = LeaseProtocol.MAX_UNAPPLIED_BATCHES / 4;
 
     private final ReplicaContext context;
     private final PlacementService placement;
@@ -59,20 +62,30 @@ final class LeaseService implements LockState.Observer {
         return new Client(connection);
     }
 
+    /** Sends the messages that no edit waits for, unless a grant has carried them since. Each costs a worker a wake-up. */
+    void sendDeferredProgress() {
+        for (Session session : context.state().sessions.getSessions()) {
+            for (Client client : getClients(session.getId())) {
+                client.revokedTokens.clear();
+                client.sendProgress();
+            }
+        }
+    }
+
     void discardQueuedBatches() {
         readyClients.clear();
     }
 
     @Override
     public void onOutboxExtended(Session session) {
-        getClients(session.getId()).forEach(Client::sendProgress);
+        getClients(session.getId()).forEach(Client::sendUrgentProgress);
     }
 
     @Override
     public void onCommandApplied(LockCommand command) {
         if (command instanceof LockCommand.ApplyRequests requests) {
             uncommittedRequestCount -= requests.batch().tokens().length;
-            getClients(requests.sessionId()).forEach(Client::sendProgress);
+            getClients(requests.sessionId()).forEach(Client::sendUrgentProgress);
             if (!readyClients.isEmpty()) {
                 proposalPacer.requestRun();
             }
@@ -145,6 +158,9 @@ final class LeaseService implements LockState.Observer {
     private final class Client implements ConnectionHandler<LeaseProtocol.Request> {
         private final Connection<LeaseProtocol.Response> connection;
         private final Deque<RequestBatch> queuedBatches = new ArrayDeque<>();
+        /** The tokens of recent early revocations, whose committed events tell the holder nothing new. */
+        private final LongSet revokedTokens = new LongOpenHashSet();
+
         private @Nullable Session session;
         private long sentEventBatch;
         private long receivedRequestBatch;
@@ -222,6 +238,25 @@ final class LeaseService implements LockState.Observer {
             proposeBatches();
         }
 
+        private void sendUrgentProgress() {
+            if (session != null && isProgressUrgent(session)) {
+                sendProgress();
+            }
+        }
+
+        private boolean isProgressUrgent(Session current) {
+            for (EventBatch events = current.outbox.findBatchAfter(sentEventBatch);
+                    events != null;
+                    events = current.outbox.findBatchAfter(events.number())) {
+                for (long token : events.tokens()) {
+                    if (!revokedTokens.contains(token)) {
+                        return true;
+                    }
+                }
+            }
+            return current.appliedRequestBatch - acknowledgedRequestBatch >= MAX_UNACKNOWLEDGED_BATCHES;
+        }
+
         /** Sends the unsent events, and after the last of them the number of the last applied request batch. */
         private void sendProgress() {
             if (session == null) {
@@ -242,9 +277,11 @@ final class LeaseService implements LockState.Observer {
             }
         }
 
-        /** Sends nothing while events are unsent, because the revocation must not precede its grant. */
+        /** Sends nothing while events remain unsent, because the revocation must not precede its grant. */
         private void sendEarlyRevocations(Session holder, LeaseProtocol.EarlyRevocations revocations) {
+            sendProgress();
             if (holder.outbox.findBatchAfter(sentEventBatch) == null) {
+                revokedTokens.addAll(LongArrayList.wrap(revocations.tokens()));
                 connection.send(revocations);
             }
         }
