@@ -26,7 +26,7 @@ final class Scrubber {
 
     Scrubber(StoreContext context) {
         this.context = context;
-        executor = context.getLoop().createBlockingExecutor("store-scrub", 1);
+        executor = context.getLoop().createBackgroundExecutor("store-scrub");
     }
 
     void startPass() {

@@ -66,7 +66,7 @@ final class SnapshotRegistry implements PartitionTable.Listener {
     SnapshotRegistry(StoreContext context, Checkpointer checkpointer) {
         this.context = context;
         this.checkpointer = checkpointer;
-        executor = context.getLoop().createBlockingExecutor("store-scan", 1);
+        executor = context.getLoop().createBackgroundExecutor("store-scan");
         context.getLoop().scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::releaseExpiredEntries);
         context.partitions().addListener(this);
     }

@@ -55,7 +55,7 @@ final class Storage {
         this.world = world;
         this.rows = rows;
         loop = context.loop();
-        writeExecutor = loop.createBlockingExecutor("store-write", 1);
+        writeExecutor = loop.createBackgroundExecutor("store-write");
         writeFailures = context.metrics().getCounter("store_write_failures_total", "Failed attempts to write to disk");
         submitCommand(store -> StoreIdentity.writeIdentity(store, world), () -> {});
     }

@@ -1,16 +1,17 @@
 package dev.wildhearth.launcher;
 
-import java.util.ArrayList;
 import dev.wildhearth.runtime.config.ConfigurationException;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
 import dev.wildhearth.runtime.config.NodeConfig;
+import java.io.IOException;
 import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.SocketException;
 import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
 /**
  * Selects loopback ports for a local cluster. Its nodes bind them seconds later, and again after each restart, so a range
  * stays reserved until the selecting process exits. The choice is random, so that stopped clusters rarely collide.

@@ -1,8 +1,9 @@
 package dev.wildhearth.launcher;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 class PortRangesTest {
     @Test

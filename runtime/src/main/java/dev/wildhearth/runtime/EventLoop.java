@@ -29,4 +29,9 @@ public interface EventLoop {
 
     /** Creates an executor for blocking work. With {@code threadCount == 1}, tasks run and complete in order. */
     BlockingExecutor createBlockingExecutor(String name, int threadCount);
+
+    /** Creates a one-thread executor for work that no request waits for. Event loops preempt it. */
+    default BlockingExecutor createBackgroundExecutor(String name) {
+        return createBlockingExecutor(name, 1);
+    }
 }

@@ -62,7 +62,7 @@ public final class ReplicaStore {
         this.log = log;
         this.termVote = termVote;
         logExecutor = loop.createBlockingExecutor("raft-log", 1);
-        snapshotExecutor = loop.createBlockingExecutor("raft-snapshot", 1);
+        snapshotExecutor = loop.createBackgroundExecutor("raft-snapshot");
         Metrics metrics = context.metrics();
         syncDuration = metrics.getHistogram("raft_fsync_seconds", "Time to write and sync one batch of log records");
         writtenBytes = metrics.getCounter("raft_log_written_bytes_total", "Bytes written to the write-ahead log");

@@ -101,5 +101,10 @@ public final class FaultInjector {
         public BlockingExecutor createBlockingExecutor(String name, int threadCount) {
             return delegate.createBlockingExecutor(name, threadCount);
         }
+
+        @Override
+        public BlockingExecutor createBackgroundExecutor(String name) {
+            return delegate.createBackgroundExecutor(name);
+        }
     }
 }

@@ -96,7 +96,17 @@ public final class NettyEventLoop implements EventLoop, Closeable {
 
     @Override
     public BlockingExecutor createBlockingExecutor(String name, int threadCount) {
-        ExecutorService threadPool = Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true));
+        return createExecutor(name, threadCount, Thread.NORM_PRIORITY);
+    }
+
+    @Override
+    public BlockingExecutor createBackgroundExecutor(String name) {
+        return createExecutor(name, 1, Thread.MIN_PRIORITY);
+    }
+
+    private BlockingExecutor createExecutor(String name, int threadCount, int priority) {
+        ExecutorService threadPool =
+                Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true, priority));
         threadPools.add(threadPool);
         return new BlockingExecutor() {
             @Override
