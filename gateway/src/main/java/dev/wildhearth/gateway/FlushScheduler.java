@@ -1,74 +1,73 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.Pacer;
-import java.time.Duration;
 import java.util.ArrayDeque;
+import java.time.Duration;
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.EventLoop;
 
 /**
- * Decides when each connection writes to its socket. A reply is flushed at once, and takes all waiting changes with it.
- * Otherwise a connection is flushed one flush delay after its first unsent change. Due connections are flushed in small
- * groups, which staggers a crowd and lets replies pass between the groups.
+ * Decides when each connection writes to its socket. It works in rounds, which are paced so that the I/O threads wake
+ * up once for many frames. A reply leaves in the next round, and takes all waiting changes with it. Otherwise a
+ * connection is flushed one flush delay after its first unsent change.
+ *
+ * <p>A round flushes a bounded number of those, and none while their I/O thread is behind. Overload therefore delays
+ * changes, which makes frames fewer and larger, and does not delay replies.
  */
 final class FlushScheduler {
-    private static final Duration GROUP_INTERVAL = Duration.ofMillis(2);
-    private static final int MIN_GROUP_SIZE = 64;
+    private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
+    private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 384;
 
-    /** A group holds at most one in this many of the waiting connections, so its size follows the load. */
-    private static final int GROUP_DIVISOR = 8;
-
-    /** {@code sender} is still waiting for this entry only if its {@code flushDueNanos} equals {@code dueNanos}. */
-    private record DelayedFlush(FrameSender sender, long dueNanos) {}
+    /** {@code sender} is still waiting for this entry only if its {@code delayStartNanos} equals {@code startNanos}. */
+    private record DelayedFlush(FrameSender sender, long startNanos) {}
 
     private final EventLoop loop;
     private final long delayNanos;
+    private final Pacer roundPacer;
     private final ArrayDeque<FrameSender> immediateSenders = new ArrayDeque<>();
-    private final Pacer immediatePacer;
 
-    /** In order of due time. A timer is set exactly while this is not empty. */
+    /** Oldest first. A round or the timer is scheduled while this is not empty. */
     private final ArrayDeque<DelayedFlush> delayedFlushes = new ArrayDeque<>();
+
+    private boolean isTimerScheduled;
 
     FlushScheduler(EventLoop loop, Duration flushDelay) {
         this.loop = loop;
         delayNanos = flushDelay.toNanos();
-        immediatePacer = new Pacer(loop, Duration.ZERO, this::flushImmediateSenders);
+        roundPacer = new Pacer(loop, ROUND_INTERVAL, this::runRound);
     }
 
     void requestImmediateFlush(FrameSender sender) {
         if (!sender.isImmediateFlushRequested) {
             sender.isImmediateFlushRequested = true;
             immediateSenders.addLast(sender);
-            immediatePacer.requestRun();
+            roundPacer.requestRun();
         }
     }
 
     void requestDelayedFlush(FrameSender sender) {
-        if (sender.flushDueNanos == 0) {
+        if (sender.delayStartNanos == 0) {
             if (delayedFlushes.isEmpty()) {
-                loop.schedule(Duration.ofNanos(delayNanos), this::flushNextGroup);
+                scheduleRound(delayNanos);
             }
-            sender.flushDueNanos = loop.getMonotonicNanos() + delayNanos;
-            delayedFlushes.addLast(new DelayedFlush(sender, sender.flushDueNanos));
+            sender.delayStartNanos = loop.getMonotonicNanos();
+            delayedFlushes.addLast(new DelayedFlush(sender, sender.delayStartNanos));
         }
     }
 
-    private void flushImmediateSenders() {
+    private void runRound() {
         while (!immediateSenders.isEmpty()) {
             FrameSender sender = immediateSenders.removeFirst();
             sender.isImmediateFlushRequested = false;
             flushSender(sender);
         }
-    }
-
-    private void flushNextGroup() {
         long nowNanos = loop.getMonotonicNanos();
-        int remainingCount = Math.max(MIN_GROUP_SIZE, delayedFlushes.size() / GROUP_DIVISOR);
+        int remainingCount = MAX_DELAYED_FLUSHES_PER_ROUND;
         while (!delayedFlushes.isEmpty()) {
             DelayedFlush next = delayedFlushes.getFirst();
-            if (next.sender().flushDueNanos == next.dueNanos()) {
-                if (next.dueNanos() > nowNanos || remainingCount-- == 0) {
-                    long waitNanos = Math.max(GROUP_INTERVAL.toNanos(), next.dueNanos() - nowNanos);
-                    loop.schedule(Duration.ofNanos(waitNanos), this::flushNextGroup);
+            if (next.sender().delayStartNanos == next.startNanos()) {
+                long waitNanos = next.startNanos() + delayNanos - nowNanos;
+                if (waitNanos > 0 || remainingCount-- == 0 || next.sender().isWriterSaturated()) {
+                    scheduleRound(waitNanos);
                     return;
                 }
                 flushSender(next.sender());
@@ -77,8 +76,20 @@ final class FlushScheduler {
         }
     }
 
+    private void scheduleRound(long waitNanos) {
+        if (waitNanos <= ROUND_INTERVAL.toNanos()) {
+            roundPacer.requestRun();
+        } else if (!isTimerScheduled) {
+            isTimerScheduled = true;
+            loop.schedule(Duration.ofNanos(waitNanos), () -> {
+                isTimerScheduled = false;
+                roundPacer.requestRun();
+            });
+        }
+    }
+
     private static void flushSender(FrameSender sender) {
-        sender.flushDueNanos = 0;
+        sender.delayStartNanos = 0;
         sender.flush();
     }
 }

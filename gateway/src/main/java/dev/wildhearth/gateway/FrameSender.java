@@ -13,8 +13,8 @@ final class FrameSender {
     /** Nearby players are omitted while more than this is queued. */
     private static final int MAX_QUEUED_BYTES_FOR_PRESENCE = 16 << 10;
 
-    /** When the delayed flush is due, or 0. Owned by {@link FlushScheduler}, like the next field. */
-    long flushDueNanos;
+    /** When the delayed flush was requested, or 0. Owned by {@link FlushScheduler}, like the next field. */
+    long delayStartNanos;
 
     boolean isImmediateFlushRequested;
 
@@ -63,7 +63,9 @@ final class FrameSender {
         services.flushScheduler().requestDelayedFlush(this);
     }
 
-    void flush() {
+    boolean isWriterSaturated() { return connection.isWriterSaturated(); }
+
+ void flush() {
         if (isClosed) {
             return;
         }
@@ -110,14 +112,13 @@ final class FrameSender {
     private void sendFrame(FrameBuilder frame) {
         if (frame.getPosition() > cursorPosition) {
             cursorPosition = frame.getPosition();
-            frame.append(ServerFrame.newBuilder()
-                    .setCursor(ViewCursor.encodePosition(cursorPosition, services.world()))
-                    .build());
+            byte[] cursor = ViewCursor.encodePosition(cursorPosition, services.world());
+frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, cursor.length);
         }
         if (frame.getSizeBytes() > 0) {
             services.metrics().egressBytes.add(frame.getSizeBytes());
             services.metrics().egressFrames.increment();
-            connection.send(frame.takeParts());
+            connection.send(frame.getBuffer(), frame.getSizeBytes()); frame.clear();
         }
     }
 }

@@ -7,8 +7,13 @@ public interface PlayerConnection {
     /** Limit on one frame from a client. */
     int MAX_CLIENT_FRAME_BYTES = 128 << 10;
 
-    /** Queues one frame, which is the concatenation of {@code parts}. The caller does not modify them afterwards. */
-    void send(List<byte[]> parts);
+    /** Queues a copy of the first {@code length} bytes of {@code frame}, as one frame. */
+    void send(byte[] frame, int length);
+
+    /** Returns whether the thread that writes this connection and others is behind, so that more frames delay replies. */
+    default boolean isWriterSaturated() {
+        return false;
+    }
 
     /** Returns how many bytes of the sent frames the network has not accepted yet. */
     long getQueuedBytes();

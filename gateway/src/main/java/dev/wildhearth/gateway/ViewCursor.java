@@ -13,12 +13,12 @@ final class ViewCursor {
 
     private ViewCursor() {}
 
-    static ByteString encodePosition(long position, WorldSettings world) {
-        return ByteString.copyFrom(ByteBuffer.allocate(SIZE_BYTES)
+    static byte[] encodePosition(long position, WorldSettings world) {
+        return ByteBuffer.allocate(SIZE_BYTES)
                 .put(FORMAT_VERSION)
                 .putLong(world.instanceId())
                 .putLong(position)
-                .array());
+                .array();
     }
 
     /** Returns the position of {@code cursor}, unless it is empty. */

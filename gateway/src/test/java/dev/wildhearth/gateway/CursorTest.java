@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import com.google.protobuf.ByteString;
 import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
 import static dev.wildhearth.gateway.GatewayFixture.offsetSpawn;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +44,7 @@ class CursorTest {
     @Test
     void refusesForgedCursorWithoutAffectingOthers() {
         TestClient forger = fixture.createClient("1");
-        forger.hello.setCursor(ViewCursor.encodePosition(Long.MAX_VALUE, GatewayFixture.WORLD));
+        forger.hello.setCursor(ByteString.copyFrom(ViewCursor.encodePosition(Long.MAX_VALUE, GatewayFixture.WORLD)));
         forger.startLogin(0);
 
         assertThat(fixture.logIn("2").chunks).hasSize(TestClient.VIEW_CHUNK_COUNT);
@@ -53,7 +54,7 @@ class CursorTest {
     @Test
     void reportsRestoreAlthoughTokenIsRevoked() {
         TestClient client = fixture.createClient("revoked");
-        client.hello.setCursor(ViewCursor.encodePosition(1, WorldSettings.DEFAULTS));
+        client.hello.setCursor(ByteString.copyFrom(ViewCursor.encodePosition(1, WorldSettings.DEFAULTS)));
 
         assertThat(client.startLogin(0).waitForDisconnect()).isEqualTo(Disconnect.Code.WORLD_RESTORED);
     }

@@ -66,13 +66,11 @@ final class TestClient {
         isClosed = false;
         handler = fixture.gateways.get(gatewayIndex).acceptPlayer(new PlayerConnection() {
             @Override
-            public void send(List<byte[]> parts) {
+            public void send(byte[] frame, int length) {
                 assertThat(isClosed).as("isClosed").isFalse();
-                var writer = new ByteWriter();
-                parts.forEach(part -> writer.writeRaw(part, 0, part.length));
-                queuedBytes = isReading ? 0 : queuedBytes + writer.size();
+                queuedBytes = isReading ? 0 : queuedBytes + length;
                 try {
-                    applyFrame(ServerFrame.parseFrom(writer.toByteArray()));
+                    applyFrame(ServerFrame.parseFrom(Arrays.copyOf(frame, length)));
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }

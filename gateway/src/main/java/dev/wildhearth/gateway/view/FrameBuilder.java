@@ -12,8 +12,6 @@ import java.util.List;
  */
 public final class FrameBuilder {
     private final ByteWriter writer = new ByteWriter(4096);
-    private final List<byte[]> parts = new ArrayList<>();
-    private int partBytes;
     private long position;
 
     public void append(ServerFrame fields) {
@@ -32,17 +30,24 @@ public final class FrameBuilder {
     }
 
     public int getSizeBytes() {
-        return partBytes + writer.size();
+        return writer.size();
     }
 
-    /** Returns the pieces of the frame, and starts a new one. */
-    public List<byte[]> takeParts() {
-        finishPart();
-        List<byte[]> frameParts = List.copyOf(parts);
-        parts.clear();
-        partBytes = 0;
+    /** Returns an array that starts with the frame, and is valid until the next change. */
+    public byte[] getBuffer() {
+        return writer.getBuffer();
+    }
+
+    /** Starts a new frame. */
+    public void clear() {
+        writer.clear();
         position = 0;
-        return frameParts;
+    }
+
+    /** Appends a length-delimited field whose content is the first {@code length} bytes of {@code content}. */
+    public void appendField(int fieldNumber, byte[] content, int length) {
+        writeFieldPrefix(writer, fieldNumber, length);
+        writer.writeRaw(content, 0, length);
     }
 
     /** Appends a message field that consists of {@code header} and a range of {@code body}. */
@@ -52,24 +57,14 @@ public final class FrameBuilder {
         writer.writeRaw(body, offset, length);
     }
 
-    /** Appends {@code part} without copying it, so it must never change. */
+    /** Appends encoded fields. */
     void appendPart(byte[] part) {
-        finishPart();
-        parts.add(part);
-        partBytes += part.length;
+        writer.writeRaw(part, 0, part.length);
     }
 
     /** Writes the tag and length of a length-delimited field. */
     static void writeFieldPrefix(ByteWriter target, int fieldNumber, int length) {
         target.writeInt((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
         target.writeInt(length);
-    }
-
-    private void finishPart() {
-        if (writer.size() > 0) {
-            parts.add(writer.toByteArray());
-            partBytes += writer.size();
-            writer.clear();
-        }
     }
 }

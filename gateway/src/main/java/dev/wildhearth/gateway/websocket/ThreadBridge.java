@@ -1,72 +1,109 @@
 package dev.wildhearth.gateway.websocket;
 
-import dev.wildhearth.runtime.EventLoop;
-import java.time.Duration;
+import java.util.Deque;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.ArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.Queue;
+import dev.wildhearth.runtime.EventLoop;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.locks.LockSupport;
 
-/** Passes tasks between one I/O thread and the gateway's event loop, in order and in batches. */
+/** Passes input and output between one I/O thread and the gateway's event loop, in order and in batches. */
 final class ThreadBridge {
-    private final Executor ioThread;
-    private final EventLoop logicLoop;
-    private final long readIntervalNanos;
+    /** This many socket writes take a few milliseconds, which a reply that follows them has to wait. */
+    private static final int SATURATION_WRITE_COUNT = 256;
 
-    /** Confined to the I/O thread, like {@code lastResumeNanos}. */
+    
+
+    private final io.netty.channel.EventLoop ioThread;
+    private final EventLoop logicLoop;
+    
+    /** The writes in the batches that the I/O thread has received and not finished. */
+    private final AtomicInteger queuedWriteCount = new AtomicInteger();
+
+    /** Confined to the I/O thread, like {@code logicTasks}. */
+    private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(2 * OutputBatch.TARGET_BYTES);
+
     private List<Runnable> logicTasks = new ArrayList<>();
 
-    private long lastResumeNanos = System.nanoTime();
-
     /** Confined to the event loop. */
-    private List<Runnable> ioTasks = new ArrayList<>();
+    private @Nullable OutputBatch openBatch;
 
-    ThreadBridge(Executor ioThread, EventLoop logicLoop, Duration readInterval) {
+    ThreadBridge(io.netty.channel.EventLoop ioThread, EventLoop logicLoop) {
         this.ioThread = ioThread;
         this.logicLoop = logicLoop;
-        this.readIntervalNanos = readInterval.toNanos();
+    }
+
+    /** Moves {@code channel}, which no thread has registered, to the I/O thread. */
+    ChannelFuture registerChannel(Channel channel) {
+        return ioThread.register(channel);
     }
 
     /** Called on the I/O thread. */
     void submitToLogicLoop(Runnable task) {
+        if (!ioThread.inEventLoop()) {
+            throw new IllegalStateException("input must arrive on the I/O thread: thread=" + Thread.currentThread());
+        }
         if (logicTasks.isEmpty()) {
             ioThread.execute(this::transferLogicTasks);
         }
         logicTasks.add(task);
     }
 
-    /** Called on the event loop. */
+    boolean isSaturated() {
+        return queuedWriteCount.get() >= SATURATION_WRITE_COUNT;
+    }
+
+    /** Queues a binary message, and returns its encoded size in bytes. Called on the event loop. */
+    int submitMessage(WebSocketConnection connection, byte[] payload, int length) {
+if (openBatch != null && openBatch.isFull()) { transferBatch(); }
+if (openBatch == null) { openBatch = new OutputBatch(); logicLoop.execute(this::transferBatch); }
+return openBatch.appendMessage(connection, payload, length);
+}
+
+    /** Runs {@code task} after the messages that are already queued. Called on the event loop. */
     void submitToIoThread(Runnable task) {
-        if (ioTasks.isEmpty()) {
-            logicLoop.execute(this::transferIoTasks);
+        transferBatch();
+        executeOnIoThread(task);
+    }
+
+    private void transferBatch() {
+        OutputBatch batch = openBatch;
+        if (batch != null) {
+            openBatch = null;
+            queuedWriteCount.addAndGet(batch.getWriteCount());
+            executeOnIoThread(() -> writeBatch(batch));
         }
-        ioTasks.add(task);
+    }
+
+    private void writeBatch(OutputBatch batch) {
+        // The input that this wake-up has read does not wait for the writes.
+        transferLogicTasks();
+        int writeCount = batch.getWriteCount();
+        batch.writeToSockets(ciphertext);
+        queuedWriteCount.addAndGet(-writeCount);
     }
 
     private void transferLogicTasks() {
-        List<Runnable> tasks = logicTasks;
-        logicTasks = new ArrayList<>();
-        logicLoop.execute(() -> tasks.forEach(Runnable::run));
-        waitForReadInterval();
-    }
-
-    private void transferIoTasks() {
-        List<Runnable> tasks = ioTasks;
-        ioTasks = new ArrayList<>();
-        try {
-            ioThread.execute(() -> tasks.forEach(Runnable::run));
-        } catch (RejectedExecutionException _) {
-            // The server has been closed, and with it the sockets that the tasks are for.
+        if (!logicTasks.isEmpty()) {
+            List<Runnable> tasks = logicTasks;
+            logicTasks = new ArrayList<>();
+            logicLoop.execute(() -> tasks.forEach(Runnable::run));
         }
     }
 
-    /**
-     * Sleeps for the rest of the interval, so that the thread wakes once for many frames instead of once for each. A
-     * thread that is idle or saturated has already used up the interval, and does not sleep.
-     */
-    private void waitForReadInterval() {
-        LockSupport.parkNanos(lastResumeNanos + readIntervalNanos - System.nanoTime());
-        lastResumeNanos = System.nanoTime();
+    private void executeOnIoThread(Runnable task) {
+        try {
+            ioThread.execute(task);
+        } catch (RejectedExecutionException _) {
+            // The server has been closed, and with it the sockets that the task is for.
+        }
     }
 }

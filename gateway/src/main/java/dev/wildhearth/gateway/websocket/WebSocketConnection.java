@@ -1,5 +1,8 @@
 package dev.wildhearth.gateway.websocket;
 
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.PlayerConnection;
@@ -22,7 +25,10 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Joins a WebSocket channel, whose events run on an I/O thread, to its handler on the gateway's event loop. */
+/**
+ * Joins a WebSocket channel to its handler on the gateway's event loop. The channel's events run on a handshake thread
+ * at first, and then on the I/O thread of its {@link ThreadBridge}.
+ */
 @SuppressWarnings(
         "FutureReturnValueIgnored") // Every failure of the channel reaches exceptionCaught or channelInactive.
 final class WebSocketConnection extends SimpleChannelInboundHandler<Object> implements PlayerConnection {
@@ -35,42 +41,49 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     private final WebSocketGuard guard;
     private final ThreadBridge bridge;
     private final Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor;
-    private final AtomicLong queuedBytes = new AtomicLong();
+    private final TlsWriter writer;
 
-    /** The frames that the I/O thread has not written yet. The last of them flushes, so they share a system call. */
-    private final AtomicInteger unwrittenFrameCount = new AtomicInteger();
-
-    /** Confined to the event loop. */
+    /** Confined to the event loop, like {@code submittedBytes}. */
     private @Nullable ConnectionHandler<byte[]> handler;
 
-    /** Confined to the I/O thread, like {@code windowBytes}. */
-    private boolean isAccepted;
+    private long submittedBytes;
+
+    /** How many of the {@code submittedBytes} have reached the writer. Only the I/O thread writes it. */
+    private volatile long writtenBytes;
+
+    /**
+     * The frames that arrived before the move to the I/O thread, or null once the gateway has the connection. Confined
+     * to the channel's thread, like {@code windowBytes}.
+     */
+    private @Nullable List<byte[]> earlyFrames = new ArrayList<>();
 
     private int windowBytes;
+    private volatile boolean isHandshakeComplete;
 
     WebSocketConnection(
             Channel channel,
-            WebSocketGuard guard,
-            ThreadBridge bridge,
+            TlsWriter writer, WebSocketGuard guard, ThreadBridge bridge,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor) {
         super(Object.class);
         this.channel = channel;
-        this.guard = guard;
+        this.writer = writer; this.guard = guard;
         this.bridge = bridge;
         this.acceptor = acceptor;
     }
 
     @Override
-    public void send(List<byte[]> parts) {
-        int sizeBytes = computeSizeBytes(parts);
-        queuedBytes.addAndGet(sizeBytes + (long) FRAME_OVERHEAD_BYTES);
-        unwrittenFrameCount.incrementAndGet();
-        bridge.submitToIoThread(() -> writeFrame(parts, sizeBytes));
+    public void send(byte[] frame, int length) {
+        submittedBytes += bridge.submitMessage(this, frame, length);
     }
 
     @Override
     public long getQueuedBytes() {
-        return queuedBytes.get();
+        return submittedBytes - writtenBytes + writer.getBacklogBytes();
+    }
+
+    @Override
+    public boolean isWriterSaturated() {
+        return bridge.isSaturated();
     }
 
     @Override
@@ -79,23 +92,37 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     }
 
     /** Closes a connection that has not completed its TLS and WebSocket handshakes. */
-    void closeUnlessAccepted() {
-        if (!isAccepted) {
+    void closeUnlessUpgraded() {
+        if (!isHandshakeComplete) {
             channel.close();
         }
+    }
+
+    /** Writes encoded WebSocket messages. Called on the I/O thread. */
+    void writeOutput(ByteBuffer plaintext, ByteBuffer ciphertext) {
+        long totalBytes = writtenBytes + plaintext.remaining();
+        try {
+            if (!guard.isClosing()) {
+                writer.writePlaintext(plaintext, ciphertext);
+            }
+        } catch (IOException e) {
+            channel.pipeline().fireExceptionCaught(e);
+        }
+        writtenBytes = totalBytes;
     }
 
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event instanceof HandshakeComplete) {
-            ensureAccepted();
+            isHandshakeComplete = true;
+            channel.config().setAutoRead(false);
+            channel.deregister().addListener(_ -> bridge.registerChannel(channel).addListener(_ -> startSession()));
         }
     }
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, Object message) {
         if (message instanceof BinaryWebSocketFrame frame) {
-            ensureAccepted();
             deliverFrame(ByteBufUtil.getBytes(frame.content()));
         } else if (message instanceof HttpRequest) {
             channel.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.NOT_FOUND))
@@ -105,7 +132,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-        if (isAccepted) {
+        if (earlyFrames == null) {
             bridge.submitToLogicLoop(() -> requireNonNull(handler).onClose());
         }
     }
@@ -115,14 +142,22 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
         guard.exceptionCaught(context, cause);
     }
 
-    private void ensureAccepted() {
-        if (!isAccepted) {
-            isAccepted = true;
+    private void startSession() {
+        if (channel.isActive()) {
+            List<byte[]> frames = requireNonNull(earlyFrames);
+            earlyFrames = null;
             bridge.submitToLogicLoop(() -> handler = acceptor.apply(this));
+            channel.config().setAutoRead(true);
+            frames.forEach(this::deliverFrame);
         }
     }
 
     private void deliverFrame(byte[] frame) {
+        if (earlyFrames != null) {
+            earlyFrames.add(frame);
+            channel.config().setAutoRead(false);
+            return;
+        }
         bridge.submitToLogicLoop(() -> requireNonNull(handler).onMessage(frame));
         windowBytes += frame.length + FRAME_OVERHEAD_BYTES;
         if (windowBytes >= READ_WINDOW_BYTES) {
@@ -131,26 +166,5 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
             bridge.submitToLogicLoop(
                     () -> bridge.submitToIoThread(() -> channel.config().setAutoRead(true)));
         }
-    }
-
-    private void writeFrame(List<byte[]> parts, int sizeBytes) {
-        if (guard.isClosing() || !channel.isActive()) {
-            return;
-        }
-        ByteBuf content = channel.alloc().directBuffer(sizeBytes);
-        parts.forEach(content::writeBytes);
-        channel.write(new BinaryWebSocketFrame(content))
-                .addListener(_ -> queuedBytes.addAndGet(-(sizeBytes + (long) FRAME_OVERHEAD_BYTES)));
-        if (unwrittenFrameCount.decrementAndGet() == 0) {
-            channel.flush();
-        }
-    }
-
-    private static int computeSizeBytes(List<byte[]> parts) {
-        int sizeBytes = 0;
-        for (byte[] part : parts) {
-            sizeBytes += part.length;
-        }
-        return sizeBytes;
     }
 }

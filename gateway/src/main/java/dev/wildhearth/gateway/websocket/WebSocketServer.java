@@ -1,5 +1,9 @@
 package dev.wildhearth.gateway.websocket;
 
+import java.util.ArrayList;
+import java.util.List;
+import dev.wildhearth.runtime.transport.PacedIoHandler;
+import io.netty.handler.ssl.SslHandler;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.GatewaySettings;
@@ -52,14 +56,16 @@ public final class WebSocketServer implements Closeable {
     /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
 
-    /** A busy I/O thread has long iterations, so a small limit would leave reconnecting players in the backlog. */
-    private static final int MAX_ACCEPTS_PER_ITERATION = 128;
-
     private final GatewaySettings settings;
     private final Supplier<SslContext> sslContexts;
     private final Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor;
     private final EventLoopGroup ioThreads;
-    private final Map<EventExecutor, ThreadBridge> bridges = new HashMap<>();
+    private final List<ThreadBridge> bridges = new ArrayList<>();
+    private final AtomicInteger nextBridgeIndex = new AtomicInteger();
+
+    /** A handshake costs as much as dozens of frames, so many logins at once would delay the I/O threads' replies. */
+    private final EventLoopGroup handshakeThreads;
+
     private final AtomicInteger socketCount = new AtomicInteger();
     private int port;
 
@@ -74,9 +80,9 @@ public final class WebSocketServer implements Closeable {
         ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("player-io", true),
-                NativeTransport.createIoHandlerFactory());
-        Duration readInterval = settings.readInterval();
-        ioThreads.forEach(ioThread -> bridges.put(ioThread, new ThreadBridge(ioThread, logicLoop, readInterval)));
+PacedIoHandler.createFactory(settings.readInterval()));
+        ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
+        handshakeThreads = new MultiThreadIoEventLoopGroup(settings.ioThreadCount(), new DefaultThreadFactory("player-handshake", true), NativeTransport.createIoHandlerFactory());
     }
 
     /**
@@ -104,17 +110,15 @@ public final class WebSocketServer implements Closeable {
     /** Closes all sockets, and waits for the I/O threads to end. */
     @Override
     public void close() {
-        var _ = ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        var _ = handshakeThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+var _ = ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private void bindAddress(InetSocketAddress address) throws IOException {
         var bootstrap = new ServerBootstrap()
-                .group(ioThreads)
+                .group(handshakeThreads)
                 .channel(NativeTransport.getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .option(
-                        ChannelOption.RECVBUF_ALLOCATOR,
-                        new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(MAX_ACCEPTS_PER_ITERATION))
                 .childHandler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
@@ -142,12 +146,13 @@ public final class WebSocketServer implements Closeable {
             return;
         }
         var guard = new WebSocketGuard(channel);
-        var connection =
-                new WebSocketConnection(channel, guard, requireNonNull(bridges.get(channel.eventLoop())), acceptor);
+SslHandler tlsHandler = sslContexts.get().newHandler(channel.alloc());
+var writer = new TlsWriter(tlsHandler.engine());
+ThreadBridge bridge = bridges.get(Math.floorMod(nextBridgeIndex.getAndIncrement(), bridges.size()));
+var connection = new WebSocketConnection(channel, writer, guard, bridge, acceptor);
         channel.pipeline()
                 .addLast(
-                        sslContexts.get().newHandler(channel.alloc()),
-                        new HttpServerCodec(),
+                        writer, tlsHandler, new HttpServerCodec(),
                         new SingleRequestFilter(),
                         new HttpObjectAggregator(0),
                         guard,
@@ -156,7 +161,7 @@ public final class WebSocketServer implements Closeable {
                         connection);
         Future<?> handshakeTimer = channel.eventLoop()
                 .schedule(
-                        connection::closeUnlessAccepted, settings.loginTimeout().toMillis(), TimeUnit.MILLISECONDS);
+                        connection::closeUnlessUpgraded, settings.loginTimeout().toMillis(), TimeUnit.MILLISECONDS);
         var _ = channel.closeFuture().addListener(_ -> handshakeTimer.cancel(false));
     }
 }

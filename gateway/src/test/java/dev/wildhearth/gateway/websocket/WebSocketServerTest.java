@@ -1,5 +1,8 @@
 package dev.wildhearth.gateway.websocket;
 
+import java.util.HexFormat;
+import java.io.BufferedReader;
+import java.io.InputStreamReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -97,7 +100,7 @@ class WebSocketServerTest {
     void reportsBacklogOfClientThatDoesNotRead() throws Exception {
         WebSocket socket = openSocket("/play");
         PlayerConnection connection = openedConnections.take();
-        loop.execute(() -> IntStream.range(0, 512).forEach(_ -> connection.send(List.of(new byte[64 << 10]))));
+        loop.execute(() -> IntStream.range(0, 512).forEach(_ -> connection.send(new byte[64 << 10], 64 << 10)));
         Thread.sleep(200);
         assertThat(CompletableFuture.supplyAsync(connection::getQueuedBytes, loop::execute)
                         .get())
@@ -105,8 +108,47 @@ class WebSocketServerTest {
 
         socket.request(Long.MAX_VALUE);
 
-        while (connection.getQueuedBytes() > 0 || receivedFrames.size() < 512) {
+        while (CompletableFuture.supplyAsync(connection::getQueuedBytes, loop::execute).get() > 0 || receivedFrames.size() < 512) {
             Thread.sleep(10);
+        }
+    }
+
+    @Test
+    void keepsFramesIntactAcrossBacklogAndPongs() throws Exception {
+        WebSocket socket = openSocket("/play");
+        PlayerConnection connection = openedConnections.take();
+        int[] lengths = {0, 125, 126, 16_384, 65_535, 65_536, 1 << 20};
+        var random = new Random(2);
+        var expectedFrames = new ArrayList<byte[]>();
+
+        for (int index = 0; index < 20 * lengths.length; index++) {
+            byte[] frame = new byte[lengths[index % lengths.length]];
+            random.nextBytes(frame);
+            expectedFrames.add(frame);
+            loop.execute(() -> connection.send(frame, frame.length));
+            socket.sendPing(ByteBuffer.allocate(8)).get();
+            if (index == 10 * lengths.length) {
+                socket.request(Long.MAX_VALUE);
+            }
+        }
+
+        for (byte[] expectedFrame : expectedFrames) {
+            assertThat(ByteBuffer.wrap(receivedFrames.take())).isEqualTo(ByteBuffer.wrap(expectedFrame));
+        }
+    }
+
+    @Test
+    void deliversFrameThatPrecedesUpgradeResponse() throws IOException {
+        String request = "GET /play HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
+                + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+        try (var socket = httpClient.sslContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
+            socket.setSoTimeout(30_000);
+            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+socket.getOutputStream().write(HexFormat.of().parseHex("8281000000002a"));
+
+            var response = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
+            assertThat(response.lines().takeWhile(line -> !line.isEmpty())).first().asString().contains(" 101 ");
+            assertThat(List.of(response.read(), response.read(), response.read())).containsExactly(0x82, 1, 0x2a);
         }
     }
 
@@ -116,7 +158,7 @@ class WebSocketServerTest {
         PlayerConnection connection = openedConnections.take();
 
         loop.execute(() -> {
-            connection.send(List.of(new byte[] {1}, new byte[] {2}));
+            connection.send(new byte[] {1, 2, 3}, 2);
             connection.close();
         });
 
@@ -209,7 +251,7 @@ class WebSocketServerTest {
         return new ConnectionHandler<>() {
             @Override
             public void onMessage(byte[] frame) {
-                connection.send(List.of(frame));
+                connection.send(frame, frame.length);
             }
 
             @Override

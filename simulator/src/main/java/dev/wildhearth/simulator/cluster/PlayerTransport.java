@@ -1,5 +1,6 @@
 package dev.wildhearth.simulator.cluster;
 
+import java.util.Arrays;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
@@ -26,11 +27,8 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
 
     private record GatewaySide(dev.wildhearth.runtime.Connection<byte[]> connection) implements PlayerConnection {
         @Override
-        public void send(List<byte[]> parts) {
-            var frame = ByteBuffer.allocate(
-                    parts.stream().mapToInt(part -> part.length).sum());
-            parts.forEach(frame::put);
-            connection.send(frame.array());
+public void send(byte[] frame, int length) {
+connection.send(Arrays.copyOf(frame, length));
         }
 
         @Override

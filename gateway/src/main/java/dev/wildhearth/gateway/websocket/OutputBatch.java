@@ -1,0 +1,73 @@
+package dev.wildhearth.gateway.websocket;
+
+import java.util.ArrayList;
+import java.nio.ByteBuffer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.List;
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+
+/** The WebSocket messages that the event loop passes to one I/O thread in one step. */
+final class OutputBatch {
+    /** A batch is passed on once it has this many bytes. */
+    static final int TARGET_BYTES = 96 << 10;
+
+    private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
+    private static final int FINAL_BINARY_FRAME = 0x82;
+    private static final int LENGTH_IN_16_BITS = 126;
+    private static final int LENGTH_IN_64_BITS = 127;
+
+    private final ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_CAPACITY_BYTES);
+
+    /** Each socket write has an element in {@code connections}, and its end in the buffer in {@code endOffsets}. */
+    private final List<WebSocketConnection> connections = new ArrayList<>(64);
+
+    private final IntArrayList endOffsets = new IntArrayList(64);
+
+    int getWriteCount() {
+        return connections.size();
+    }
+
+    boolean isFull() {
+        return buffer.writerIndex() >= TARGET_BYTES;
+    }
+
+    /**
+     * Appends a binary message in the format of RFC 6455, section 5.2, and returns its size in bytes. Consecutive
+     * messages of one connection share a socket write.
+     */
+    int appendMessage(WebSocketConnection connection, byte[] payload, int length) {
+        int startOffset = buffer.writerIndex();
+        buffer.writeByte(FINAL_BINARY_FRAME);
+        if (length < LENGTH_IN_16_BITS) {
+            buffer.writeByte(length);
+        } else if (length <= Character.MAX_VALUE) {
+            buffer.writeByte(LENGTH_IN_16_BITS).writeShort(length);
+        } else {
+            buffer.writeByte(LENGTH_IN_64_BITS).writeLong(length);
+        }
+        buffer.writeBytes(payload, 0, length);
+        if (connections.isEmpty() || !connection.equals(connections.getLast())) {
+            connections.add(connection);
+        } else {
+            endOffsets.popInt();
+        }
+        endOffsets.add(buffer.writerIndex());
+        return buffer.writerIndex() - startOffset;
+    }
+
+    /** Performs the writes, and releases the batch. */
+    void writeToSockets(ByteBuffer ciphertext) {
+        try {
+            ByteBuffer plaintext = buffer.nioBuffer();
+            int startOffset = 0;
+            for (int index = 0; index < connections.size(); index++) {
+                int endOffset = endOffsets.getInt(index);
+                connections.get(index).writeOutput(plaintext.limit(endOffset).position(startOffset), ciphertext);
+                startOffset = endOffset;
+            }
+        } finally {
+            buffer.release();
+        }
+    }
+}
