@@ -1,5 +1,8 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.world.Chunk;
+import java.util.HashSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.log.PartitionView;
@@ -21,6 +24,10 @@ final class CheckedViewer implements ViewSource.Listener {
     private final ModelLog log;
     private final StoreViewClient client;
     private final SortedMap<ResourceId, Long> minPositions = new TreeMap<>();
+private final Set<ResourceId> blockRequestIds = new HashSet<>();
+
+/** The chunks whose latest snapshot had only blocks, so that their deltas may skip versions. */
+private final Set<ResourceId> blockCopyIds = new HashSet<>();
 
     CheckedViewer(NodeContext context, PartitionView view, ModelLog log) {
         this.log = log;
@@ -29,10 +36,13 @@ final class CheckedViewer implements ViewSource.Listener {
 
     void subscribe(ResourceId id, long minPosition) {
         minPositions.put(id, minPosition);
-        client.subscribe(id, minPosition);
+        blockRequestIds.remove(id); client.subscribe(id, minPosition);
     }
 
-    void unsubscribe(ResourceId id) {
+    void subscribeToBlocks(ResourceId chunkId, long minPosition) {
+minPositions.put(chunkId, minPosition); blockRequestIds.add(chunkId); client.subscribeToBlocks(chunkId, minPosition); }
+
+void unsubscribe(ResourceId id) {
         minPositions.remove(id);
         resources.remove(id);
         client.unsubscribe(id);
@@ -54,7 +64,8 @@ final class CheckedViewer implements ViewSource.Listener {
         assertThat(position).isGreaterThanOrEqualTo(minPositions.get(id));
         assertThat(image.readVersion()).isEqualTo(log.getVersionAt(id, position));
         assertThat(image.terrain().length > 0).isEqualTo(id.isChunk());
-        Resource previous = resources.put(id, image.toResource());
+        if (blockRequestIds.contains(id)) { blockCopyIds.add(id); } else { blockCopyIds.remove(id); }
+Resource previous = resources.put(id, image.toResource());
         assertThat(image.readVersion()).isGreaterThanOrEqualTo(previous == null ? 0 : previous.getVersion());
     }
 
@@ -64,13 +75,13 @@ final class CheckedViewer implements ViewSource.Listener {
         assertThat(resources.get(delta.resourceId()))
                 .as("snapshot before delta")
                 .isNotNull();
-        resources.get(delta.resourceId()).apply(delta);
+        if (blockCopyIds.contains(delta.resourceId())) { ((Chunk) resources.get(delta.resourceId())).applyBlockChanges(delta); } else { resources.get(delta.resourceId()).apply(delta); }
     }
 
     @Override
     public void onWatermarkAdvanced() {
         resources.forEach((id, resource) -> {
-            if (resource.getVersion() < log.getVersionAt(id, client.getWatermark(id))) {
+            if (!blockCopyIds.contains(id) && resource.getVersion() < log.getVersionAt(id, client.getWatermark(id))) {
                 throw new AssertionError("watermark is ahead of the deltas: resourceId=" + id);
             }
         });
