@@ -1,5 +1,6 @@
 package dev.wildhearth.codec;
 
+import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
@@ -75,6 +76,11 @@ public final class ByteWriter {
 
     public int size() {
         return size;
+    }
+
+    /** Discards the bytes from {@code newSize} on. */
+    public void truncate(int newSize) {
+        size = Objects.checkIndex(newSize, size + 1);
     }
 
     public void clear() {

@@ -77,12 +77,7 @@ final class FrameSender {
             return;
         }
         viewer.writeChanges(frame, queuedBytes);
-        NearbyPlayers nearbyPlayers =
-                presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE ? presence.pollUpdate() : null;
-        if (nearbyPlayers != null) {
-            frame.append(
-                    ServerFrame.newBuilder().setNearbyPlayers(nearbyPlayers).build());
-        }
+if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) { presence.writeUpdate(frame); }
         sendFrame(frame);
         viewer.writeSnapshots(frame, queuedBytes, services.loop().getMonotonicNanos());
         sendFrame(frame);

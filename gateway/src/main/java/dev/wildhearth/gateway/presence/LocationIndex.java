@@ -1,106 +1,134 @@
 package dev.wildhearth.gateway.presence;
 
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.world.BlockPosition;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.ArrayList;
-import java.util.Collection;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import dev.wildhearth.runtime.NodeId;
+import java.util.stream.Stream;
 
-/** Players' locations by id and by area. */
+/**
+ * Players' locations by id and by area. Viewers read them through a player's <em>slot</em>, an index into flat arrays
+ * that stay in the processor's cache. A slot is reused after its player is removed.
+ */
 final class LocationIndex {
-    /** A player in the index. Viewers keep references to it, and so follow the player without look-ups. */
-    static final class IndexedPlayer {
-        final long playerId;
-        PlayerLocation location;
-        /** Copies of the location's coordinates, which viewers read with one memory access instead of three. */
-        int x;
+    /** The id in an unused slot. */
+    static final long NO_PLAYER = 0;
 
-        int y;
-        int z;
+    private static final IntArrayList NO_SLOTS = new IntArrayList();
+
+    private static final class Entry {
+        final int slot;
+        long epoch;
+        long areaCode;
         NodeId gatewayId;
-        boolean isRemoved;
-        /** While one viewer selects its players: this player's index in that viewer's previous selection, or -1. */
-        int shownIndex = -1;
 
-        private IndexedPlayer(PlayerLocation location, NodeId gatewayId) {
-            playerId = location.playerId();
-            setLocation(location, gatewayId);
-        }
-
-        long computeSquaredDistance(BlockPosition position) {
-            return position.computeSquaredDistance(new BlockPosition(x, y, z));
-        }
-
-        private void setLocation(PlayerLocation newLocation, NodeId newGatewayId) {
-            location = newLocation;
-            gatewayId = newGatewayId;
-            x = location.position().x();
-            y = location.position().y();
-            z = location.position().z();
+        Entry(int slot, NodeId gatewayId) {
+            this.slot = slot;
+            this.gatewayId = gatewayId;
         }
     }
 
-    private final Long2ObjectMap<IndexedPlayer> playersById = new Long2ObjectOpenHashMap<>();
-    private final Long2ObjectMap<List<IndexedPlayer>> playersByArea = new Long2ObjectOpenHashMap<>();
+    /** By slot, while one viewer selects its players: the index in that viewer's previous selection, or -1. */
+    final IntArrayList shownIndexes = new IntArrayList();
 
-    @Nullable
-    IndexedPlayer findPlayer(long playerId) {
-        return playersById.get(playerId);
+    private final Long2ObjectMap<Entry> entriesById = new Long2ObjectOpenHashMap<>();
+    private final Long2ObjectMap<IntArrayList> slotsByArea = new Long2ObjectOpenHashMap<>();
+
+    /** For each slot, a player id and a {@link PackedPosition}. */
+    private final LongArrayList slotValues = new LongArrayList();
+
+    private final IntArrayList unusedSlots = new IntArrayList();
+
+    int getPlayerCount() {
+        return entriesById.size();
     }
 
-    Collection<IndexedPlayer> getPlayers() {
-        return playersById.values();
+    long getPlayerId(int slot) {
+        return slotValues.getLong(2 * slot);
     }
 
-    List<IndexedPlayer> getPlayersInArea(long areaCode) {
-        return playersByArea.getOrDefault(areaCode, List.of());
+    long getPackedPosition(int slot) {
+        return slotValues.getLong(2 * slot + 1);
+    }
+
+    /** Returns the area of a player, or -1 if the index does not have that player. */
+    long findAreaCode(long playerId) {
+        Entry entry = entriesById.get(playerId);
+        return entry == null ? -1 : entry.areaCode;
+    }
+
+    /** The caller must not modify the result. */
+    IntArrayList getSlotsInArea(long areaCode) {
+        return slotsByArea.getOrDefault(areaCode, NO_SLOTS);
+    }
+
+    PlayerLocation getLocation(int slot) {
+        long playerId = getPlayerId(slot);
+        return new PlayerLocation(playerId, entriesById.get(playerId).epoch, PackedPosition.unpackPosition(getPackedPosition(slot)));
+    }
+
+    Stream<PlayerLocation> streamLocations() {
+        return entriesById.values().stream().map(entry -> getLocation(entry.slot));
     }
 
     /** Records {@code location}, unless the index has the player from a later login. */
     void putLocation(PlayerLocation location, NodeId gatewayId) {
-        IndexedPlayer player = playersById.get(location.playerId());
-        if (player == null) {
-            player = new IndexedPlayer(location, gatewayId);
-            playersById.put(location.playerId(), player);
-            addToArea(player, location.computeAreaCode());
-        } else if (location.epoch() >= player.location.epoch()) {
-            if (location.computeAreaCode() != player.location.computeAreaCode()) {
-                removeFromArea(player);
-                addToArea(player, location.computeAreaCode());
-            }
-            player.setLocation(location, gatewayId);
+        Entry entry = entriesById.get(location.playerId());
+        long areaCode = location.computeAreaCode();
+        if (entry == null) {
+            entry = new Entry(allocateSlot(), gatewayId);
+            entriesById.put(location.playerId(), entry);
+            slotValues.set(2 * entry.slot, location.playerId());
+            addToArea(entry, areaCode);
+        } else if (location.epoch() < entry.epoch) {
+            return;
+        } else if (areaCode != entry.areaCode) {
+            removeFromArea(entry);
+            addToArea(entry, areaCode);
         }
+        entry.epoch = location.epoch();
+        entry.gatewayId = gatewayId;
+        slotValues.set(2 * entry.slot + 1, PackedPosition.packPosition(location.position()));
     }
 
     /** Removes a player, unless another gateway than {@code gatewayId} has reported the player since. */
     void removePlayer(long playerId, NodeId gatewayId) {
-        IndexedPlayer player = playersById.get(playerId);
-        if (player != null && player.gatewayId.equals(gatewayId)) {
-            playersById.remove(playerId);
-            removeFromArea(player);
-            player.isRemoved = true;
+        Entry entry = entriesById.get(playerId);
+        if (entry != null && entry.gatewayId.equals(gatewayId)) {
+            entriesById.remove(playerId);
+            removeFromArea(entry);
+            slotValues.set(2 * entry.slot, NO_PLAYER);
+            unusedSlots.add(entry.slot);
         }
     }
 
     void removeGateway(NodeId gatewayId) {
-        for (long playerId : playersById.keySet().toLongArray()) {
+        for (long playerId : entriesById.keySet().toLongArray()) {
             removePlayer(playerId, gatewayId);
         }
     }
 
-    private void addToArea(IndexedPlayer player, long areaCode) {
-        playersByArea.computeIfAbsent(areaCode, (long _) -> new ArrayList<>(2)).add(player);
+    private int allocateSlot() {
+        if (!unusedSlots.isEmpty()) {
+            return unusedSlots.popInt();
+        }
+        slotValues.add(NO_PLAYER);
+        slotValues.add(0);
+        shownIndexes.add(-1);
+        return shownIndexes.size() - 1;
     }
 
-    private void removeFromArea(IndexedPlayer player) {
-        long areaCode = player.location.computeAreaCode();
-        List<IndexedPlayer> players = playersByArea.get(areaCode);
-        players.remove(player);
-        if (players.isEmpty()) {
-            playersByArea.remove(areaCode);
+    private void addToArea(Entry entry, long areaCode) {
+        entry.areaCode = areaCode;
+        slotsByArea.computeIfAbsent(areaCode, (long _) -> new IntArrayList(4)).add(entry.slot);
+    }
+
+    private void removeFromArea(Entry entry) {
+        IntArrayList slots = slotsByArea.get(entry.areaCode);
+        slots.rem(entry.slot);
+        if (slots.isEmpty()) {
+            slotsByArea.remove(entry.areaCode);
         }
     }
 }

@@ -1,7 +1,7 @@
 package dev.wildhearth.gateway.presence;
 
 import dev.wildhearth.cluster.presence.PlayerListProtocol;
-import dev.wildhearth.gateway.presence.LocationIndex.IndexedPlayer;
+
 import dev.wildhearth.gateway.presence.PresenceProtocol.InterestChange;
 import dev.wildhearth.gateway.presence.PresenceProtocol.LocationChanges;
 import dev.wildhearth.runtime.Connection;
@@ -41,8 +41,7 @@ final class LocationPublisher {
 
     /** Adds a move or, with {@code null}, a logout to the next batches. Each batch may name a player only once. */
     void publishLocation(long playerId, @Nullable PlayerLocation location) {
-        IndexedPlayer previous = localPlayers.findPlayer(playerId);
-        long previousArea = previous == null ? -1 : previous.location.computeAreaCode();
+long previousArea = localPlayers.findAreaCode(playerId);
         long area = location == null ? -1 : location.computeAreaCode();
         for (Subscriber subscriber : subscribers) {
             if (location != null && subscriber.areas.contains(area)) {
@@ -71,14 +70,13 @@ final class LocationPublisher {
     }
 
     private PlayerListProtocol.Result listPlayers(PlayerListProtocol.Query query) {
-        List<PlayerListProtocol.OnlinePlayer> players = localPlayers.getPlayers().stream()
-                .map(player -> player.location)
+        List<PlayerListProtocol.OnlinePlayer> players = localPlayers.streamLocations()
                 .filter(location -> query.contains(location.position()))
                 .limit(Math.max(0, query.maxCount()))
                 .map(location -> new PlayerListProtocol.OnlinePlayer(location.playerId(), location.position()))
                 .toList();
         return new PlayerListProtocol.Result(
-                query.requestId(), localPlayers.getPlayers().size(), players);
+                query.requestId(), localPlayers.getPlayerCount(), players);
     }
 
     private final class Subscriber implements ConnectionHandler<InterestChange> {
@@ -96,12 +94,11 @@ final class LocationPublisher {
             for (long areaCode : change.removedAreas()) {
                 areas.remove(areaCode);
                 localPlayers
-                        .getPlayersInArea(areaCode)
-                        .forEach(player -> removedPlayerIds.add(player.location.playerId()));
+                        .getSlotsInArea(areaCode).forEach(slot -> removedPlayerIds.add(localPlayers.getPlayerId(slot)));
             }
             for (long areaCode : change.addedAreas()) {
                 areas.add(areaCode);
-                localPlayers.getPlayersInArea(areaCode).forEach(player -> locations.add(player.location));
+                localPlayers.getSlotsInArea(areaCode).forEach(slot -> locations.add(localPlayers.getLocation(slot)));
             }
             flushBatch();
         }

@@ -1,6 +1,10 @@
 package dev.wildhearth.gateway.presence;
 
-import dev.wildhearth.gateway.presence.LocationIndex.IndexedPlayer;
+import dev.wildhearth.gateway.view.FrameBuilder;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.NearbyPlayer;
 import dev.wildhearth.protocol.NearbyPlayers;
@@ -27,15 +31,20 @@ final class NearbyPlayerView {
     private static final int HYSTERESIS_FACTOR = 2;
 
     private static final long NOT_SENT = -1;
+private static final int NO_SLOT = -1;
+
+private static final int SLOT_COLUMN = 0;
+private static final int PLAYER_ID_COLUMN = 1;
+private static final int SENT_POSITION_COLUMN = 2;
+private static final int COLUMN_COUNT = 3;
 
     private final LocationIndex index;
     private final LocationSubscriber subscriber;
     private final int rangeBlocks;
     private final int maxPlayerCount;
-    /** An element is null once that player has left. */
-    private @Nullable IndexedPlayer[] shownPlayers = {};
+    /** One row for each shown player. Its slot is {@code NO_SLOT} once that player has left. */
+    private long[] rows = {};
 
-    private long[] sentPositions = {};
     private LongArrayList areaCodes = new LongArrayList();
     private long updateNumber;
 
@@ -46,95 +55,104 @@ final class NearbyPlayerView {
         this.maxPlayerCount = maxPlayerCount;
     }
 
-    /** Returns what has changed for a client at {@code viewer}, if anything. */
-    @Nullable
-    NearbyPlayers computeUpdate(PlayerLocation viewer) {
-        NearbyPlayers.Builder update = NearbyPlayers.newBuilder();
+    /** Appends what has changed for the player {@code viewerId} at {@code viewerPosition}, if anything. */
+    void writeUpdate(FrameBuilder frame, long viewerId, long viewerPosition) {
+        int messageOffset = frame.startMessage(ServerFrame.NEARBY_PLAYERS_FIELD_NUMBER);
+        removeDepartedPlayers(frame);
         if (updateNumber % UPDATES_PER_SELECTION == 0) {
-            replaceAreas(computeAreas(viewer.position()));
-            replaceShownPlayers(viewer, update);
+            replaceAreas(computeAreas(PackedPosition.unpackPosition(viewerPosition)));
+            replaceShownPlayers(frame, viewerId, viewerPosition);
         }
-        for (int shownIndex = 0; shownIndex < shownPlayers.length; shownIndex++) {
-            IndexedPlayer player = shownPlayers[shownIndex];
-            if (player == null) {
+        for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
+            int slot = (int) rows[row + SLOT_COLUMN];
+            if (slot == NO_SLOT) {
                 continue;
             }
-            long packedPosition = ((long) player.x << 32) | ((long) player.z << 8) | player.y;
-            if (player.isRemoved) {
-                update.addRemovedPlayerIds(player.playerId);
-                shownPlayers[shownIndex] = null;
-            } else if (packedPosition != sentPositions[shownIndex] && isUpdateDue(viewer, player)) {
-                sentPositions[shownIndex] = packedPosition;
-                update.addMovedPlayers(NearbyPlayer.newBuilder()
-                        .setPlayerId(player.playerId)
-                        .setPosition(WireValues.toPosition(new BlockPosition(player.x, player.y, player.z))));
+            long position = index.getPackedPosition(slot);
+            if (position != rows[row + SENT_POSITION_COLUMN] && isUpdateDue(PackedPosition.computeSquaredDistance(position, viewerPosition))) {
+                rows[row + SENT_POSITION_COLUMN] = position;
+                writeMove(frame, rows[row + PLAYER_ID_COLUMN], position);
             }
         }
         updateNumber++;
-        return update.getMovedPlayersCount() + update.getRemovedPlayerIdsCount() == 0 ? null : update.build();
+        frame.finishMessageUnlessEmpty(messageOffset);
     }
 
     void close() {
         replaceAreas(new LongArrayList());
     }
 
-    private boolean isUpdateDue(PlayerLocation viewer, IndexedPlayer other) {
-        long squaredDistance = other.computeSquaredDistance(viewer.position());
+    private boolean isUpdateDue(long squaredDistance) {
         return updateNumber % UPDATES_PER_SELECTION == 0
                 || squaredDistance <= FULL_RATE_BLOCKS * FULL_RATE_BLOCKS
                 || (squaredDistance <= HALF_RATE_BLOCKS * HALF_RATE_BLOCKS && updateNumber % 2 == 0);
     }
 
-    private void replaceShownPlayers(PlayerLocation viewer, NearbyPlayers.Builder update) {
-        @Nullable IndexedPlayer[] previousPlayers = shownPlayers;
-        long[] previousPositions = sentPositions;
-        for (int shownIndex = 0; shownIndex < previousPlayers.length; shownIndex++) {
-            IndexedPlayer player = previousPlayers[shownIndex];
-            if (player != null) {
-                player.shownIndex = shownIndex;
-            }
-        }
-        List<IndexedPlayer> selection = selectPlayers(viewer);
-        shownPlayers = new IndexedPlayer[selection.size()];
-        sentPositions = new long[selection.size()];
-        for (int shownIndex = 0; shownIndex < selection.size(); shownIndex++) {
-            IndexedPlayer player = selection.get(shownIndex);
-            shownPlayers[shownIndex] = player;
-            sentPositions[shownIndex] = player.shownIndex < 0 ? NOT_SENT : previousPositions[player.shownIndex];
-            player.shownIndex = -1;
-        }
-        for (IndexedPlayer player : previousPlayers) {
-            if (player != null && player.shownIndex >= 0) {
-                update.addRemovedPlayerIds(player.playerId);
-                player.shownIndex = -1;
+    private void removeDepartedPlayers(FrameBuilder frame) {
+        for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
+            int slot = (int) rows[row + SLOT_COLUMN];
+            if (slot != NO_SLOT && index.getPlayerId(slot) != rows[row + PLAYER_ID_COLUMN]) {
+                frame.appendVarint(NearbyPlayers.REMOVED_PLAYER_IDS_FIELD_NUMBER, rows[row + PLAYER_ID_COLUMN]);
+                rows[row + SLOT_COLUMN] = NO_SLOT;
             }
         }
     }
 
-    private List<IndexedPlayer> selectPlayers(PlayerLocation viewer) {
-        var candidates = new ArrayList<IndexedPlayer>();
-        // Each element is a rank above an index in candidates, negated so that the farthest comes first.
+    private void replaceShownPlayers(FrameBuilder frame, long viewerId, long viewerPosition) {
+        long[] previousRows = rows;
+        for (int row = 0; row < previousRows.length; row += COLUMN_COUNT) {
+            if (previousRows[row + SLOT_COLUMN] != NO_SLOT) {
+                index.shownIndexes.set((int) previousRows[row + SLOT_COLUMN], row);
+            }
+        }
+        LongHeapPriorityQueue selection = selectPlayers(viewerId, viewerPosition);
+        rows = new long[selection.size() * COLUMN_COUNT];
+        for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
+            int slot = (int) -selection.dequeueLong();
+            int previousRow = index.shownIndexes.set(slot, -1);
+            rows[row + SLOT_COLUMN] = slot;
+            rows[row + PLAYER_ID_COLUMN] = index.getPlayerId(slot);
+            rows[row + SENT_POSITION_COLUMN] = previousRow < 0 ? NOT_SENT : previousRows[previousRow + SENT_POSITION_COLUMN];
+        }
+        for (int row = 0; row < previousRows.length; row += COLUMN_COUNT) {
+            int slot = (int) previousRows[row + SLOT_COLUMN];
+            if (slot != NO_SLOT && index.shownIndexes.set(slot, -1) >= 0) {
+                frame.appendVarint(NearbyPlayers.REMOVED_PLAYER_IDS_FIELD_NUMBER, previousRows[row + PLAYER_ID_COLUMN]);
+            }
+        }
+    }
+
+    /** Each element of the result is a rank above a slot, negated so that the farthest player comes first. */
+    private LongHeapPriorityQueue selectPlayers(long viewerId, long viewerPosition) {
         var nearest = new LongHeapPriorityQueue(maxPlayerCount + 1);
         long squaredRange = (long) rangeBlocks * rangeBlocks;
         long rankLimit = Long.MAX_VALUE;
         for (int areaIndex = 0; areaIndex < areaCodes.size(); areaIndex++) {
-            for (IndexedPlayer player : index.getPlayersInArea(areaCodes.getLong(areaIndex))) {
-                long squaredDistance = player.computeSquaredDistance(viewer.position());
-                long rank = player.shownIndex < 0 ? squaredDistance : squaredDistance / HYSTERESIS_FACTOR;
-                if (squaredDistance <= squaredRange && rank < rankLimit && player.playerId != viewer.playerId()) {
-                    nearest.enqueue(-((rank << Integer.SIZE) | candidates.size()));
-                    candidates.add(player);
+            IntArrayList slots = index.getSlotsInArea(areaCodes.getLong(areaIndex));
+            for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
+                int slot = slots.getInt(slotIndex);
+                long squaredDistance = PackedPosition.computeSquaredDistance(index.getPackedPosition(slot), viewerPosition);
+                long rank = index.shownIndexes.getInt(slot) < 0 ? squaredDistance : squaredDistance / HYSTERESIS_FACTOR;
+                if (rank < rankLimit && squaredDistance <= squaredRange && index.getPlayerId(slot) != viewerId) {
+                    nearest.enqueue(-((rank << Integer.SIZE) | slot));
                     if (nearest.size() > maxPlayerCount) {
                         rankLimit = -nearest.dequeueLong() >> Integer.SIZE;
                     }
                 }
             }
         }
-        var selection = new ArrayList<IndexedPlayer>(nearest.size());
-        while (!nearest.isEmpty()) {
-            selection.add(candidates.get((int) -nearest.dequeueLong()));
-        }
-        return selection;
+        return nearest;
+    }
+
+    private static void writeMove(FrameBuilder frame, long playerId, long position) {
+        int playerOffset = frame.startMessage(NearbyPlayers.MOVED_PLAYERS_FIELD_NUMBER);
+        frame.appendVarint(NearbyPlayer.PLAYER_ID_FIELD_NUMBER, playerId);
+        int positionOffset = frame.startMessage(NearbyPlayer.POSITION_FIELD_NUMBER);
+        frame.appendVarint(Position.X_FIELD_NUMBER, PackedPosition.getX(position));
+        frame.appendVarint(Position.Y_FIELD_NUMBER, PackedPosition.getY(position));
+        frame.appendVarint(Position.Z_FIELD_NUMBER, PackedPosition.getZ(position));
+        frame.finishMessageUnlessEmpty(positionOffset);
+        frame.finishMessageUnlessEmpty(playerOffset);
     }
 
     private LongArrayList computeAreas(BlockPosition center) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.presence;
 
+import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.protocol.NearbyPlayers;
 import dev.wildhearth.world.BlockPosition;
 import org.jspecify.annotations.Nullable;
@@ -8,32 +9,33 @@ import org.jspecify.annotations.Nullable;
 public final class PlayerPresence {
     private final @Nullable NearbyPlayerView view;
     private final Runnable flushRequester;
-    private PlayerLocation location;
+    private final long playerId;
+private final long epoch;
+private long packedPosition;
     private boolean hasMoved = true;
     private boolean isUpdateDue;
 
     PlayerPresence(PlayerLocation location, @Nullable NearbyPlayerView view, Runnable flushRequester) {
-        this.location = location;
+        playerId = location.playerId(); epoch = location.epoch(); packedPosition = PackedPosition.packPosition(location.position());
         this.view = view;
         this.flushRequester = flushRequester;
     }
 
     public void setPosition(BlockPosition position) {
-        location = new PlayerLocation(location.playerId(), location.epoch(), position);
+packedPosition = PackedPosition.packPosition(position);
         hasMoved = true;
     }
 
-    /** Returns the changes of nearby players, if an update is due and there are any. */
-    public @Nullable NearbyPlayers pollUpdate() {
-        if (view == null || !isUpdateDue) {
-            return null;
+    /** Appends the changes of nearby players, if an update is due. */
+    public void writeUpdate(FrameBuilder frame) {
+        if (isUpdateDue && view != null) {
+            isUpdateDue = false;
+            view.writeUpdate(frame, playerId, packedPosition);
         }
-        isUpdateDue = false;
-        return view.computeUpdate(location);
     }
 
     long getPlayerId() {
-        return location.playerId();
+        return playerId;
     }
 
     /** Returns the location if it has changed since the last call. */
@@ -41,7 +43,7 @@ public final class PlayerPresence {
     PlayerLocation pollMove() {
         boolean isChanged = hasMoved;
         hasMoved = false;
-        return isChanged ? location : null;
+        return isChanged ? new PlayerLocation(playerId, epoch, PackedPosition.unpackPosition(packedPosition)) : null;
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.view;
 
+import java.util.Arrays;
 import com.google.protobuf.WireFormat;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ServerFrame;
@@ -48,6 +49,31 @@ public final class FrameBuilder {
     public void appendField(int fieldNumber, byte[] content, int length) {
         writeFieldPrefix(writer, fieldNumber, length);
         writer.writeRaw(content, 0, length);
+    }
+
+    public void appendVarint(int fieldNumber, long value) {
+        writer.writeInt((fieldNumber << 3) | WireFormat.WIRETYPE_VARINT);
+        writer.writeLong(value);
+    }
+
+    /** Starts a message field whose {@code fieldNumber} is below 16, and returns the offset of its content. */
+    public int startMessage(int fieldNumber) {
+        writeFieldPrefix(writer, fieldNumber, 0);
+        return writer.size();
+    }
+
+    /** Sets the length of the message at {@code contentOffset}, or removes its field if nothing was appended. */
+    public void finishMessageUnlessEmpty(int contentOffset) {
+        int length = writer.size() - contentOffset;
+        if (length == 0) {
+            writer.truncate(contentOffset - 2);
+        } else if (length <= Byte.MAX_VALUE) {
+            writer.getBuffer()[contentOffset - 1] = (byte) length;
+        } else {
+            byte[] content = Arrays.copyOfRange(writer.getBuffer(), contentOffset, writer.size());
+            writer.truncate(contentOffset - 1);
+            writer.writeBytes(content);
+        }
     }
 
     /** Appends a message field that consists of {@code header} and a range of {@code body}. */
