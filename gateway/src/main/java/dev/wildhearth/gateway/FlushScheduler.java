@@ -21,7 +21,7 @@ final class FlushScheduler {
     private record DelayedFlush(FrameSender sender, long startNanos) {}
 
     private final EventLoop loop;
-    private final long delayNanos;
+    private final FlushDelay delay;
     private final Pacer roundPacer;
     private final ArrayDeque<FrameSender> immediateSenders = new ArrayDeque<>();
 
@@ -30,9 +30,9 @@ final class FlushScheduler {
 
     private boolean isTimerScheduled;
 
-    FlushScheduler(EventLoop loop, Duration flushDelay) {
+    FlushScheduler(EventLoop loop, FlushDelay delay) {
         this.loop = loop;
-        delayNanos = flushDelay.toNanos();
+        this.delay = delay;
         roundPacer = new Pacer(loop, ROUND_INTERVAL, this::runRound);
     }
 
@@ -47,7 +47,7 @@ final class FlushScheduler {
     void requestDelayedFlush(FrameSender sender) {
         if (sender.delayStartNanos == 0) {
             if (delayedFlushes.isEmpty()) {
-                scheduleRound(delayNanos);
+                scheduleRound(delay.getDelayNanos());
             }
             sender.delayStartNanos = loop.getMonotonicNanos();
             delayedFlushes.addLast(new DelayedFlush(sender, sender.delayStartNanos));
@@ -65,7 +65,7 @@ final class FlushScheduler {
         while (!delayedFlushes.isEmpty()) {
             DelayedFlush next = delayedFlushes.getFirst();
             if (next.sender().delayStartNanos == next.startNanos()) {
-                long waitNanos = next.startNanos() + delayNanos - nowNanos;
+                long waitNanos = next.startNanos() + delay.getDelayNanos() - nowNanos;
                 if (waitNanos > 0 || remainingCount-- == 0 || next.sender().isWriterSaturated()) {
                     scheduleRound(waitNanos);
                     return;

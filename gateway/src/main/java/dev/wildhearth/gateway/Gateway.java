@@ -38,7 +38,9 @@ public final class Gateway implements Server {
             TokenVerifier tokenVerifier) {
         this.placement = placement;
         EventLoop loop = context.loop();
-        services = new GatewayServices(
+        var flushDelay = new FlushDelay(settings.views(), context.metrics());
+new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
+services = new GatewayServices(
                 loop,
                 settings,
                 world,
@@ -52,7 +54,7 @@ public final class Gateway implements Server {
                         () -> List.copyOf(sessions).forEach(Gateway::disconnectForIsolation)),
                 new ViewService(context, settings.views(), world, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
-                new FlushScheduler(loop, settings.views().flushDelay()),
+                new FlushScheduler(loop, flushDelay),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(

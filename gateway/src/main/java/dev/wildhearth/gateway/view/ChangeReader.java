@@ -1,19 +1,26 @@
 package dev.wildhearth.gateway.view;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /** One connection's progress in many {@link ChangeLog}s. It has state only for those with unsent changes. */
 final class ChangeReader<T> {
+    private static final int INITIAL_CAPACITY = 4;
+
     private final int frameFieldNumber;
     private final Runnable flushRequester;
     private final Consumer<T> onChangesLost;
-    private final List<ChangeLog<T>> changedLogs = new ArrayList<>();
+
+    /** The first {@code changedCount} elements are in use. Lists would cost two more cache misses per change. */
+    @SuppressWarnings("unchecked")
+    private @Nullable ChangeLog<T>[] changedLogs = (ChangeLog<T>[]) new ChangeLog<?>[INITIAL_CAPACITY];
 
     /** The offset of the first unsent change in each of {@code changedLogs}. */
-    private final LongArrayList offsets = new LongArrayList();
+    private long[] offsets = new long[INITIAL_CAPACITY];
+
+    private int changedCount;
 
     /** {@code onChangesLost} receives each subject that needs a snapshot, and whose log is no longer subscribed. */
     ChangeReader(int frameFieldNumber, Runnable flushRequester, Consumer<T> onChangesLost) {
@@ -28,30 +35,37 @@ final class ChangeReader<T> {
     }
 
     void unsubscribe(ChangeLog<T> log) {
-        int index = changedLogs.indexOf(log);
-        if (index < 0) {
-            log.removeCurrentReader(this);
-        } else {
-            changedLogs.remove(index);
-            offsets.removeLong(index);
-            log.removeLaggingReader();
+        for (int index = 0; index < changedCount; index++) {
+            if (log.equals(changedLogs[index])) {
+                changedCount--;
+                changedLogs[index] = changedLogs[changedCount];
+                offsets[index] = offsets[changedCount];
+                changedLogs[changedCount] = null;
+                log.removeLaggingReader();
+                return;
+            }
         }
+        log.removeCurrentReader(this);
     }
 
     void onFirstChange(ChangeLog<T> log, long offset) {
-        if (changedLogs.isEmpty()) {
+        if (changedCount == 0) {
             flushRequester.run();
+        } else if (changedCount == offsets.length) {
+            changedLogs = Arrays.copyOf(changedLogs, 2 * changedCount);
+            offsets = Arrays.copyOf(offsets, 2 * changedCount);
         }
-        changedLogs.add(log);
-        offsets.add(offset);
+        changedLogs[changedCount] = log;
+        offsets[changedCount++] = offset;
     }
 
     /** Writes all unsent changes, or drops them if {@code isCongested}. Returns whether all were written. */
     boolean drainChanges(FrameBuilder frame, boolean isCongested) {
         boolean areAllWritten = true;
-        for (int index = 0; index < changedLogs.size(); index++) {
-            ChangeLog<T> log = changedLogs.get(index);
-            boolean isWritten = !isCongested && log.tryWriteChanges(frame, frameFieldNumber, offsets.getLong(index));
+        for (int index = 0; index < changedCount; index++) {
+            ChangeLog<T> log = requireNonNull(changedLogs[index]);
+            changedLogs[index] = null;
+            boolean isWritten = !isCongested && log.tryWriteChanges(frame, frameFieldNumber, offsets[index]);
             log.removeLaggingReader();
             if (isWritten) {
                 log.addReader(this);
@@ -60,8 +74,7 @@ final class ChangeReader<T> {
                 onChangesLost.accept(log.getSubject());
             }
         }
-        changedLogs.clear();
-        offsets.clear();
+        changedCount = 0;
         return areAllWritten;
     }
 }

@@ -1,0 +1,56 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.runtime.Metrics;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
+import dev.wildhearth.gateway.view.ViewSettings;
+
+/**
+ * How long a change waits for others that can share its socket write. It grows while the gateway's event loop, its
+ * processors or its network have a standing queue, and shrinks afterwards. All three lengthen the round trip to workers.
+ */
+final class FlushDelay {
+    /** A round trip that exceeds the shortest recent one by this much has waited in a queue. */
+    private static final long QUEUEING_THRESHOLD_NANOS = Duration.ofMillis(8).toNanos();
+
+    /** With these steps, the delay grows if more than a quarter of the round trips have waited. */
+    private static final long INCREASE_NANOS = Duration.ofMillis(6).toNanos();
+
+    private static final long DECREASE_NANOS = Duration.ofMillis(2).toNanos();
+
+    /** Increases up to this sum have no effect, so that brief queues cost no visibility. */
+    private static final long TOLERANCE_NANOS = Duration.ofMillis(40).toNanos();
+
+    /** The shortest round trip is that of this window and the previous one, so it follows a change of route. */
+    private static final int SAMPLES_PER_WINDOW = 1200;
+
+    private final long minDelayNanos;
+    private final long maxDelayNanos;
+    private final Metrics.Gauge delayGauge;
+private long extraNanos = -TOLERANCE_NANOS;
+    private long windowMinNanos = Long.MAX_VALUE;
+    private long previousWindowMinNanos = Long.MAX_VALUE;
+    private long sampleCount;
+
+    FlushDelay(ViewSettings settings, Metrics metrics) {
+delayGauge = metrics.getGauge("gateway_flush_delay_milliseconds", "Current flush delay; it grows under overload");
+        minDelayNanos = settings.flushDelay().toNanos();
+        maxDelayNanos = Math.max(minDelayNanos, settings.maxFlushDelay().toNanos());
+    }
+
+    long getDelayNanos() {
+        return minDelayNanos + Math.max(0, extraNanos);
+    }
+
+    void recordRoundTrip(long roundTripNanos) {
+        if (++sampleCount % SAMPLES_PER_WINDOW == 0) {
+            previousWindowMinNanos = windowMinNanos;
+            windowMinNanos = Long.MAX_VALUE;
+        }
+        windowMinNanos = Math.min(windowMinNanos, roundTripNanos);
+        long queueingNanos = roundTripNanos - Math.min(windowMinNanos, previousWindowMinNanos);
+        long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? INCREASE_NANOS : -DECREASE_NANOS;
+        extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, maxDelayNanos - minDelayNanos);
+delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
+    }
+}

@@ -1,0 +1,96 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.runtime.ConnectionHandler;
+import java.time.Duration;
+import dev.wildhearth.cluster.edit.EditProtocol;
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.function.LongConsumer;
+import java.util.Map;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.runtime.Connection;
+
+/**
+ * Measures the round trip to workers, including the wait for this gateway's event loop. Each probe goes to several
+ * workers and ends at the first answer, so a slow worker does not count.
+ */
+final class RoundTripProbe {
+    private static final Duration PERIOD = Duration.ofMillis(100);
+    private static final int WORKER_COUNT = 3;
+
+    private final NodeContext context;
+    private final PlacementView placement;
+    private final LongConsumer onRoundTripNanos;
+    private final Map<NodeId, Target> targets = new LinkedHashMap<>();
+
+    /** When the latest probe that has had an answer was sent. */
+    private long answeredProbeNanos;
+
+    RoundTripProbe(NodeContext context, PlacementView placement, LongConsumer onRoundTripNanos) {
+        this.context = context;
+        this.placement = placement;
+        this.onRoundTripNanos = onRoundTripNanos;
+    }
+
+    void start() {
+        context.loop().scheduleRepeating(PERIOD, this::sendProbe);
+    }
+
+    private void sendProbe() {
+        List<NodeId> workerIds = selectWorkers();
+        for (NodeId workerId : List.copyOf(targets.keySet())) {
+            if (!workerIds.contains(workerId)) {
+                targets.remove(workerId).connection.close();
+            }
+        }
+        long nowNanos = context.loop().getMonotonicNanos();
+        workerIds.forEach(workerId -> targets.computeIfAbsent(workerId, Target::new).sendPing(nowNanos));
+    }
+
+    /** Spreads the selection over the list, because neighbours in it share a machine. */
+    private List<NodeId> selectWorkers() {
+        List<NodeId> liveWorkers = placement.getLiveWorkers();
+        int count = Math.min(WORKER_COUNT, liveWorkers.size());
+        return IntStream.range(0, count)
+                .map(index -> (context.nodeId().index() + index * liveWorkers.size() / count) % liveWorkers.size())
+                .mapToObj(liveWorkers::get)
+                .toList();
+    }
+
+    private final class Target implements ConnectionHandler<EditProtocol.Replies> {
+        final Connection<EditProtocol.Requests> connection;
+        private final NodeId workerId;
+
+        /** When the unanswered ping was sent, or 0. */
+        private long pingNanos;
+
+        Target(NodeId workerId) {
+            this.workerId = workerId;
+            connection = context.network().connect(workerId, EditProtocol.PROTOCOL, this);
+        }
+
+        void sendPing(long nowNanos) {
+            if (pingNanos == 0) {
+                pingNanos = nowNanos;
+                connection.send(new EditProtocol.Requests(List.of()));
+            }
+        }
+
+        @Override
+        public void onMessage(EditProtocol.Replies replies) {
+            if (pingNanos > answeredProbeNanos) {
+                answeredProbeNanos = pingNanos;
+                onRoundTripNanos.accept(context.loop().getMonotonicNanos() - pingNanos);
+            }
+            pingNanos = 0;
+        }
+
+        @Override
+        public void onClose() {
+            targets.remove(workerId, this);
+        }
+    }
+}
