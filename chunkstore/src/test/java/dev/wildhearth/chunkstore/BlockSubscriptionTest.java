@@ -1,17 +1,18 @@
 package dev.wildhearth.chunkstore;
 
-import org.junit.jupiter.api.BeforeEach;
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ContainerSpec;
-import java.time.Duration;
-import java.util.stream.IntStream;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
-import java.util.Optional;
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static java.util.Objects.requireNonNull;
 
 class BlockSubscriptionTest {
     private static final ResourceId CHUNK_ID = ResourceId.ofChunk(90, 90);
@@ -22,7 +23,9 @@ class BlockSubscriptionTest {
 
     @BeforeEach
     void subscribeToChunkWithContainer() {
-        long position = cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2),
+        long position = cluster.log.commitEdit(
+                CHUNK_ID,
+                new Mutation.SetBlock(1, 2),
                 new Mutation.SetContainer(CONTAINER_KEY, Optional.of(new ContainerSpec(9, 64, 0))));
         viewer.subscribeToBlocks(CHUNK_ID, position);
         cluster.waitUntil(viewer::areAllCurrent);
@@ -80,7 +83,8 @@ class BlockSubscriptionTest {
         commitItemCount(41);
         cluster.waitUntil(viewer::areAllCurrent);
 
-        assertThat(requireNonNull(getChunk().getContainer(CONTAINER_KEY)).getSlot(0)).isEqualTo(ItemStack.of(1, 41));
+        assertThat(requireNonNull(getChunk().getContainer(CONTAINER_KEY)).getSlot(0))
+                .isEqualTo(ItemStack.of(1, 41));
         assertThat(IntStream.rangeClosed(2, 40).map(getChunk()::getBlock)).containsOnly(99);
         assertThat(viewer.snapshotCount).isEqualTo(2);
     }

@@ -1,18 +1,18 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.world.Chunk;
-import java.util.HashSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.store.StoreViewClient;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -24,10 +24,10 @@ final class CheckedViewer implements ViewSource.Listener {
     private final ModelLog log;
     private final StoreViewClient client;
     private final SortedMap<ResourceId, Long> minPositions = new TreeMap<>();
-private final Set<ResourceId> blockRequestIds = new HashSet<>();
+    private final Set<ResourceId> blockRequestIds = new HashSet<>();
 
-/** The chunks whose latest snapshot had only blocks, so that their deltas may skip versions. */
-private final Set<ResourceId> blockCopyIds = new HashSet<>();
+    /** The chunks whose latest snapshot had only blocks, so that their deltas may skip versions. */
+    private final Set<ResourceId> blockCopyIds = new HashSet<>();
 
     CheckedViewer(NodeContext context, PartitionView view, ModelLog log) {
         this.log = log;
@@ -36,13 +36,17 @@ private final Set<ResourceId> blockCopyIds = new HashSet<>();
 
     void subscribe(ResourceId id, long minPosition) {
         minPositions.put(id, minPosition);
-        blockRequestIds.remove(id); client.subscribe(id, minPosition);
+        blockRequestIds.remove(id);
+        client.subscribe(id, minPosition);
     }
 
     void subscribeToBlocks(ResourceId chunkId, long minPosition) {
-minPositions.put(chunkId, minPosition); blockRequestIds.add(chunkId); client.subscribeToBlocks(chunkId, minPosition); }
+        minPositions.put(chunkId, minPosition);
+        blockRequestIds.add(chunkId);
+        client.subscribeToBlocks(chunkId, minPosition);
+    }
 
-void unsubscribe(ResourceId id) {
+    void unsubscribe(ResourceId id) {
         minPositions.remove(id);
         resources.remove(id);
         client.unsubscribe(id);
@@ -64,8 +68,12 @@ void unsubscribe(ResourceId id) {
         assertThat(position).isGreaterThanOrEqualTo(minPositions.get(id));
         assertThat(image.readVersion()).isEqualTo(log.getVersionAt(id, position));
         assertThat(image.terrain().length > 0).isEqualTo(id.isChunk());
-        if (blockRequestIds.contains(id)) { blockCopyIds.add(id); } else { blockCopyIds.remove(id); }
-Resource previous = resources.put(id, image.toResource());
+        if (blockRequestIds.contains(id)) {
+            blockCopyIds.add(id);
+        } else {
+            blockCopyIds.remove(id);
+        }
+        Resource previous = resources.put(id, image.toResource());
         assertThat(image.readVersion()).isGreaterThanOrEqualTo(previous == null ? 0 : previous.getVersion());
     }
 
@@ -75,7 +83,11 @@ Resource previous = resources.put(id, image.toResource());
         assertThat(resources.get(delta.resourceId()))
                 .as("snapshot before delta")
                 .isNotNull();
-        if (blockCopyIds.contains(delta.resourceId())) { ((Chunk) resources.get(delta.resourceId())).applyBlockChanges(delta); } else { resources.get(delta.resourceId()).apply(delta); }
+        if (blockCopyIds.contains(delta.resourceId())) {
+            ((Chunk) resources.get(delta.resourceId())).applyBlockChanges(delta);
+        } else {
+            resources.get(delta.resourceId()).apply(delta);
+        }
     }
 
     @Override

@@ -1,8 +1,8 @@
 package dev.wildhearth.codec;
 
-import java.util.Objects;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** A growable buffer of LEB128 varints and length-prefixed byte strings. It grows only when a write does not fit. */
 public final class ByteWriter {

@@ -1,9 +1,9 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.runtime.Metrics;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import dev.wildhearth.gateway.view.ViewSettings;
+import dev.wildhearth.runtime.Metrics;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
 
 /**
  * How long a change waits for others that can share its socket write. It grows while the gateway's event loop, its
@@ -27,13 +27,14 @@ final class FlushDelay {
     private final long minDelayNanos;
     private final long maxDelayNanos;
     private final Metrics.Gauge delayGauge;
-private long extraNanos = -TOLERANCE_NANOS;
+    private long extraNanos = -TOLERANCE_NANOS;
     private long windowMinNanos = Long.MAX_VALUE;
     private long previousWindowMinNanos = Long.MAX_VALUE;
     private long sampleCount;
 
     FlushDelay(ViewSettings settings, Metrics metrics) {
-delayGauge = metrics.getGauge("gateway_flush_delay_milliseconds", "Current flush delay; it grows under overload");
+        delayGauge =
+                metrics.getGauge("gateway_flush_delay_milliseconds", "Current flush delay; it grows under overload");
         minDelayNanos = settings.flushDelay().toNanos();
         maxDelayNanos = Math.max(minDelayNanos, settings.maxFlushDelay().toNanos());
     }
@@ -51,6 +52,6 @@ delayGauge = metrics.getGauge("gateway_flush_delay_milliseconds", "Current flush
         long queueingNanos = roundTripNanos - Math.min(windowMinNanos, previousWindowMinNanos);
         long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? INCREASE_NANOS : -DECREASE_NANOS;
         extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, maxDelayNanos - minDelayNanos);
-delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
+        delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }
 }

@@ -1,9 +1,9 @@
 package dev.wildhearth.gateway;
 
-import java.util.ArrayDeque;
-import java.time.Duration;
-import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Pacer;
+import java.time.Duration;
+import java.util.ArrayDeque;
 
 /**
  * Decides when each connection writes to its socket. It works in rounds, which are paced so that the I/O threads wake

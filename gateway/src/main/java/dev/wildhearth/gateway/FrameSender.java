@@ -4,7 +4,6 @@ import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.protocol.Disconnect;
-import dev.wildhearth.protocol.NearbyPlayers;
 import dev.wildhearth.protocol.ServerFrame;
 import org.jspecify.annotations.Nullable;
 
@@ -63,9 +62,11 @@ final class FrameSender {
         services.flushScheduler().requestDelayedFlush(this);
     }
 
-    boolean isWriterSaturated() { return connection.isWriterSaturated(); }
+    boolean isWriterSaturated() {
+        return connection.isWriterSaturated();
+    }
 
- void flush() {
+    void flush() {
         if (isClosed) {
             return;
         }
@@ -77,7 +78,9 @@ final class FrameSender {
             return;
         }
         viewer.writeChanges(frame, queuedBytes);
-if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) { presence.writeUpdate(frame); }
+        if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) {
+            presence.writeUpdate(frame);
+        }
         sendFrame(frame);
         viewer.writeSnapshots(frame, queuedBytes, services.loop().getMonotonicNanos());
         sendFrame(frame);
@@ -108,12 +111,13 @@ if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) { presence
         if (frame.getPosition() > cursorPosition) {
             cursorPosition = frame.getPosition();
             byte[] cursor = ViewCursor.encodePosition(cursorPosition, services.world());
-frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, cursor.length);
+            frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, cursor.length);
         }
         if (frame.getSizeBytes() > 0) {
             services.metrics().egressBytes.add(frame.getSizeBytes());
             services.metrics().egressFrames.increment();
-            connection.send(frame.getBuffer(), frame.getSizeBytes()); frame.clear();
+            connection.send(frame.getBuffer(), frame.getSizeBytes());
+            frame.clear();
         }
     }
 }

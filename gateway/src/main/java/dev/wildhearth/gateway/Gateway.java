@@ -39,8 +39,8 @@ public final class Gateway implements Server {
         this.placement = placement;
         EventLoop loop = context.loop();
         var flushDelay = new FlushDelay(settings.views(), context.metrics());
-new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
-services = new GatewayServices(
+        new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
+        services = new GatewayServices(
                 loop,
                 settings,
                 world,

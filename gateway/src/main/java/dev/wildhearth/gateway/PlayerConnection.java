@@ -1,7 +1,5 @@
 package dev.wildhearth.gateway;
 
-import java.util.List;
-
 /** The sending side of a player's connection. Its methods are called on the gateway's event loop, and never call back. */
 public interface PlayerConnection {
     /** Limit on one frame from a client. */

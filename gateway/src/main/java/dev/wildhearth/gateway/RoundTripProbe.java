@@ -1,17 +1,18 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.runtime.ConnectionHandler;
-import java.time.Duration;
+import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cluster.edit.EditProtocol;
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.function.LongConsumer;
-import java.util.Map;
-import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
 
 /**
  * Measures the round trip to workers, including the wait for this gateway's event loop. Each probe goes to several
@@ -43,11 +44,12 @@ final class RoundTripProbe {
         List<NodeId> workerIds = selectWorkers();
         for (NodeId workerId : List.copyOf(targets.keySet())) {
             if (!workerIds.contains(workerId)) {
-                targets.remove(workerId).connection.close();
+                requireNonNull(targets.remove(workerId)).connection.close();
             }
         }
         long nowNanos = context.loop().getMonotonicNanos();
-        workerIds.forEach(workerId -> targets.computeIfAbsent(workerId, Target::new).sendPing(nowNanos));
+        workerIds.forEach(
+                workerId -> targets.computeIfAbsent(workerId, Target::new).sendPing(nowNanos));
     }
 
     /** Spreads the selection over the list, because neighbours in it share a machine. */

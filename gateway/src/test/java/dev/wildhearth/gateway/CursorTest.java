@@ -1,10 +1,10 @@
 package dev.wildhearth.gateway;
 
-import com.google.protobuf.ByteString;
 import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
 import static dev.wildhearth.gateway.GatewayFixture.offsetSpawn;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.world.WorldSettings;

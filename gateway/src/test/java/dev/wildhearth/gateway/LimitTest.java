@@ -65,8 +65,9 @@ class LimitTest {
     void limitsSpeedOfMovesAndResumes() {
         TestClient client = fixture.logIn("1");
         client.moveTo(offsetSpawn(960));
-        fixture.waitUntil(() -> fixture.log.getPlayer(1).getPosition().isPresent() && client.received.hasCorrectedPosition());
-assertThat(client.received.getCorrectedPosition()).isEqualTo(WireValues.toPosition(offsetSpawn(60)));
+        fixture.waitUntil(
+                () -> fixture.log.getPlayer(1).getPosition().isPresent() && client.received.hasCorrectedPosition());
+        assertThat(client.received.getCorrectedPosition()).isEqualTo(WireValues.toPosition(offsetSpawn(60)));
         assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(60));
 
         client.closeConnection();

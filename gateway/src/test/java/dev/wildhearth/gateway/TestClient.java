@@ -2,7 +2,6 @@ package dev.wildhearth.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;

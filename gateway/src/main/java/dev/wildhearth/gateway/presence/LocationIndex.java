@@ -1,10 +1,10 @@
 package dev.wildhearth.gateway.presence;
 
+import dev.wildhearth.runtime.NodeId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import dev.wildhearth.runtime.NodeId;
 import java.util.stream.Stream;
 
 /**
@@ -65,7 +65,8 @@ final class LocationIndex {
 
     PlayerLocation getLocation(int slot) {
         long playerId = getPlayerId(slot);
-        return new PlayerLocation(playerId, entriesById.get(playerId).epoch, PackedPosition.unpackPosition(getPackedPosition(slot)));
+        return new PlayerLocation(
+                playerId, entriesById.get(playerId).epoch, PackedPosition.unpackPosition(getPackedPosition(slot)));
     }
 
     Stream<PlayerLocation> streamLocations() {

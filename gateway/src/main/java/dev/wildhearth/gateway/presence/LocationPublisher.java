@@ -1,7 +1,6 @@
 package dev.wildhearth.gateway.presence;
 
 import dev.wildhearth.cluster.presence.PlayerListProtocol;
-
 import dev.wildhearth.gateway.presence.PresenceProtocol.InterestChange;
 import dev.wildhearth.gateway.presence.PresenceProtocol.LocationChanges;
 import dev.wildhearth.runtime.Connection;
@@ -41,7 +40,7 @@ final class LocationPublisher {
 
     /** Adds a move or, with {@code null}, a logout to the next batches. Each batch may name a player only once. */
     void publishLocation(long playerId, @Nullable PlayerLocation location) {
-long previousArea = localPlayers.findAreaCode(playerId);
+        long previousArea = localPlayers.findAreaCode(playerId);
         long area = location == null ? -1 : location.computeAreaCode();
         for (Subscriber subscriber : subscribers) {
             if (location != null && subscriber.areas.contains(area)) {
@@ -70,13 +69,13 @@ long previousArea = localPlayers.findAreaCode(playerId);
     }
 
     private PlayerListProtocol.Result listPlayers(PlayerListProtocol.Query query) {
-        List<PlayerListProtocol.OnlinePlayer> players = localPlayers.streamLocations()
+        List<PlayerListProtocol.OnlinePlayer> players = localPlayers
+                .streamLocations()
                 .filter(location -> query.contains(location.position()))
                 .limit(Math.max(0, query.maxCount()))
                 .map(location -> new PlayerListProtocol.OnlinePlayer(location.playerId(), location.position()))
                 .toList();
-        return new PlayerListProtocol.Result(
-                query.requestId(), localPlayers.getPlayerCount(), players);
+        return new PlayerListProtocol.Result(query.requestId(), localPlayers.getPlayerCount(), players);
     }
 
     private final class Subscriber implements ConnectionHandler<InterestChange> {
@@ -94,7 +93,8 @@ long previousArea = localPlayers.findAreaCode(playerId);
             for (long areaCode : change.removedAreas()) {
                 areas.remove(areaCode);
                 localPlayers
-                        .getSlotsInArea(areaCode).forEach(slot -> removedPlayerIds.add(localPlayers.getPlayerId(slot)));
+                        .getSlotsInArea(areaCode)
+                        .forEach(slot -> removedPlayerIds.add(localPlayers.getPlayerId(slot)));
             }
             for (long areaCode : change.addedAreas()) {
                 areas.add(areaCode);

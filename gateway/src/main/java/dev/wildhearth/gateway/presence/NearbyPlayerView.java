@@ -1,21 +1,16 @@
 package dev.wildhearth.gateway.presence;
 
 import dev.wildhearth.gateway.view.FrameBuilder;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import dev.wildhearth.protocol.Position;
-import dev.wildhearth.protocol.ServerFrame;
-
-import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.NearbyPlayer;
 import dev.wildhearth.protocol.NearbyPlayers;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
-import java.util.ArrayList;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The players that one client is shown. Selecting the nearest ones scans whole areas, so it runs only on every fourth
@@ -31,12 +26,12 @@ final class NearbyPlayerView {
     private static final int HYSTERESIS_FACTOR = 2;
 
     private static final long NOT_SENT = -1;
-private static final int NO_SLOT = -1;
+    private static final int NO_SLOT = -1;
 
-private static final int SLOT_COLUMN = 0;
-private static final int PLAYER_ID_COLUMN = 1;
-private static final int SENT_POSITION_COLUMN = 2;
-private static final int COLUMN_COUNT = 3;
+    private static final int SLOT_COLUMN = 0;
+    private static final int PLAYER_ID_COLUMN = 1;
+    private static final int SENT_POSITION_COLUMN = 2;
+    private static final int COLUMN_COUNT = 3;
 
     private final LocationIndex index;
     private final LocationSubscriber subscriber;
@@ -69,7 +64,8 @@ private static final int COLUMN_COUNT = 3;
                 continue;
             }
             long position = index.getPackedPosition(slot);
-            if (position != rows[row + SENT_POSITION_COLUMN] && isUpdateDue(PackedPosition.computeSquaredDistance(position, viewerPosition))) {
+            if (position != rows[row + SENT_POSITION_COLUMN]
+                    && isUpdateDue(PackedPosition.computeSquaredDistance(position, viewerPosition))) {
                 rows[row + SENT_POSITION_COLUMN] = position;
                 writeMove(frame, rows[row + PLAYER_ID_COLUMN], position);
             }
@@ -112,7 +108,8 @@ private static final int COLUMN_COUNT = 3;
             int previousRow = index.shownIndexes.set(slot, -1);
             rows[row + SLOT_COLUMN] = slot;
             rows[row + PLAYER_ID_COLUMN] = index.getPlayerId(slot);
-            rows[row + SENT_POSITION_COLUMN] = previousRow < 0 ? NOT_SENT : previousRows[previousRow + SENT_POSITION_COLUMN];
+            rows[row + SENT_POSITION_COLUMN] =
+                    previousRow < 0 ? NOT_SENT : previousRows[previousRow + SENT_POSITION_COLUMN];
         }
         for (int row = 0; row < previousRows.length; row += COLUMN_COUNT) {
             int slot = (int) previousRows[row + SLOT_COLUMN];
@@ -131,7 +128,8 @@ private static final int COLUMN_COUNT = 3;
             IntArrayList slots = index.getSlotsInArea(areaCodes.getLong(areaIndex));
             for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
                 int slot = slots.getInt(slotIndex);
-                long squaredDistance = PackedPosition.computeSquaredDistance(index.getPackedPosition(slot), viewerPosition);
+                long squaredDistance =
+                        PackedPosition.computeSquaredDistance(index.getPackedPosition(slot), viewerPosition);
                 long rank = index.shownIndexes.getInt(slot) < 0 ? squaredDistance : squaredDistance / HYSTERESIS_FACTOR;
                 if (rank < rankLimit && squaredDistance <= squaredRange && index.getPlayerId(slot) != viewerId) {
                     nearest.enqueue(-((rank << Integer.SIZE) | slot));

@@ -27,9 +27,9 @@ final class PackedPosition {
     }
 
     static long computeSquaredDistance(long first, long second) {
-        long deltaX = getX(first) - getX(second);
-        long deltaY = getY(first) - getY(second);
-        long deltaZ = getZ(first) - getZ(second);
+        long deltaX = (long) getX(first) - getX(second);
+        long deltaY = (long) getY(first) - getY(second);
+        long deltaZ = (long) getZ(first) - getZ(second);
         return deltaX * deltaX + deltaY * deltaY + deltaZ * deltaZ;
     }
 }

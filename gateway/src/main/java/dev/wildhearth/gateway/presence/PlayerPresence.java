@@ -1,7 +1,6 @@
 package dev.wildhearth.gateway.presence;
 
 import dev.wildhearth.gateway.view.FrameBuilder;
-import dev.wildhearth.protocol.NearbyPlayers;
 import dev.wildhearth.world.BlockPosition;
 import org.jspecify.annotations.Nullable;
 
@@ -10,19 +9,21 @@ public final class PlayerPresence {
     private final @Nullable NearbyPlayerView view;
     private final Runnable flushRequester;
     private final long playerId;
-private final long epoch;
-private long packedPosition;
+    private final long epoch;
+    private long packedPosition;
     private boolean hasMoved = true;
     private boolean isUpdateDue;
 
     PlayerPresence(PlayerLocation location, @Nullable NearbyPlayerView view, Runnable flushRequester) {
-        playerId = location.playerId(); epoch = location.epoch(); packedPosition = PackedPosition.packPosition(location.position());
+        playerId = location.playerId();
+        epoch = location.epoch();
+        packedPosition = PackedPosition.packPosition(location.position());
         this.view = view;
         this.flushRequester = flushRequester;
     }
 
     public void setPosition(BlockPosition position) {
-packedPosition = PackedPosition.packPosition(position);
+        packedPosition = PackedPosition.packPosition(position);
         hasMoved = true;
     }
 

@@ -1,9 +1,10 @@
 package dev.wildhearth.gateway.view;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** One connection's progress in many {@link ChangeLog}s. It has state only for those with unsent changes. */
 final class ChangeReader<T> {

@@ -1,11 +1,9 @@
 package dev.wildhearth.gateway.view;
 
-import java.util.Arrays;
 import com.google.protobuf.WireFormat;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ServerFrame;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.Arrays;
 
 /**
  * Assembles one {@link ServerFrame} from encoded pieces, which works because concatenated Protobuf encodings merge. It

@@ -14,18 +14,24 @@ import java.time.Duration;
  */
 public record ViewSettings(
         int maxRadiusChunks,
-        Duration flushDelay, Duration maxFlushDelay,
+        Duration flushDelay,
+        Duration maxFlushDelay,
         long cacheBytes,
         long playerSnapshotBytesPerSecond,
         long totalSnapshotBytesPerSecond) {
-    public static final ViewSettings DEFAULTS =
-            new ViewSettings(16, Duration.ofMillis(60), Duration.ofMillis(140), Runtime.getRuntime().maxMemory() / 3, 4 << 20, 192 << 20);
+    public static final ViewSettings DEFAULTS = new ViewSettings(
+            16,
+            Duration.ofMillis(60),
+            Duration.ofMillis(140),
+            Runtime.getRuntime().maxMemory() / 3,
+            4 << 20,
+            192 << 20);
 
     public ViewSettings {
         Ranges.requireRange("max_radius_chunks", maxRadiusChunks, 0, 32);
         Ranges.requireRange("flush_delay", flushDelay, Duration.ofMillis(1), Duration.ofMillis(150));
         Ranges.requireRange("max_flush_delay", maxFlushDelay, Duration.ofMillis(1), Duration.ofSeconds(1));
-Ranges.requireRange("cache_bytes", cacheBytes, 16 << 20, 1L << 40);
+        Ranges.requireRange("cache_bytes", cacheBytes, 16 << 20, 1L << 40);
         Ranges.requireRange("player_snapshot_bytes_per_second", playerSnapshotBytesPerSecond, 128 << 10, 64 << 20);
         Ranges.requireRange("total_snapshot_bytes_per_second", totalSnapshotBytesPerSecond, 1 << 20, 64L << 30);
     }

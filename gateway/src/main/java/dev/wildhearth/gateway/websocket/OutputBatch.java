@@ -1,11 +1,11 @@
 package dev.wildhearth.gateway.websocket;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 
 /** The WebSocket messages that the event loop passes to one I/O thread in one step. */
 final class OutputBatch {

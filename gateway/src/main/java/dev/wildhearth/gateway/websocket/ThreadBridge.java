@@ -1,30 +1,23 @@
 package dev.wildhearth.gateway.websocket;
 
-import java.util.Deque;
-import java.util.concurrent.LinkedBlockingDeque;
-import java.util.ArrayList;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.nio.ByteBuffer;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.Queue;
 import dev.wildhearth.runtime.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Passes input and output between one I/O thread and the gateway's event loop, in order and in batches. */
 final class ThreadBridge {
     /** This many socket writes take a few milliseconds, which a reply that follows them has to wait. */
     private static final int SATURATION_WRITE_COUNT = 256;
 
-    
-
     private final io.netty.channel.EventLoop ioThread;
     private final EventLoop logicLoop;
-    
+
     /** The writes in the batches that the I/O thread has received and not finished. */
     private final AtomicInteger queuedWriteCount = new AtomicInteger();
 
@@ -63,10 +56,15 @@ final class ThreadBridge {
 
     /** Queues a binary message, and returns its encoded size in bytes. Called on the event loop. */
     int submitMessage(WebSocketConnection connection, byte[] payload, int length) {
-if (openBatch != null && openBatch.isFull()) { transferBatch(); }
-if (openBatch == null) { openBatch = new OutputBatch(); logicLoop.execute(this::transferBatch); }
-return openBatch.appendMessage(connection, payload, length);
-}
+        if (openBatch != null && openBatch.isFull()) {
+            transferBatch();
+        }
+        if (openBatch == null) {
+            openBatch = new OutputBatch();
+            logicLoop.execute(this::transferBatch);
+        }
+        return openBatch.appendMessage(connection, payload, length);
+    }
 
     /** Runs {@code task} after the messages that are already queued. Called on the event loop. */
     void submitToIoThread(Runnable task) {

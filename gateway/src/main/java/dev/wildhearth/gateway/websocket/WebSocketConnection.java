@@ -1,13 +1,9 @@
 package dev.wildhearth.gateway.websocket;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
-import java.io.IOException;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
@@ -19,9 +15,10 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler.HandshakeComplete;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -62,11 +59,14 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
 
     WebSocketConnection(
             Channel channel,
-            TlsWriter writer, WebSocketGuard guard, ThreadBridge bridge,
+            TlsWriter writer,
+            WebSocketGuard guard,
+            ThreadBridge bridge,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor) {
         super(Object.class);
         this.channel = channel;
-        this.writer = writer; this.guard = guard;
+        this.writer = writer;
+        this.guard = guard;
         this.bridge = bridge;
         this.acceptor = acceptor;
     }
@@ -116,7 +116,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
         if (event instanceof HandshakeComplete) {
             isHandshakeComplete = true;
             channel.config().setAutoRead(false);
-            channel.deregister().addListener(_ -> bridge.registerChannel(channel).addListener(_ -> startSession()));
+            channel.deregister()
+                    .addListener(_ -> bridge.registerChannel(channel).addListener(_ -> startSession()));
         }
     }
 

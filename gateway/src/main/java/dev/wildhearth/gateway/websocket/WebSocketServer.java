@@ -1,16 +1,11 @@
 package dev.wildhearth.gateway.websocket;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.wildhearth.runtime.transport.PacedIoHandler;
-import io.netty.handler.ssl.SslHandler;
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.transport.NativeTransport;
+import dev.wildhearth.runtime.transport.PacedIoHandler;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -18,7 +13,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -27,15 +21,14 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -80,9 +73,12 @@ public final class WebSocketServer implements Closeable {
         ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("player-io", true),
-PacedIoHandler.createFactory(settings.readInterval()));
+                PacedIoHandler.createFactory(settings.readInterval()));
         ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
-        handshakeThreads = new MultiThreadIoEventLoopGroup(settings.ioThreadCount(), new DefaultThreadFactory("player-handshake", true), NativeTransport.createIoHandlerFactory());
+        handshakeThreads = new MultiThreadIoEventLoopGroup(
+                settings.ioThreadCount(),
+                new DefaultThreadFactory("player-handshake", true),
+                NativeTransport.createIoHandlerFactory());
     }
 
     /**
@@ -111,7 +107,7 @@ PacedIoHandler.createFactory(settings.readInterval()));
     @Override
     public void close() {
         var _ = handshakeThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
-var _ = ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+        var _ = ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     }
 
     private void bindAddress(InetSocketAddress address) throws IOException {
@@ -146,13 +142,15 @@ var _ = ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibl
             return;
         }
         var guard = new WebSocketGuard(channel);
-SslHandler tlsHandler = sslContexts.get().newHandler(channel.alloc());
-var writer = new TlsWriter(tlsHandler.engine());
-ThreadBridge bridge = bridges.get(Math.floorMod(nextBridgeIndex.getAndIncrement(), bridges.size()));
-var connection = new WebSocketConnection(channel, writer, guard, bridge, acceptor);
+        SslHandler tlsHandler = sslContexts.get().newHandler(channel.alloc());
+        var writer = new TlsWriter(tlsHandler.engine());
+        ThreadBridge bridge = bridges.get(Math.floorMod(nextBridgeIndex.getAndIncrement(), bridges.size()));
+        var connection = new WebSocketConnection(channel, writer, guard, bridge, acceptor);
         channel.pipeline()
                 .addLast(
-                        writer, tlsHandler, new HttpServerCodec(),
+                        writer,
+                        tlsHandler,
+                        new HttpServerCodec(),
                         new SingleRequestFilter(),
                         new HttpObjectAggregator(0),
                         guard,

@@ -1,8 +1,5 @@
 package dev.wildhearth.gateway.websocket;
 
-import java.util.HexFormat;
-import java.io.BufferedReader;
-import java.io.InputStreamReader;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,8 +13,10 @@ import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
 import io.netty.handler.ssl.ClientAuth;
+import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -28,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
@@ -108,7 +108,10 @@ class WebSocketServerTest {
 
         socket.request(Long.MAX_VALUE);
 
-        while (CompletableFuture.supplyAsync(connection::getQueuedBytes, loop::execute).get() > 0 || receivedFrames.size() < 512) {
+        while (CompletableFuture.supplyAsync(connection::getQueuedBytes, loop::execute)
+                                .get()
+                        > 0
+                || receivedFrames.size() < 512) {
             Thread.sleep(10);
         }
     }
@@ -141,14 +144,22 @@ class WebSocketServerTest {
     void deliversFrameThatPrecedesUpgradeResponse() throws IOException {
         String request = "GET /play HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
                 + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
-        try (var socket = httpClient.sslContext().getSocketFactory().createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
+        try (var socket = httpClient
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
             socket.setSoTimeout(30_000);
             socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
-socket.getOutputStream().write(HexFormat.of().parseHex("8281000000002a"));
+            socket.getOutputStream().write(HexFormat.of().parseHex("8281000000002a"));
 
-            var response = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
-            assertThat(response.lines().takeWhile(line -> !line.isEmpty())).first().asString().contains(" 101 ");
-            assertThat(List.of(response.read(), response.read(), response.read())).containsExactly(0x82, 1, 0x2a);
+            var response =
+                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
+            assertThat(response.lines().takeWhile(line -> !line.isEmpty()))
+                    .first()
+                    .asString()
+                    .contains(" 101 ");
+            assertThat(List.of(response.read(), response.read(), response.read()))
+                    .containsExactly(0x82, 1, 0x2a);
         }
     }
 

@@ -1,13 +1,13 @@
 package dev.wildhearth.runtime.transport;
 
-import java.time.Duration;
-import org.jspecify.annotations.Nullable;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
 import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.IoRegistration;
+import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a busy event loop wake up once for the input of many sockets. After a poll that found input, further input does

@@ -1,6 +1,5 @@
 package dev.wildhearth.simulator.cluster;
 
-import java.util.Arrays;
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
@@ -16,8 +15,8 @@ import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.Actor;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 
 /** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
@@ -27,8 +26,8 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
 
     private record GatewaySide(dev.wildhearth.runtime.Connection<byte[]> connection) implements PlayerConnection {
         @Override
-public void send(byte[] frame, int length) {
-connection.send(Arrays.copyOf(frame, length));
+        public void send(byte[] frame, int length) {
+            connection.send(Arrays.copyOf(frame, length));
         }
 
         @Override
