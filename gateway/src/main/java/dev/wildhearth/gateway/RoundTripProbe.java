@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Connection;

@@ -1,0 +1,76 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.world.Mutation;
+import org.junit.jupiter.api.Test;
+
+class FlushTest {
+    private final GatewayFixture fixture = new GatewayFixture();
+    private final TestClient client = fixture.logIn("1");
+
+    @Test
+    void delaysChangesButNotRepliesWhileWriterIsSaturated() {
+        TestClient editor = fixture.logIn("2");
+        client.isWriterSaturated = true;
+        editor.isWriterSaturated = true;
+
+        editor.sendEdit(1, SPAWN);
+        fixture.runMillis(20);
+        assertThat(editor.received.getEditRepliesCount()).isEqualTo(1);
+        fixture.runMillis(500);
+        assertThat(client.received.getChunkDeltasList()).isEmpty();
+
+        client.isWriterSaturated = false;
+        editor.isWriterSaturated = false;
+        fixture.runMillis(5);
+        client.assertChunkIsCurrent(SPAWN.getChunkId());
+    }
+
+    @Test
+    void sendsFewerFramesOnlyWhileNetworkHasStandingQueue() {
+        assertThat(countDeltasInOneSecond()).isBetween(16, 20);
+
+        setNetworkDelayMicros(10_000);
+        fixture.runMillis(3000);
+        assertThat(countDeltasInOneSecond()).isBetween(6, 8);
+
+        setNetworkDelayMicros(200);
+        fixture.runMillis(6000);
+        assertThat(countDeltasInOneSecond()).isBetween(16, 20);
+    }
+
+    @Test
+    void keepsFlushDelayAfterBriefQueue() {
+        fixture.runMillis(500);
+        setNetworkDelayMicros(10_000);
+        fixture.runMillis(500);
+        setNetworkDelayMicros(200);
+
+        assertThat(countDeltasInOneSecond()).isBetween(16, 20);
+    }
+
+    @Test
+    void keepsFlushDelayWhileOneWorkerIsSlow() {
+        SimulatedNode worker = fixture.simulation.getNode(fixture.workers.getFirst().nodeId);
+        for (int pauseCount = 0; pauseCount < 30; pauseCount++) {
+            worker.pause();
+            fixture.runMillis(130);
+            worker.resume();
+            fixture.runMillis(1);
+        }
+
+        assertThat(countDeltasInOneSecond()).isBetween(16, 20);
+    }
+
+    private int countDeltasInOneSecond() {
+        client.received.clear();
+        for (int index = 0; index < 200; index++) {
+            fixture.log.commit(SPAWN.getChunkId(), new Mutation.SetBlock(index, 1));
+            fixture.runMillis(5);
+        }
+        return client.received.getChunkDeltasCount();
+    }
+}
