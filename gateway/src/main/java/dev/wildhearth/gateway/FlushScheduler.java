@@ -14,14 +14,18 @@ import java.util.ArrayDeque;
  * changes, which makes frames fewer and larger, and does not delay replies.
  */
 final class FlushScheduler {
-    private static final Duration ROUND_INTERVAL = Duration.ofMillis(2);
-    private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 384;
+
+    private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 512;
+
+    /** Keeps the loop from spinning on a saturated I/O thread if the round interval is zero. */
+    private static final long MIN_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
     /** {@code sender} is still waiting for this entry only if its {@code delayStartNanos} equals {@code startNanos}. */
     private record DelayedFlush(FrameSender sender, long startNanos) {}
 
     private final EventLoop loop;
     private final FlushDelay delay;
+    private final long roundIntervalNanos;
     private final Pacer roundPacer;
     private final ArrayDeque<FrameSender> immediateSenders = new ArrayDeque<>();
 
@@ -30,10 +34,11 @@ final class FlushScheduler {
 
     private boolean isTimerScheduled;
 
-    FlushScheduler(EventLoop loop, FlushDelay delay) {
+    FlushScheduler(EventLoop loop, Duration roundInterval, FlushDelay delay) {
         this.loop = loop;
         this.delay = delay;
-        roundPacer = new Pacer(loop, ROUND_INTERVAL, this::runRound);
+        roundIntervalNanos = roundInterval.toNanos();
+        roundPacer = new Pacer(loop, roundInterval, this::runRound);
     }
 
     void requestImmediateFlush(FrameSender sender) {
@@ -67,7 +72,7 @@ final class FlushScheduler {
             if (next.sender().delayStartNanos == next.startNanos()) {
                 long waitNanos = next.startNanos() + delay.getDelayNanos() - nowNanos;
                 if (waitNanos > 0 || remainingCount-- == 0 || next.sender().isWriterSaturated()) {
-                    scheduleRound(waitNanos);
+                    scheduleRound(Math.max(waitNanos, MIN_WAIT_NANOS));
                     return;
                 }
                 flushSender(next.sender());
@@ -77,7 +82,7 @@ final class FlushScheduler {
     }
 
     private void scheduleRound(long waitNanos) {
-        if (waitNanos <= ROUND_INTERVAL.toNanos()) {
+        if (waitNanos <= roundIntervalNanos) {
             roundPacer.requestRun();
         } else if (!isTimerScheduled) {
             isTimerScheduled = true;

@@ -11,7 +11,7 @@ import java.time.Duration;
  *
  * @param ioThreadCount threads for the TLS and system calls of player connections
  * @param readInterval how often a busy I/O thread wakes up to read; see journal/fan-out.md
- * @param batchInterval minimum time between batches to one worker; an idle gateway adds no delay
+ * @param batchInterval minimum time between batches to one worker or I/O thread; an idle gateway adds no delay
  * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
  * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
  */
@@ -30,7 +30,7 @@ public record GatewaySettings(
         PresenceSettings presence) {
     public static final GatewaySettings DEFAULTS = new GatewaySettings(
             2,
-            Duration.ofMillis(1),
+            Duration.ofMillis(4),
             RoutingMode.PLACEMENT,
             20_000,
             Duration.ofMillis(4),

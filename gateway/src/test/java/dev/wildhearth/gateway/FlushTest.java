@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.Mutation;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class FlushTest {
@@ -72,5 +73,10 @@ class FlushTest {
             fixture.runMillis(5);
         }
         return client.received.getChunkDeltasCount();
+    }
+
+    private void setNetworkDelayMicros(long delayMicros) {
+        Duration delay = Duration.ofNanos(1000 * delayMicros);
+        fixture.simulation.getNetwork().setDelay(delay, delay.plusNanos(1000));
     }
 }

@@ -44,6 +44,7 @@ final class TestClient {
 
     boolean isCheckingFrames = true;
     boolean isReading = true;
+    boolean isWriterSaturated;
     long queuedBytes;
     boolean isClosed;
 
@@ -73,6 +74,11 @@ final class TestClient {
                 } catch (IOException e) {
                     throw new UncheckedIOException(e);
                 }
+            }
+
+            @Override
+            public boolean isWriterSaturated() {
+                return isWriterSaturated;
             }
 
             @Override

@@ -142,8 +142,15 @@ class WebSocketServerTest {
 
     @Test
     void deliversFrameThatPrecedesUpgradeResponse() throws IOException {
-        String request = "GET /play HTTP/1.1\r\nHost: localhost\r\nUpgrade: websocket\r\nConnection: Upgrade\r\n"
-                + "Sec-WebSocket-Version: 13\r\nSec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==\r\n\r\n";
+        String request = String.join(
+                "\r\n",
+                "GET /play HTTP/1.1",
+                "Host: localhost",
+                "Upgrade: websocket",
+                "Connection: Upgrade",
+                "Sec-WebSocket-Version: 13",
+                "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
+                "\r\n");
         try (var socket = httpClient
                 .sslContext()
                 .getSocketFactory()
