@@ -1,5 +1,7 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.runtime.NodeId;
+import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
@@ -46,7 +48,9 @@ public final class CommitStreamClient implements CommitStream {
     private final Map<Long, UpdateFences> unansweredFences = new LinkedHashMap<>();
 
     /** The stream's batches from sequence number {@code acceptedCount + 1}. */
-    private final Deque<SubmitBatch> unansweredBatches = new ArrayDeque<>();
+    private final BatchWindow unansweredBatches;
+
+    private Optional<NodeId> epochLeader = Optional.empty();
 
     private @Nullable SessionId sessionId;
     private long streamNumber;
@@ -60,6 +64,7 @@ public final class CommitStreamClient implements CommitStream {
         this.listener = listener;
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
+        unansweredBatches = new BatchWindow(leader::send);
         fencePacer = new Pacer(context.loop(), FENCE_INTERVAL, this::sendFences);
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
     }
@@ -86,9 +91,7 @@ public final class CommitStreamClient implements CommitStream {
     @Override
     public void submitBatch(Batch batch) {
         var header = new Submission.Header(getSessionId(), streamNumber, acceptedCount + unansweredBatches.size() + 1);
-        var request = new SubmitBatch(Submission.encode(header, batch));
-        unansweredBatches.add(request);
-        leader.send(request);
+        unansweredBatches.addBatch(new SubmitBatch(Submission.encode(header, batch)));
     }
 
     @Override
@@ -141,7 +144,12 @@ public final class CommitStreamClient implements CommitStream {
 
     private void resendRequests() {
         unansweredFences.values().forEach(leader::send);
-        unansweredBatches.forEach(leader::send);
+        // A leader that starts a second epoch was overloaded.
+        if (leader.findLeader().equals(epochLeader)) {
+            unansweredBatches.shrinkWindow();
+        }
+        epochLeader = leader.findLeader();
+        unansweredBatches.resendBatches();
     }
 
     private void handleMessage(LeaderMessage message) {
@@ -158,7 +166,7 @@ public final class CommitStreamClient implements CommitStream {
     private void handleStreamStatus(LeaderMessage.StreamStatus status) {
         // Any callback may start another session.
         while (isCurrentStream(status) && acceptedCount < status.acceptedCount()) {
-            unansweredBatches.removeFirst();
+            unansweredBatches.removeAcceptedBatch();
             acceptedCount++;
             listener.onBatchAccepted(status.position());
         }

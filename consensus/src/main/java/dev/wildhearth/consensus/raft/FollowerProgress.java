@@ -1,16 +1,27 @@
 package dev.wildhearth.consensus.raft;
 
 import dev.wildhearth.consensus.rejoin.VoterStatus;
+import dev.wildhearth.consensus.storage.LogRecord;
 import dev.wildhearth.runtime.NodeId;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Callable;
 
 /**
- * Replicates a leader's log to one follower, with one request in flight. Nothing is resent on a timer: connections are
- * ordered, so a request is known to be lost once an idle follower answers a heartbeat that was sent after it.
+ * Replicates a leader's log to one follower. Appends are pipelined while the logs are known to match; a probe or a
+ * snapshot part is the only request in flight. Nothing is resent on a timer: connections are ordered, so a request is
+ * known to be lost once a later one is rejected, or an idle follower answers a heartbeat that was sent after it.
  */
 final class FollowerProgress implements RaftCore.RequestSender {
-    private static final long NO_REQUEST = 0;
-    private static final long ENCODING_REQUEST = -1;
+    /** A request for the entries from {@code firstIndex} to {@code lastIndex}, of which there may be none. */
+    private record SentRequest(long sequence, long firstIndex, long lastIndex, long sizeBytes, long commitIndex, long previousRound) {}
+
+    /** Together with one command of the maximum size, this fits a connection's send queue. */
+    private static final long WINDOW_BYTES = 8 << 20;
+
+    /** Beyond this, a slow follower gets fewer and larger requests. */
+    private static final int WINDOW_REQUEST_COUNT = 32;
     /** A follower answers no heartbeat while it restores a snapshot, which takes seconds for a large state. */
     private static final int RESTORE_TIMEOUT_TICKS = 100 * RaftContext.TICKS_PER_TIMEOUT;
 
@@ -18,19 +29,23 @@ final class FollowerProgress implements RaftCore.RequestSender {
     private final RaftCore core;
     private final NodeId follower;
     private final int term;
+    private final Deque<SentRequest> inFlightRequests = new ArrayDeque<>();
 
     private VoterStatus status = VoterStatus.RECOVERING;
     /** The follower has durably stored the leader's log up to here. Falls to 0 when it rejects a request. */
     private long matchIndex;
 
+    /** The first entry that has not been sent. */
     private long nextIndex;
-    /** The sequence number of the request in flight. */
-    private long awaitedSequence = NO_REQUEST;
+
+    private long inFlightBytes;
+
+    /** Whether a snapshot request is being encoded or is in flight. No other request is in flight then. */
+    private boolean isSendingSnapshot;
 
     private long sentCommitIndex;
     private long sentRound;
-    /** The last heartbeat round that was sent before the latest request. */
-    private long roundBeforeRequest;
+    
 
     private long acknowledgedRound;
     private int silentTickCount;
@@ -79,13 +94,13 @@ final class FollowerProgress implements RaftCore.RequestSender {
     }
 
     void sendNewEntries() {
-        if (awaitedSequence == NO_REQUEST && matchIndex < core.getLastIndex()) {
+        while (canSend() && (matchIndex == 0 || nextIndex <= core.getLastIndex())) {
             sendEntries();
         }
     }
 
     void sendCommitIndex() {
-        if (awaitedSequence == NO_REQUEST && sentCommitIndex < core.getCommitIndex()) {
+        if (canSend() && sentCommitIndex < core.getCommitIndex()) {
             sendEntries();
         }
     }
@@ -95,22 +110,13 @@ final class FollowerProgress implements RaftCore.RequestSender {
         silentTickCount = 0;
         switch (response.body()) {
             case RaftResponse.HeartbeatAck ack -> handleHeartbeatAck(ack);
-            case RaftResponse.AppendAccepted accepted
-            when accepted.sequence() == awaitedSequence -> {
-                awaitedSequence = NO_REQUEST;
-                matchIndex = accepted.matchIndex();
-                nextIndex = matchIndex + 1;
-                isCatchingUp &= matchIndex < sentCommitIndex;
+            case RaftResponse.AppendAccepted accepted -> handleAcceptance(accepted);
+            case RaftResponse.AppendRejected rejected -> handleRejection(rejected);
+            case RaftResponse.SnapshotPartNeeded needed -> {
+                if (completeRequest(needed.sequence()) != null) {
+                    core.sendSnapshotPart(follower, needed, this);
+                }
             }
-            case RaftResponse.AppendRejected rejected
-            when rejected.sequence() == awaitedSequence -> {
-                matchIndex = 0;
-                nextIndex = Math.min(
-                        nextIndex - 1, core.findPossibleMatch(rejected.hint()).index() + 1);
-                sendEntries();
-            }
-            case RaftResponse.SnapshotPartNeeded needed
-            when needed.sequence() == awaitedSequence -> core.sendSnapshotPart(follower, needed, this);
             default -> {}
         }
     }
@@ -118,27 +124,65 @@ final class FollowerProgress implements RaftCore.RequestSender {
     @Override
     public void sendAppend(RaftRequest.Append request) {
         sentCommitIndex = request.commitIndex();
-        sendTrackedRequest(request.sequence(), request);
+        if (request.sequence() != 0) {
+            long sizeBytes = 0;
+            for (LogRecord.Entry entry : request.entries()) {
+                sizeBytes += entry.operation().getSizeBytes();
+            }
+            trackRequest(request.sequence(), request.entries().size(), sizeBytes);
+        }
+        sendRequest(request);
     }
 
     @Override
     public void sendSnapshot(Callable<RaftRequest.InstallSnapshot> encoder) {
+        restartFrom(nextIndex);
         isCatchingUp = true;
+        isSendingSnapshot = true;
         sentCommitIndex = core.getCommitIndex();
-        awaitedSequence = ENCODING_REQUEST;
-        raft.snapshotEncoder().submit(encoder, request -> sendTrackedRequest(request.sequence(), request));
+        raft.snapshotEncoder().submit(encoder, request -> {
+            trackRequest(request.sequence(), 0, 0);
+            sendRequest(request);
+        });
     }
 
     void sendRequest(RaftRequest.Body body) {
         raft.peers().sendRequest(follower, new RaftRequest(term, body));
     }
 
+    private boolean canSend() {
+        int maxRequestCount = matchIndex == 0 ? 1 : WINDOW_REQUEST_COUNT;
+        return !isSendingSnapshot && inFlightRequests.size() < maxRequestCount && inFlightBytes < WINDOW_BYTES;
+    }
+
+    private void handleAcceptance(RaftResponse.AppendAccepted accepted) {
+        SentRequest request = completeRequest(accepted.sequence());
+        if (request != null) {
+            matchIndex = accepted.matchIndex();
+            isCatchingUp &= matchIndex < request.commitIndex();
+            if (matchIndex != request.lastIndex()) {
+                restartFrom(matchIndex + 1);
+            }
+        }
+    }
+
+    private void handleRejection(RaftResponse.AppendRejected rejected) {
+        SentRequest request = completeRequest(rejected.sequence());
+        if (request != null) {
+            matchIndex = 0;
+            restartFrom(Math.min(request.firstIndex() - 1, core.findPossibleMatch(rejected.hint()).index() + 1));
+            sendEntries();
+        }
+    }
+
     private void handleHeartbeatAck(RaftResponse.HeartbeatAck ack) {
         acknowledgedRound = ack.round();
-        boolean isIdle =
-                awaitedSequence != ENCODING_REQUEST && ack.round() > roundBeforeRequest && !ack.hasPendingWrites();
-        if (isIdle && (awaitedSequence != NO_REQUEST || ack.commitIndex() < core.getCommitIndex())) {
-            nextIndex = Math.max(nextIndex, ack.commitIndex() + 1);
+        SentRequest oldest = inFlightRequests.peekFirst();
+        boolean isMessageLost = oldest == null
+                ? !isSendingSnapshot && ack.commitIndex() < core.getCommitIndex()
+                : ack.round() > oldest.previousRound();
+        if (isMessageLost && !ack.hasPendingWrites()) {
+            restartFrom(Math.max(oldest == null ? nextIndex : oldest.firstIndex(), ack.commitIndex() + 1));
             sendEntries();
         }
     }
@@ -147,9 +191,30 @@ final class FollowerProgress implements RaftCore.RequestSender {
         core.sendEntries(follower, matchIndex, nextIndex, this);
     }
 
-    private void sendTrackedRequest(long sequence, RaftRequest.Body body) {
-        awaitedSequence = sequence;
-        roundBeforeRequest = sentRound;
-        sendRequest(body);
+    private void trackRequest(long sequence, int entryCount, long sizeBytes) {
+        inFlightRequests.add(new SentRequest(sequence, nextIndex, nextIndex + entryCount - 1, sizeBytes, sentCommitIndex, sentRound));
+        inFlightBytes += sizeBytes;
+        nextIndex += entryCount;
+    }
+
+    /** Removes and returns the request with {@code sequence}. Earlier ones are dropped, since their answers are lost. */
+    private @Nullable SentRequest completeRequest(long sequence) {
+        while (!inFlightRequests.isEmpty() && inFlightRequests.getFirst().sequence() <= sequence) {
+            SentRequest request = inFlightRequests.removeFirst();
+            inFlightBytes -= request.sizeBytes();
+            isSendingSnapshot = false;
+            if (request.sequence() == sequence) {
+                return request;
+            }
+        }
+        return null;
+    }
+
+    /** Abandons the requests in flight, whose answers are then ignored. */
+    private void restartFrom(long index) {
+        inFlightRequests.clear();
+        inFlightBytes = 0;
+        isSendingSnapshot = false;
+        nextIndex = index;
     }
 }

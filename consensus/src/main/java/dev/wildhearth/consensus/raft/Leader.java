@@ -82,8 +82,7 @@ final class Leader {
         appendPacer = createPacer(batchInterval, this::appendProposals);
         heartbeatPacer = createPacer(batchInterval, this::sendHeartbeats);
         applyPacer = createPacer(Duration.ofMillis(1), this::advanceCommitIndex);
-        commitNoticePacer = createPacer(
-                COMMIT_NOTICE_INTERVAL, () -> followers.values().forEach(FollowerProgress::sendCommitIndex));
+        commitNoticePacer = createPacer(COMMIT_NOTICE_INTERVAL, this::sendCommitNotices);
     }
 
     void start() {
@@ -220,6 +219,13 @@ final class Leader {
         commitNoticePacer.requestRun();
         if (commitIndex < quorumIndex) {
             applyPacer.requestRun();
+        }
+    }
+
+    /** Waiting commands are appended within one batch interval, and that request carries the commit index. */
+    private void sendCommitNotices() {
+        if (!proposals.hasWaitingCommands() || !canAppend()) {
+            followers.values().forEach(FollowerProgress::sendCommitIndex);
         }
     }
 
