@@ -1,9 +1,9 @@
 package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.lock.SessionId;
-import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.consensus.LongTable;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
@@ -74,9 +74,8 @@ final class FenceTable {
     }
 
     /** Returns each guard's row or {@link LongTable#NO_ROW}. Rows are valid until an entry is added or evicted. */
-    long[] findRows(List<Batch.Guard> guards) {
-        long[] keys = new long[guards.size()];
-        Arrays.setAll(keys, index -> guards.get(index).resourceId().value());
+    long[] findRows(Submission.Guards guards) {
+        long[] keys = guards.resourceIds();
         entries.prefetchRows(keys);
         long[] rows = new long[keys.length];
         for (int index = 0; index < keys.length; index++) {
@@ -85,26 +84,26 @@ final class FenceTable {
         return rows;
     }
 
-    GuardPolicy.Verdict checkGuard(long row, Batch.Guard guard) {
+    GuardPolicy.Verdict checkGuard(long row, Submission.Guards guards, int index) {
         if (row == LongTable.NO_ROW) {
             return GuardPolicy.Verdict.NO_FENCE_ENTRY;
         }
-        if (entries.getValue(row, TOKEN_COLUMN) != guard.token().value()) {
+        if (entries.getValue(row, TOKEN_COLUMN) != guards.tokens()[index]) {
             return GuardPolicy.Verdict.TOKEN_MISMATCH;
         }
         long version = entries.getValue(row, VERSION_COLUMN);
-        return version == UNKNOWN_VERSION || version == guard.expectedVersion()
+        return version == UNKNOWN_VERSION || version == guards.expectedVersions()[index]
                 ? GuardPolicy.Verdict.CURRENT
                 : GuardPolicy.Verdict.VERSION_MISMATCH;
     }
 
     /** Records a guard of the batch accepted at {@code position}. */
-    void applyGuard(long row, Batch.Guard guard, long position) {
+    void applyGuard(long row, Submission.Guards guards, int index, long position) {
         if (row == LongTable.NO_ROW) {
             return;
         }
-        entries.setValue(row, VERSION_COLUMN, guard.expectedVersion() + guard.writeCount());
-        if (guard.writeCount() > 0) {
+        entries.setValue(row, VERSION_COLUMN, guards.expectedVersions()[index] + guards.writeCounts()[index]);
+        if (guards.writeCounts()[index] > 0) {
             entries.setValue(row, WRITE_POSITION_COLUMN, position);
         }
     }

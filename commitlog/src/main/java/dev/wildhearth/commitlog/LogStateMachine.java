@@ -1,7 +1,6 @@
 package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.lock.SessionId;
-import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LeaderMessage.FenceResults;
@@ -13,6 +12,7 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -219,7 +219,7 @@ final class LogStateMachine implements StateMachine {
         }
         partitions.appendBatch(batch, command);
         for (int index = 0; index < rows.length; index++) {
-            fences.applyGuard(rows[index], batch.guards().get(index), partitions.getPosition());
+            fences.applyGuard(rows[index], batch.guards(), index, partitions.getPosition());
         }
         listener.onBatchAccepted(command.length);
         return stream.withAcceptedBatch(partitions.getPosition());
@@ -228,17 +228,18 @@ final class LogStateMachine implements StateMachine {
     private @Nullable Refusal findRefusal(SessionId sessionId, Submission batch, long[] rows) {
         boolean hasSessionEnded = sessions.hasEnded(sessionId);
         for (int index = 0; index < rows.length; index++) {
-            Batch.Guard guard = batch.guards().get(index);
-            GuardPolicy.Verdict verdict =
-                    hasSessionEnded ? GuardPolicy.Verdict.SESSION_ENDED : fences.checkGuard(rows[index], guard);
+
+            GuardPolicy.Verdict verdict = hasSessionEnded
+                    ? GuardPolicy.Verdict.SESSION_ENDED
+                    : fences.checkGuard(rows[index], batch.guards(), index);
             if (!guardPolicy.isAccepted(verdict)) {
                 return new Refusal(
                         "guard failed: verdict=%s resourceId=%s token=%s expectedVersion=%s"
                                 .formatted(
                                         verdict,
-                                        guard.resourceId(),
-                                        guard.token().value(),
-                                        guard.expectedVersion()),
+                                        new ResourceId(batch.guards().resourceIds()[index]),
+                                        batch.guards().tokens()[index],
+                                        batch.guards().expectedVersions()[index]),
                         verdict != GuardPolicy.Verdict.VERSION_MISMATCH);
             }
         }

@@ -12,13 +12,18 @@ import org.jspecify.annotations.Nullable;
  * Replicated: one partition's retained records, in append-only pages. Written bytes never change, so a snapshot shares
  * the pages, and the feed copies ranges without parsing them. A record never spans pages.
  */
+@SuppressWarnings("ReferenceEquality") // An array's identity names its page.
 final class RecordPages {
     private static final int PAGE_BYTES = 16 << 10;
+    private static final byte[] NO_BYTES = new byte[0];
 
     /** A reader's progress. The page and offset only save a scan, so a cursor survives truncation and restores. */
     static final class Cursor {
         private long position;
-        private @Nullable Page page;
+
+        /** The bytes of the page that was open at the last read, if that read reached it. */
+        private byte @Nullable [] pageBytes;
+
         private int offset;
 
         /** Reads the records after {@code position}. */
@@ -30,21 +35,19 @@ final class RecordPages {
     /** The first {@code length} bytes of a page, which end with the record at {@code lastPosition}. */
     record PageSnapshot(int partition, long lastPosition, byte[] bytes, int length) {}
 
-    private static final class Page {
-        byte[] bytes;
-        int length;
-        long lastPosition;
+    private record ClosedPage(long lastPosition, byte[] bytes, int length) {}
 
-        Page(byte[] bytes) {
-            this.bytes = bytes;
-        }
-    }
+    private final List<ClosedPage> closedPages = new ArrayList<>();
 
-    private final List<Page> pages = new ArrayList<>();
+    // The open page, which follows the closed ones. It is not an object, because each append would miss the CPU cache.
+    private byte[] openBytes = NO_BYTES;
+    private int openLength;
+    private long lastPosition;
 
     /** The position of the last dropped record. A copy at this position or later can catch up from the pages. */
     private long truncatedPosition;
 
+    /** Is 0 exactly if {@code openLength} is. */
     private long retainedBytes;
 
     RecordPages(long truncatedPosition) {
@@ -62,20 +65,26 @@ final class RecordPages {
     /** Appends a record that consists of {@code header} and a range of {@code source}. */
     void appendRecord(long position, ByteWriter header, byte[] source, int offset, int length) {
         int recordBytes = header.size() + length;
-        Page page = reservePage(recordBytes);
-        System.arraycopy(header.getBuffer(), 0, page.bytes, page.length, header.size());
-        System.arraycopy(source, offset, page.bytes, page.length + header.size(), length);
-        page.length += recordBytes;
-        page.lastPosition = position;
-        retainedBytes += recordBytes;
+        // Page boundaries decide truncation and so verdicts. They depend on lengths only, which a snapshot preserves.
+        if (openLength + recordBytes > PAGE_BYTES) {
+            openPage(new byte[Math.max(PAGE_BYTES, recordBytes)]);
+        } else if (openBytes.length < PAGE_BYTES) {
+            openBytes = Arrays.copyOf(openBytes, PAGE_BYTES);
+        }
+        System.arraycopy(header.getBuffer(), 0, openBytes, openLength, header.size());
+        System.arraycopy(source, offset, openBytes, openLength + header.size(), length);
+        extendOpenPage(position, recordBytes);
     }
 
     /** Drops the pages that have no record after {@code position}. */
     void truncateThrough(long position) {
-        List<Page> droppedPages = pages.subList(0, findPageIndexAfter(position));
-        for (Page page : droppedPages) {
-            retainedBytes -= page.length;
-            truncatedPosition = page.lastPosition;
+        if (lastPosition <= position) {
+            openPage(NO_BYTES);
+        }
+        List<ClosedPage> droppedPages = closedPages.subList(0, findPageIndexAfter(position));
+        for (ClosedPage page : droppedPages) {
+            retainedBytes -= page.length();
+            truncatedPosition = page.lastPosition();
         }
         droppedPages.clear();
     }
@@ -85,57 +94,63 @@ final class RecordPages {
     }
 
     boolean hasRecordsAfter(Cursor cursor) {
-        return !pages.isEmpty() && pages.getLast().lastPosition > cursor.position;
+        return openLength > 0 && lastPosition > cursor.position;
     }
 
     /** Returns the next records, up to the end of their page. Requires {@link #hasRecordsAfter}. */
     byte[] readRecords(Cursor cursor) {
-        Page page = pages.get(findPageIndexAfter(cursor.position));
-        int startOffset = page.equals(cursor.page) ? cursor.offset : findOffsetAfter(page, cursor.position);
-        cursor.position = page.lastPosition;
+        int startOffset = cursor.offset;
+        if (cursor.pageBytes != openBytes) {
+            int pageIndex = findPageIndexAfter(cursor.position);
+            if (pageIndex < closedPages.size()) {
+                return readClosedPage(cursor, closedPages.get(pageIndex));
+            }
+            startOffset = findOffsetAfter(openBytes, openLength, cursor.position);
+        }
+        cursor.position = lastPosition;
         // An idle cursor must not keep an oversized page in memory after its truncation.
-        cursor.page = page.length < PAGE_BYTES ? page : null;
-        cursor.offset = page.length;
-        return Arrays.copyOfRange(page.bytes, startOffset, page.length);
+        cursor.pageBytes = openLength < PAGE_BYTES ? openBytes : null;
+        cursor.offset = openLength;
+        return Arrays.copyOfRange(openBytes, startOffset, openLength);
     }
 
     void capturePages(int partition, Consumer<PageSnapshot> consumer) {
-        pages.forEach(page -> consumer.accept(new PageSnapshot(partition, page.lastPosition, page.bytes, page.length)));
-    }
-
-    void restorePage(long lastPosition, byte[] bytes) {
-        var page = new Page(bytes);
-        page.length = bytes.length;
-        page.lastPosition = lastPosition;
-        pages.add(page);
-        retainedBytes += bytes.length;
-    }
-
-    /** Page boundaries decide truncation and so verdicts. They depend on lengths only, which a snapshot preserves. */
-    private Page reservePage(int recordBytes) {
-        if (!pages.isEmpty()) {
-            Page lastPage = pages.getLast();
-            if (lastPage.length + recordBytes <= PAGE_BYTES) {
-                if (lastPage.bytes.length < PAGE_BYTES) {
-                    lastPage.bytes = Arrays.copyOf(lastPage.bytes, PAGE_BYTES);
-                }
-                return lastPage;
-            }
-            if (lastPage.bytes.length - lastPage.length > PAGE_BYTES / 8) {
-                lastPage.bytes = Arrays.copyOf(lastPage.bytes, lastPage.length);
-            }
+        for (ClosedPage page : closedPages) {
+            consumer.accept(new PageSnapshot(partition, page.lastPosition(), page.bytes(), page.length()));
         }
-        pages.add(new Page(new byte[Math.max(PAGE_BYTES, recordBytes)]));
-        return pages.getLast();
+        if (openLength > 0) {
+            consumer.accept(new PageSnapshot(partition, lastPosition, openBytes, openLength));
+        }
+    }
+
+    void restorePage(long lastRecordPosition, byte[] bytes) {
+        openPage(bytes);
+        extendOpenPage(lastRecordPosition, bytes.length);
+    }
+
+    private void openPage(byte[] bytes) {
+        if (openLength > 0) {
+            boolean isSparse = openBytes.length - openLength > PAGE_BYTES / 8;
+            closedPages.add(new ClosedPage(
+                    lastPosition, isSparse ? Arrays.copyOf(openBytes, openLength) : openBytes, openLength));
+        }
+        openBytes = bytes;
+        openLength = 0;
+    }
+
+    private void extendOpenPage(long position, int byteCount) {
+        openLength += byteCount;
+        retainedBytes += byteCount;
+        lastPosition = position;
     }
 
     private int findPageIndexAfter(long position) {
-        int highIndex = pages.size();
-        // A reader that is caught up needs the last page, and a search would miss the CPU cache at every step.
-        int lowIndex = highIndex > 1 && pages.get(highIndex - 2).lastPosition <= position ? highIndex - 1 : 0;
+        int highIndex = closedPages.size();
+        // A reader that is caught up needs one of the last pages, and a search would miss the CPU cache at every step.
+        int lowIndex = highIndex > 1 && closedPages.get(highIndex - 2).lastPosition() <= position ? highIndex - 1 : 0;
         while (lowIndex < highIndex) {
             int middleIndex = (lowIndex + highIndex) >>> 1;
-            if (pages.get(middleIndex).lastPosition > position) {
+            if (closedPages.get(middleIndex).lastPosition() > position) {
                 highIndex = middleIndex;
             } else {
                 lowIndex = middleIndex + 1;
@@ -144,8 +159,17 @@ final class RecordPages {
         return lowIndex;
     }
 
-    private static int findOffsetAfter(Page page, long position) {
-        var records = new RecordCursor(page.bytes, page.length);
+    private static byte[] readClosedPage(Cursor cursor, ClosedPage page) {
+        int startOffset = cursor.pageBytes == page.bytes()
+                ? cursor.offset
+                : findOffsetAfter(page.bytes(), page.length(), cursor.position);
+        cursor.position = page.lastPosition();
+        cursor.pageBytes = null;
+        return Arrays.copyOfRange(page.bytes(), startOffset, page.length());
+    }
+
+    private static int findOffsetAfter(byte[] pageBytes, int length, long position) {
+        var records = new RecordCursor(pageBytes, length);
         int offset = 0;
         while (records.readNext() && records.getPosition() <= position) {
             offset = records.getEndOffset();

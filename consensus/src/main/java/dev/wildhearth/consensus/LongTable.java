@@ -25,7 +25,7 @@ public final class LongTable {
 
     private static final int MIN_SLOT_COUNT = 4;
     private static final int TARGET_PART_BYTES = 1 << 20;
-    private static final int CACHE_LINE_LONGS = 8;
+
     private static final long EMPTY_TAG = 0;
     private static final long[] EMPTY_BUCKET = new long[0];
 
@@ -35,6 +35,10 @@ public final class LongTable {
     private final int bucketBits;
     private final long[][] buckets;
     private final int[] rowCounts;
+
+    /** Each bucket's slot count minus 1. The array's length would cost {@link #prefetchRows} a dependent cache miss. */
+    private final int[] slotMasks;
+
     /** Whether a snapshot may reference the bucket's array, which is then immutable. */
     private final boolean[] isShared;
 
@@ -55,6 +59,7 @@ public final class LongTable {
         bucketBits = Integer.numberOfTrailingZeros(bucketCount);
         buckets = new long[bucketCount][];
         rowCounts = new int[bucketCount];
+        slotMasks = new int[bucketCount];
         isShared = new boolean[bucketCount];
         Arrays.fill(buckets, EMPTY_BUCKET);
     }
@@ -86,10 +91,11 @@ public final class LongTable {
     public void prefetchRows(long[] keys) {
         long sum = 0;
         for (long key : keys) {
-            long[] slots = buckets[getBucketIndex(key)];
+            int bucketIndex = getBucketIndex(key);
+            long[] slots = buckets[bucketIndex];
             if (slots.length > 0) {
-                int offset = getHomeOffset(slots, toTag(key));
-                sum += slots[offset] + slots[Math.min(offset + CACHE_LINE_LONGS, slots.length - 1)];
+                int offset = ((int) HashCommon.mix(key) & slotMasks[bucketIndex]) * slotLength;
+                sum += slots[offset] + slots[offset + slotLength - 1];
             }
         }
         prefetchSum = sum;
@@ -272,6 +278,7 @@ public final class LongTable {
             }
         }
         buckets[bucketIndex] = newSlots;
+        slotMasks[bucketIndex] = slotCount - 1;
         isShared[bucketIndex] = false;
     }
 }

@@ -116,6 +116,22 @@ class ReplicationTest {
     }
 
     @Test
+    void commitsEachOfManyCommandsInOneRoundTrip() {
+        var group = SimulatedGroup.startServing(3);
+        CheckedService leader = group.getService(group.waitForLeader());
+        Duration oneWayDelay = Duration.ofMillis(20);
+        group.simulation.getNetwork().setDelay(oneWayDelay, oneWayDelay);
+
+        for (int count = 0; count < 10; count++) {
+            leader.proposeCommand(50);
+            group.simulation.runFor(Duration.ofMillis(2));
+        }
+        group.simulation.runFor(oneWayDelay.multipliedBy(2).plusMillis(5));
+
+        assertThat(leader.getAppliedCount()).isEqualTo(15);
+    }
+
+    @Test
     void commitsWithoutTheLeadersSlowDisk() {
         var group = SimulatedGroup.startServing(3);
 

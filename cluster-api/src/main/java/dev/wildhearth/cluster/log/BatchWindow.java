@@ -1,9 +1,9 @@
 package dev.wildhearth.cluster.log;
 
-import java.util.ArrayDeque;
-import java.util.function.Consumer;
-import java.util.Deque;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.function.Consumer;
 
 /**
  * A stream's unanswered batches, of which only a window is in flight. An overloaded leader drops requests, so without

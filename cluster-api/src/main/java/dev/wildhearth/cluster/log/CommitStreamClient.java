@@ -1,7 +1,5 @@
 package dev.wildhearth.cluster.log;
 
-import dev.wildhearth.runtime.NodeId;
-import java.util.Optional;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
@@ -11,18 +9,18 @@ import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
 import dev.wildhearth.cluster.log.CommitRequest.UpdateFences;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

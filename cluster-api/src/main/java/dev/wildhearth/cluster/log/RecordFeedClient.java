@@ -1,5 +1,7 @@
 package dev.wildhearth.cluster.log;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.FailoverConnection;
 import dev.wildhearth.runtime.NodeContext;
@@ -9,11 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Follows partitions at one replica, preferably a follower, and leaves a replica that is silent or behind. */
@@ -22,6 +26,7 @@ public final class RecordFeedClient implements RecordFeed {
     private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(300);
     private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
     private static final int MAX_LAGGING_CHECK_COUNT = 2;
+    private static final int MAX_STALLED_CHECK_COUNT = 5;
 
     /** A store stays at the leader for this long, so that moving to a follower does not prolong a failover. */
     private static final int MAX_LEADER_CHECK_COUNT = 50;
@@ -54,6 +59,9 @@ public final class RecordFeedClient implements RecordFeed {
     private final FailoverConnection<FeedRequest, FeedMessage> feed;
     private final EventLoop.Timer checkTimer;
     private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+    /** The followers that this store has left since it last had a current replica. */
+    private final Set<NodeId> laggingFollowers = new HashSet<>();
+
     private boolean isPaused;
     private long highestReplicaPosition = -1;
     private long previousLeaderPosition;
@@ -65,6 +73,9 @@ public final class RecordFeedClient implements RecordFeed {
     private long followCount;
     private long ungrantedBytes;
     private int laggingCheckCount;
+
+    /** Checks since {@code replicaPosition} last changed. */
+    private int stalledCheckCount;
 
     public RecordFeedClient(NodeContext context, Listener listener) {
         this.context = context;
@@ -147,23 +158,44 @@ public final class RecordFeedClient implements RecordFeed {
     private void checkReplica() {
         boolean isLagging = replicaPosition.isPresent() && replicaPosition.getAsLong() < previousLeaderPosition;
         previousLeaderPosition = reporter.getLeaderPosition();
+        stalledCheckCount++;
         laggingCheckCount = isLagging ? laggingCheckCount + 1 : 0;
         boolean isFedByLeader =
                 reporter.findLeader().filter(leader -> leader.equals(replica)).isPresent();
         leaderCheckCount = isFedByLeader ? leaderCheckCount + 1 : 0;
+        if (replicaPosition.isPresent() && !isLagging) {
+            laggingFollowers.clear();
+        }
         if (leaderCheckCount >= MAX_LEADER_CHECK_COUNT) {
-            switchToFollower();
+            leaderCheckCount = 0;
+            selectFollower(Set.of()).ifPresent(follower -> feed.switchPeer(Optional.of(follower)));
         } else if (!isFedByLeader && laggingCheckCount >= MAX_LAGGING_CHECK_COUNT) {
-            feed.switchPeer(Optional.empty());
+            laggingFollowers.add(requireNonNull(replica));
+            Optional<NodeId> target = selectFollower(laggingFollowers).or(this::selectFallback);
+            if (!target.equals(Optional.of(replica))) {
+                feed.switchPeer(target);
+            }
         }
     }
 
-    private void switchToFollower() {
-        leaderCheckCount = 0;
-        List<NodeId> followers = reporter.listResponsiveFollowers();
-        if (!followers.isEmpty()) {
-            feed.switchPeer(Optional.of(followers.get(context.random().nextInt(followers.size()))));
-        }
+    /**
+     * Some follower has every committed record. If all of them answer and lag, the feed is overloaded, and moving it to
+     * the leader would slow commits as well.
+     */
+    private Optional<NodeId> selectFallback() {
+        boolean isOverloaded = stalledCheckCount < MAX_STALLED_CHECK_COUNT
+                && reporter.listResponsiveFollowers().size()
+                        == context.topology().getNodes(Role.COMMITLOG).size() - 1;
+        return isOverloaded ? selectFollower(Set.of()) : reporter.findLeader();
+    }
+
+    /** Spreads the stores evenly over the followers, which spares the leader's link. */
+    private Optional<NodeId> selectFollower(Set<NodeId> excludedFollowers) {
+        List<NodeId> followers = new ArrayList<>(reporter.listResponsiveFollowers());
+        followers.removeAll(excludedFollowers);
+        return followers.isEmpty()
+                ? Optional.empty()
+                : Optional.of(followers.get(context.nodeId().index() % followers.size()));
     }
 
     private void deliverSlice(FeedMessage message, FeedMessage.Slice slice) {
@@ -214,6 +246,9 @@ public final class RecordFeedClient implements RecordFeed {
 
         @Override
         public void onMessage(FeedMessage message) {
+            if (message.position() != replicaPosition.orElse(-1)) {
+                stalledCheckCount = 0;
+            }
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
             for (FeedMessage.Slice slice : message.slices()) {

@@ -6,8 +6,6 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
-import dev.wildhearth.world.FencingToken;
-import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -17,7 +15,7 @@ import java.util.List;
  * A decoded {@link Batch} whose deltas stay in the encoded array. A worker encodes a batch once, and the same bytes are
  * its resend buffer, the request and the log command.
  */
-public record Submission(long wallClockMillis, List<Batch.Guard> guards, List<DeltaRange> partitions) {
+public record Submission(long wallClockMillis, Guards guards, List<DeltaRange> partitions) {
     /** The first byte of the encoding, which no other log command starts with. A new format takes a new tag. */
     public static final int FORMAT_TAG = 0;
 
@@ -28,6 +26,9 @@ public record Submission(long wallClockMillis, List<Batch.Guard> guards, List<De
 
     /** Identifies a batch. A session's streams, and a stream's batches, are numbered from 1. */
     public record Header(SessionId sessionId, long streamNumber, long sequenceNumber) {}
+
+    /** The components of each {@link Batch.Guard}, in parallel arrays. */
+    public record Guards(long[] resourceIds, long[] tokens, long[] expectedVersions, int[] writeCounts) {}
 
     /** The location of one partition's deltas in the encoded array. */
     public record DeltaRange(int partition, int offset, int length) {}
@@ -81,13 +82,12 @@ public record Submission(long wallClockMillis, List<Batch.Guard> guards, List<De
         }
         long wallClockMillis = reader.readLong();
         int guardCount = reader.readLength();
-        List<Batch.Guard> guards = new ArrayList<>(guardCount);
+        var guards = new Guards(new long[guardCount], new long[guardCount], new long[guardCount], new int[guardCount]);
         for (int index = 0; index < guardCount; index++) {
-            guards.add(new Batch.Guard(
-                    new ResourceId(reader.readLong()),
-                    new FencingToken(reader.readLong()),
-                    reader.readLong(),
-                    reader.readIndex(Integer.MAX_VALUE)));
+            guards.resourceIds()[index] = reader.readLong();
+            guards.tokens()[index] = reader.readLong();
+            guards.expectedVersions()[index] = reader.readLong();
+            guards.writeCounts()[index] = reader.readIndex(Integer.MAX_VALUE);
         }
         int rangeCount = reader.readIndex(partitionCount + 1);
         if (guardCount == 0 && rangeCount > 0) {

@@ -11,11 +11,13 @@ import java.util.Map;
 
 /** Follows its partitions of the initial map, discards their records and reports them as flushed. */
 final class SyntheticStore implements RecordFeed.Listener {
-    /** The default of a real store, so that the log retains as many records. */
-    private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(3);
+    // The schedule of a real store, so that the log retains as many records.
+    private static final Duration FLUSH_INTERVAL = Duration.ofSeconds(8);
+    private static final int FLUSH_GROUP_COUNT = 12;
 
     private final Map<Integer, Long> watermarks = new HashMap<>();
     private long receivedBytes;
+    private int flushGroup;
 
     SyntheticStore(NodeContext context, WorldSettings world) {
         var feed = new RecordFeedClient(context, this);
@@ -25,7 +27,7 @@ final class SyntheticStore implements RecordFeed.Listener {
                 feed.followPartition(partition, world.getInitialCounter());
             }
         }
-        context.loop().scheduleRepeating(FLUSH_INTERVAL, () -> watermarks.forEach(feed::reportFlushed));
+        context.loop().scheduleRepeating(FLUSH_INTERVAL.dividedBy(FLUSH_GROUP_COUNT), () -> flushNextGroup(feed));
     }
 
     long getReceivedBytes() {
@@ -48,5 +50,14 @@ final class SyntheticStore implements RecordFeed.Listener {
     @Override
     public void onTruncated(int partition) {
         throw new IllegalStateException("the feed fell behind the log's retention: partition=" + partition);
+    }
+
+    private void flushNextGroup(RecordFeed feed) {
+        flushGroup = (flushGroup + 1) % FLUSH_GROUP_COUNT;
+        watermarks.forEach((partition, position) -> {
+            if (partition % FLUSH_GROUP_COUNT == flushGroup) {
+                feed.reportFlushed(partition, position);
+            }
+        });
     }
 }

@@ -5,8 +5,8 @@ import dev.wildhearth.consensus.storage.LogRecord;
 import dev.wildhearth.runtime.NodeId;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Replicates a leader's log to one follower. Appends are pipelined while the logs are known to match; a probe or a
@@ -15,7 +15,8 @@ import java.util.concurrent.Callable;
  */
 final class FollowerProgress implements RaftCore.RequestSender {
     /** A request for the entries from {@code firstIndex} to {@code lastIndex}, of which there may be none. */
-    private record SentRequest(long sequence, long firstIndex, long lastIndex, long sizeBytes, long commitIndex, long previousRound) {}
+    private record SentRequest(
+            long sequence, long firstIndex, long lastIndex, long sizeBytes, long commitIndex, long previousRound) {}
 
     /** Together with one command of the maximum size, this fits a connection's send queue. */
     private static final long WINDOW_BYTES = 8 << 20;
@@ -45,7 +46,6 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     private long sentCommitIndex;
     private long sentRound;
-    
 
     private long acknowledgedRound;
     private int silentTickCount;
@@ -170,7 +170,9 @@ final class FollowerProgress implements RaftCore.RequestSender {
         SentRequest request = completeRequest(rejected.sequence());
         if (request != null) {
             matchIndex = 0;
-            restartFrom(Math.min(request.firstIndex() - 1, core.findPossibleMatch(rejected.hint()).index() + 1));
+            restartFrom(Math.min(
+                    request.firstIndex() - 1,
+                    core.findPossibleMatch(rejected.hint()).index() + 1));
             sendEntries();
         }
     }
@@ -192,7 +194,8 @@ final class FollowerProgress implements RaftCore.RequestSender {
     }
 
     private void trackRequest(long sequence, int entryCount, long sizeBytes) {
-        inFlightRequests.add(new SentRequest(sequence, nextIndex, nextIndex + entryCount - 1, sizeBytes, sentCommitIndex, sentRound));
+        inFlightRequests.add(new SentRequest(
+                sequence, nextIndex, nextIndex + entryCount - 1, sizeBytes, sentCommitIndex, sentRound));
         inFlightBytes += sizeBytes;
         nextIndex += entryCount;
     }

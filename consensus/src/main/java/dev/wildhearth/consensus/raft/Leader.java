@@ -115,6 +115,15 @@ final class Leader {
         return followers.values().stream().anyMatch(FollowerProgress::isCatchingUp);
     }
 
+    /** Returns the index after which some healthy follower still needs the entries. */
+    long findLowestMatchIndex() {
+        return followers.values().stream()
+                .filter(FollowerProgress::isHealthy)
+                .mapToLong(FollowerProgress::getMatchIndex)
+                .min()
+                .orElse(core.getLastIndex());
+    }
+
     /** Asks the first healthy voter that has the whole log to take over. Appending resumes if none does in time. */
     void transferLeadership() {
         if (voters.stream().map(followers::get).anyMatch(follower -> follower != null && follower.isHealthy())) {

@@ -29,15 +29,15 @@ final class LogCompactor {
     void handleAppliedEntry(LogRecord.Entry entry, @Nullable Leader leader) {
         appliedBytes += entry.operation().getSizeBytes();
         appliedEntryCount++;
-        // An interval is never smaller than the state, so snapshots write no more bytes than a busy log does.
-        double intervalBytes = (double)
-                Math.max(raft.settings().snapshotLogBytes(), raft.store().getSnapshotBytes());
+
         double intervals = Math.max(
-                (double) appliedBytes / intervalBytes,
+                (double) appliedBytes / (double) getIntervalBytes(),
                 (double) appliedEntryCount / raft.settings().snapshotEntryCount());
         boolean isDue = intervals >= dueFraction && (leader == null || !leader.hasFollowerCatchingUp());
         if (isDue || intervals >= MAX_DEFERRED_INTERVALS || raft.core().isSnapshotRequired(entry.index())) {
-            raft.core().compactLog(entry, stateMachine.takeSnapshot(), findFirstRetainedIndex(entry.index()));
+            long matchIndex = leader == null ? entry.index() : leader.findLowestMatchIndex();
+            raft.core()
+                    .compactLog(entry, stateMachine.takeSnapshot(), findFirstRetainedIndex(entry.index(), matchIndex));
             snapshots.increment();
             startInterval();
         }
@@ -49,13 +49,23 @@ final class LogCompactor {
         dueFraction = raft.node().random().nextDouble(0.75, 1);
     }
 
-    /** Retains half an interval. */
-    private long findFirstRetainedIndex(long snapshotIndex) {
+    /** An interval is never smaller than the state, so snapshots write no more bytes than a busy log does. */
+    private long getIntervalBytes() {
+        return Math.max(raft.settings().snapshotLogBytes(), raft.store().getSnapshotBytes());
+    }
+
+    /** Retains half of the configured interval, or of the actual one for the entries from {@code matchIndex}. */
+    private long findFirstRetainedIndex(long snapshotIndex, long matchIndex) {
         long index = snapshotIndex;
-        long remainingBytes = raft.settings().snapshotLogBytes() / 2;
+        long retainedBytes = 0;
         long lowestIndex = snapshotIndex - raft.settings().snapshotEntryCount() / 2;
-        while (index > lowestIndex && remainingBytes > 0 && raft.core().containsEntry(index)) {
-            remainingBytes -= raft.core().getEntry(index--).operation().getSizeBytes();
+        while (index > lowestIndex
+                && 2 * retainedBytes
+                        < (index >= matchIndex
+                                ? getIntervalBytes()
+                                : raft.settings().snapshotLogBytes())
+                && raft.core().containsEntry(index)) {
+            retainedBytes += raft.core().getEntry(index--).operation().getSizeBytes();
         }
         return index + 1;
     }

@@ -30,7 +30,7 @@ final class MicroRaftModel {
     static final String GROUP_ID = "wildhearth";
 
     /** The library limits a request only by entry count. A single larger entry is still sent. */
-    private static final int MAX_APPEND_BYTES = 4 << 20;
+    private static final int MAX_APPEND_BYTES = 256 << 10;
 
     private static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();
 

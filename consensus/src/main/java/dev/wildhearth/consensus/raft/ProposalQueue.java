@@ -13,8 +13,8 @@ import java.util.Queue;
 final class ProposalQueue {
     private record AppendedEntry(long index, int sizeBytes, long proposalNanos) {}
 
-    /** An entry is closed once it reaches this size. */
-    private static final int TARGET_ENTRY_BYTES = 1 << 20;
+    /** An entry is closed at this size, so that it stays in the CPU cache while it is copied and encrypted. */
+    private static final int TARGET_ENTRY_BYTES = 256 << 10;
 
     private final EventLoop loop;
     private final Metrics.Histogram commitDuration;
