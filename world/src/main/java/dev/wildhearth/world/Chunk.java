@@ -2,9 +2,7 @@ package dev.wildhearth.world;
 
 import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Mutation.SetMachine;
-import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -14,11 +12,10 @@ import org.jspecify.annotations.Nullable;
  * block edit can be applied, stored and sent without loading or recompressing the terrain.
  */
 public final class Chunk extends Resource {
-    private static final int BLOCK_CHANGE_HEAP_BYTES = 16;
 
     private final SortedIntMap<Machine> machines = new SortedIntMap<>();
-    /** Block type by block index, allocated with the first change. */
-    private @Nullable Int2IntOpenHashMap blockChanges;
+    /** Allocated with the first change. */
+    private @Nullable BlockChangeTable blockChanges;
 
     private @Nullable Terrain terrain;
     /** The version of the last edit that set a block. */
@@ -62,8 +59,10 @@ public final class Chunk extends Resource {
 
     /** Returns a block's type. The terrain must be loaded. */
     public int getBlock(int blockIndex) {
-        int changedType = blockChanges == null ? -1 : blockChanges.getOrDefault(blockIndex, -1);
-        return changedType >= 0 ? changedType : getTerrain().getBlock(blockIndex);
+        int changedType = blockChanges == null ? BlockChangeTable.UNCHANGED : blockChanges.getType(blockIndex);
+        return changedType != BlockChangeTable.UNCHANGED
+                ? changedType
+                : getTerrain().getBlock(blockIndex);
     }
 
     /** Applies only the block changes of {@code delta}, to a copy that gets no delta without any. */
@@ -87,14 +86,7 @@ public final class Chunk extends Resource {
 
     /** Returns the changes relative to the terrain, each packed by {@link SetBlock#pack}. */
     public int[] getBlockChanges() {
-        var packedChanges = new IntArrayList(getBlockChangeCount());
-        if (blockChanges != null) {
-            blockChanges
-                    .int2IntEntrySet()
-                    .fastForEach(
-                            entry -> packedChanges.add(new SetBlock(entry.getIntKey(), entry.getIntValue()).pack()));
-        }
-        return packedChanges.toIntArray();
+        return blockChanges == null ? new int[0] : blockChanges.packChanges();
     }
 
     public @Nullable Machine getMachine(int blockIndex) {
@@ -109,7 +101,7 @@ public final class Chunk extends Resource {
     @Override
     public long estimateHeapBytes() {
         long terrainBytes = terrain == null ? 0 : terrain.estimateHeapBytes();
-        return super.estimateHeapBytes() + (long) BLOCK_CHANGE_HEAP_BYTES * getBlockChangeCount() + terrainBytes;
+        return super.estimateHeapBytes() + (blockChanges == null ? 0 : blockChanges.estimateHeapBytes()) + terrainBytes;
     }
 
     @Override
@@ -143,9 +135,9 @@ public final class Chunk extends Resource {
 
     private void setBlock(int blockIndex, int blockType) {
         if (blockChanges == null) {
-            blockChanges = new Int2IntOpenHashMap(4);
+            blockChanges = new BlockChangeTable();
         }
-        blockChanges.put(blockIndex, blockType);
+        blockChanges.setType(blockIndex, blockType);
     }
 
     private void setMachine(int blockIndex, @Nullable Machine machine) {
