@@ -24,6 +24,12 @@ final class GroupPartitioner {
     /** A link moves a group only if it carries this fraction of that group's edits. */
     private static final double MIN_LINK_FRACTION = 0.005;
 
+    private static final int MIN_DISTANT_LINK_EDITS = 5;
+
+    // A distant link needs this rate, or this fraction of the edits of its less busy area.
+    private static final double DISTANT_LINK_EDITS_PER_SECOND = 0.4;
+    private static final double DISTANT_LINK_FRACTION = 0.1;
+
     /** Above this rate, lease handovers could not carry a link's edits, so the load cap does not cut it. */
     private static final double INSEPARABLE_LINK_EDITS_PER_SECOND = 200;
 
@@ -45,12 +51,11 @@ final class GroupPartitioner {
         this.maxGroupEditsPerSecond = maxGroupEditsPerSecond;
     }
 
-    /** A single edit is cheaper to serve with one handover, so a link counts from its second edit. */
     void recordLink(LoadReport.AreaLink link, int periodMillis, long nowNanos) {
         AreaPair pair = AreaPair.of(link.anchorArea(), link.otherArea());
-        boolean isRepeated = link.editCount() > 1 || statistics.linkRates().containsKey(pair);
+
         statistics.linkRates().addCount(pair, link.editCount(), periodMillis, nowNanos);
-        if (isRepeated && !isWithinGroup(pair) && candidateLinks.size() < MAX_CANDIDATE_LINKS) {
+        if (!isWithinGroup(pair) && isRecurring(pair, nowNanos) && candidateLinks.size() < MAX_CANDIDATE_LINKS) {
             candidateLinks.add(pair);
         }
     }
@@ -80,6 +85,25 @@ final class GroupPartitioner {
             }
             groups.removeIfRedundant(group);
         }
+    }
+
+    /**
+     * A single edit is cheaper to serve with one handover. Distant pairs are so many that some repeat by chance, so
+     * they must also show a sustained rate.
+     */
+    private boolean isRecurring(AreaPair link, long nowNanos) {
+        long editCount = statistics.linkRates().getTotalCount(link);
+        if (link.isAdjacent()) {
+            return editCount > 1;
+        }
+        if (editCount < MIN_DISTANT_LINK_EDITS) {
+            return false;
+        }
+        double areaRate = Math.min(
+                statistics.areaRates().getMeanRate(link.first(), nowNanos),
+                statistics.areaRates().getMeanRate(link.second(), nowNanos));
+        return statistics.linkRates().getMeanRate(link, nowNanos)
+                >= Math.min(DISTANT_LINK_EDITS_PER_SECOND, DISTANT_LINK_FRACTION * areaRate);
     }
 
     private boolean isWithinGroup(AreaPair link) {

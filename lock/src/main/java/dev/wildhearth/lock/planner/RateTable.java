@@ -18,6 +18,8 @@ public final class RateTable<K> {
         double value;
         long periodNanos;
         long updatedAtNanos;
+        long createdAtNanos;
+        long totalCount;
 
         /** Decays only once the next report is overdue, so a steady rate reads the same at any time. */
         double getValue(long nowNanos) {
@@ -43,6 +45,10 @@ public final class RateTable<K> {
         double weight = 1 - StrictMath.exp(-periodSeconds);
         rate.value *= StrictMath.exp(Math.min(0, rate.updatedAtNanos - nowNanos) / NANOS_PER_SECOND);
         rate.value += Math.max(count, 0) / periodSeconds * weight;
+        if (rate.totalCount == 0) {
+            rate.createdAtNanos = nowNanos - periodNanos;
+        }
+        rate.totalCount += Math.max(count, 0);
         rate.periodNanos = periodNanos;
         rate.updatedAtNanos = nowNanos;
         rates.putLast(key, rate);
@@ -54,6 +60,18 @@ public final class RateTable<K> {
     public double getRate(K key, long nowNanos) {
         Rate rate = rates.get(key);
         return rate == null ? 0 : rate.getValue(nowNanos);
+    }
+
+    /** Returns the number of events since {@code key} was last idle. */
+    long getTotalCount(K key) {
+        Rate rate = rates.get(key);
+        return rate == null ? 0 : rate.totalCount;
+    }
+
+    /** Returns the rate since {@code key} was last idle. The moving average overstates that of rare events. */
+    double getMeanRate(K key, long nowNanos) {
+        Rate rate = rates.get(key);
+        return rate == null ? 0 : rate.totalCount * NANOS_PER_SECOND / (nowNanos - rate.createdAtNanos);
     }
 
     boolean containsKey(K key) {

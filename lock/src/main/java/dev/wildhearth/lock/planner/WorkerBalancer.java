@@ -16,12 +16,13 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Evens out the workers' loads. An overloaded worker loses one step of its share per plan, which moves its hashed areas
+ * Evens out the workers' loads. An overloaded worker loses share in proportion to its load, which moves its hashed areas
  * away and leaves its hot groups. A worker with spare capacity regains one step per plan, which throttles failback.
  */
 final class WorkerBalancer {
     private static final double OVERLOAD_FACTOR = 1.4;
     private static final double SPARE_CAPACITY_FRACTION = 0.8;
+    private static final int MAX_SHARE_DECREASE = 4;
     private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long SHARE_RECOVERY_DELAY_NANOS =
             Duration.ofSeconds(20).toNanos();
@@ -72,7 +73,7 @@ final class WorkerBalancer {
             } else if (nowNanos - overloadStartNanos.computeIfAbsent(sessionId, _ -> nowNanos) >= MIN_OVERLOAD_NANOS) {
                 moveHotGroup(session.worker(), slots, nowNanos);
                 shareRecoveryNanos.put(sessionId, nowNanos + SHARE_RECOVERY_DELAY_NANOS);
-                share = Math.max(share - 1, 0);
+                share = Math.max(share - Math.min(MAX_SHARE_DECREASE, (int) (rate / overloadRate)), 0);
             }
             if (share != session.share()) {
                 shares.add(new PlacementChange.Share(sessionId, share));

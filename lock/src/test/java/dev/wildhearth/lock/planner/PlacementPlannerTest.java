@@ -10,6 +10,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,6 +32,26 @@ class PlacementPlannerTest {
         assertThat(owners.keySet())
                 .filteredOn(area -> !fixture.getOwner(area).equals(owners.get(area)))
                 .hasSizeLessThan(owners.size() / 100);
+    }
+
+    @Test
+    void movesFewAreasForScatteredDistantEdits() {
+        fixture.addHomes(1000, 320);
+        fixture.runSeconds(40);
+        List<AreaId> areas = List.copyOf(fixture.areaRates.keySet());
+        var random = new SplittableRandom(1);
+        for (int count = 0; count < 10_000; count++) {
+            fixture.linkRates.putIfAbsent(
+                    AreaPair.of(areas.get(random.nextInt(areas.size())), areas.get(random.nextInt(areas.size()))),
+                    0.02);
+        }
+        Map<AreaId, NodeId> owners = areas.stream().collect(Collectors.toMap(area -> area, fixture::getOwner));
+
+        fixture.runSeconds(60);
+
+        assertThat(areas)
+                .filteredOn(area -> !fixture.getOwner(area).equals(owners.get(area)))
+                .hasSizeLessThan(areas.size() / 10);
     }
 
     @Test
