@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
 final class ActionTask extends PlayerTask {
     private static final Outcome EXPIRED = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
+    private static final Outcome SHED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
 
     private final PlayerRequest.Edit request;
     private final long arrivalNanos;
@@ -26,7 +27,10 @@ final class ActionTask extends PlayerTask {
     /** Decoded on first use, so that a refused request costs little. */
     private @Nullable PreparedEdit edit;
 
-    private boolean isExpired;
+    /** Present once the edit is to be recorded as expired without running its rule. */
+    private @Nullable Outcome expiration;
+
+    private int mutationCount;
 
     /** The cached player record had this edit's outcome, so {@link #edit} needs only that record. */
     private boolean isDuplicate;
@@ -61,7 +65,15 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
+    boolean isInHotArea() {
+        return isInHotArea;
+    }
+
+    @Override
     Priority getPriority() {
+        if (session.largeEdits.isLargeAction(request.actionId())) {
+            return isInHotArea ? Priority.LARGE_CROWD : Priority.LARGE;
+        }
         return isInHotArea ? Priority.CROWD : Priority.PLAYER;
     }
 
@@ -80,16 +92,41 @@ final class ActionTask extends PlayerTask {
     /** Behind an expired edit the deadline counts from the arrival, so that a backlog's deadlines do not add up. */
     @Override
     void onDequeued(PlayerTask predecessor) {
-        if (predecessor instanceof ActionTask action && action.isExpired) {
+        if (predecessor instanceof ActionTask action && EXPIRED.equals(action.expiration)) {
             waitStartNanos = arrivalNanos;
         }
+    }
+
+    @Override
+    void shedIfOverloaded() {
+        if (expiration == null
+                && !isDuplicate
+                && session.largeEdits.isOverloaded()
+                && session.largeEdits.isSheddable(
+                        request.actionId(), session.services.loop().getMonotonicNanos() - arrivalNanos)) {
+            session.services.metrics().shedEdits.increment();
+            expiration = SHED;
+            edit = prepareEmptyEdit();
+        }
+    }
+
+    @Override
+    void onCommitted(long position) {
+        session.largeEdits.onEditFinished(mutationCount);
+        super.onCommitted(position);
+    }
+
+    @Override
+    void onAborted() {
+        session.largeEdits.onEditFinished(mutationCount);
+        super.onAborted();
     }
 
     /** The resend of an edit that has an outcome needs only the player record. */
     @Override
     boolean tryReduceResources() {
         if (!isDuplicate
-                && !isExpired
+                && expiration == null
                 && session.findResource(ResourceId.ofPlayer(getPlayerId())) instanceof PlayerRecord player
                 && request.sequenceNumber() <= player.getLastSequenceNumber()) {
             isDuplicate = true;
@@ -118,6 +155,8 @@ final class ActionTask extends PlayerTask {
             isDuplicate = false;
             edit = null;
             return false;
+        } else if (expiration != null) {
+            commitOutcome(player, new ArrayList<>(), expiration);
         } else {
             return tryRunRule(player);
         }
@@ -126,10 +165,10 @@ final class ActionTask extends PlayerTask {
 
     @Override
     boolean tryExpire() {
-        if (isExpired || getResources().size() == 1) {
+        if (expiration != null || getResources().size() == 1) {
             return false;
         }
-        isExpired = true;
+        expiration = EXPIRED;
         edit = prepareEmptyEdit();
         return true;
     }
@@ -168,8 +207,11 @@ final class ActionTask extends PlayerTask {
 
     private boolean tryRunRule(PlayerRecord player) {
         switch (session.executeEdit(getEdit(), request.anchorChunk())) {
-            case ExecutionResult.Applied(List<ResourceChange> changes) ->
-                commitOutcome(player, changes, isExpired ? EXPIRED : Outcome.SAVED);
+            case ExecutionResult.Applied applied -> {
+                mutationCount = applied.countMutations();
+                session.largeEdits.onEditApplied(request.actionId(), mutationCount);
+                commitOutcome(player, applied.changes(), Outcome.SAVED);
+            }
             case ExecutionResult.Rejected(String reason) ->
                 commitOutcome(player, new ArrayList<>(), new Outcome(Outcome.Status.REJECTED, reason));
             case ExecutionResult.Incomplete() -> {

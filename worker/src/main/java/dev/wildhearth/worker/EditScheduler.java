@@ -23,10 +23,10 @@ final class EditScheduler implements LeaseTable.Listener {
     private final LeaseTable leases;
     private final RunQueue runQueue;
 
-    EditScheduler(Services services, BooleanSupplier isPaused) {
+    EditScheduler(Services services, BooleanSupplier isPaused, LargeEditLimiter largeEdits) {
         this.services = services;
         leases = new LeaseTable(services, this);
-        runQueue = new RunQueue(services.loop(), isPaused, this::advanceEdit);
+        runQueue = new RunQueue(services.loop(), isPaused, largeEdits, this::advanceEdit);
     }
 
     LeaseTable getLeases() {
@@ -48,6 +48,10 @@ final class EditScheduler implements LeaseTable.Listener {
         }
     }
 
+    boolean hasBacklog() {
+        return runQueue.hasBacklog();
+    }
+
     void resumeExecution() {
         runQueue.requestSlice();
     }
@@ -67,9 +71,7 @@ final class EditScheduler implements LeaseTable.Listener {
     /** Aborts every edit that has not run, because the session has ended. */
     void abortEdits() {
         leases.abandonLeases();
-        for (PendingEdit edit = runQueue.pollEdit(); edit != null; edit = runQueue.pollEdit()) {
-            waitingEdits.add(edit);
-        }
+        runQueue.drainEdits(waitingEdits::add);
         waitingEdits.forEach(PendingEdit::onAborted);
         waitingEdits.clear();
     }
@@ -95,6 +97,9 @@ final class EditScheduler implements LeaseTable.Listener {
     }
 
     private void advanceEdit(PendingEdit edit) {
+        if (edit.waitStartNanos == 0) {
+            edit.shedIfOverloaded();
+        }
         while (areResourcesUsable(edit.getResources())) {
             if (usesBlockedPartition(edit.getResources())) {
                 expireEdit(edit);

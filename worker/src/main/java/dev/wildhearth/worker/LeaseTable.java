@@ -56,7 +56,7 @@ final class LeaseTable {
         var resourceIds = new LongArrayList(4 * edits.size());
         for (PlayerTask edit : edits) {
             // A crowd's chunks are in the CPU cache already, and its edits stay undecoded until they are admitted.
-            if (edit.getPriority() == PendingEdit.Priority.CROWD) {
+            if (edit.isInHotArea()) {
                 continue;
             }
             ResourceSet resources = edit.getResources();

@@ -15,6 +15,8 @@ final class LoadTracker {
     /** Far edits can link a different pair each, and such links are of no use to the planner. */
     private static final int MAX_LINK_COUNT = 4096;
 
+    private static final int MUTATIONS_PER_EDIT_COST = 32;
+
     /** Morton codes. The default hash code of a record would collide for most pairs of a compact region. */
     private record AreaPair(long anchorArea, long otherArea) {
         @Override
@@ -32,9 +34,15 @@ final class LoadTracker {
     private final Object2IntOpenHashMap<AreaPair> editCountsByPair = new Object2IntOpenHashMap<>();
     private int editCount;
 
-    void recordEdit(ResourceId anchorChunk, ResourceSet resources) {
+    /** Returns the cost of an edit, as a number of small edits. */
+    static int computeCost(int mutationCount) {
+        return 1 + mutationCount / MUTATIONS_PER_EDIT_COST;
+    }
+
+    /** Only the worker's total is weighted by cost, so that one large edit does not make its area hot. */
+    void recordEdit(ResourceId anchorChunk, ResourceSet resources, int mutationCount) {
         AreaId anchorArea = AreaId.ofChunk(anchorChunk);
-        editCount++;
+        editCount += computeCost(mutationCount);
         editCountsByArea.addTo(anchorArea.mortonCode(), 1);
         AreaId previousArea = anchorArea;
         for (int index = 0;

@@ -10,10 +10,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts each machine's steps in the ticks in which they are due. A step that cannot start on time is skipped. */
 final class MachineScheduler {
+    /** A machine with a longer period requests its chunk up to this many ticks before each step. */
+    private static final int LOOKAHEAD_TICKS = 30;
+
+    /** Those requests are made in bulk, so that they share lease, fence and read messages. */
+    private static final int LOOKAHEAD_INTERVAL_TICKS = 5;
+
     private final NavigableMap<Long, List<ScheduledMachine>> machinesByDueTick = new TreeMap<>();
     private final Services services;
     private final TickClock clock;
     private final MachineRoster roster;
+
+    /** The chunks of the steps that are due up to this tick have been requested. */
+    private long lastRequestedTick;
 
     MachineScheduler(Services services, TickClock clock, MachineIndex index) {
         this.services = services;
@@ -24,6 +33,9 @@ final class MachineScheduler {
     /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
     void startDueSteps(long currentTick, @Nullable Session session) {
         roster.listOutdatedAreas();
+        if (session != null) {
+            requestUpcomingChunks(currentTick, session);
+        }
         while (!machinesByDueTick.isEmpty() && machinesByDueTick.firstKey() <= currentTick) {
             Map.Entry<Long, List<ScheduledMachine>> due = machinesByDueTick.pollFirstEntry();
             for (ScheduledMachine machine : due.getValue()) {
@@ -33,6 +45,23 @@ final class MachineScheduler {
                 }
             }
         }
+    }
+
+    private void requestUpcomingChunks(long currentTick, Session session) {
+        long horizonTick = currentTick + LOOKAHEAD_TICKS;
+        if (horizonTick - lastRequestedTick < LOOKAHEAD_INTERVAL_TICKS) {
+            return;
+        }
+        for (List<ScheduledMachine> machines : machinesByDueTick
+                .subMap(lastRequestedTick, false, horizonTick, true)
+                .values()) {
+            for (ScheduledMachine machine : machines) {
+                if (!machine.isCancelled && machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS) {
+                    session.leases.requestLease(machine.entry.chunkId(), false);
+                }
+            }
+        }
+        lastRequestedTick = horizonTick;
     }
 
     private void startStep(ScheduledMachine machine, long dueTick, long currentTick, @Nullable Session session) {

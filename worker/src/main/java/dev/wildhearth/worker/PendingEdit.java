@@ -13,7 +13,13 @@ abstract class PendingEdit {
         RESUMED,
         PLAYER,
         CROWD,
-        MACHINE
+        LARGE,
+        LARGE_CROWD,
+        MACHINE;
+
+        boolean isLarge() {
+            return this == LARGE || this == LARGE_CROWD;
+        }
     }
 
     /** The leases of a prefix of the resources. An edit waits only for the next one, so waits cannot form a cycle. */
@@ -36,6 +42,9 @@ abstract class PendingEdit {
 
     /** Runs with all resources usable. Returns false, with nothing changed, if the resource set has changed. */
     abstract boolean tryExecute();
+
+    /** The edit has its first turn. Under overload it may replace its work with a refusal. */
+    void shedIfOverloaded() {}
 
     /** The edit is about to wait. Returns true if it has found that it needs fewer resources. */
     boolean tryReduceResources() {

@@ -33,7 +33,7 @@ final class PlayerQueues {
         }
         int limit = services.settings().maxQueuedRequests();
         // A crowd can fill only half of the queue, which leaves room for the rest of the world.
-        if (queuedCount >= (task.getPriority() == PendingEdit.Priority.CROWD ? limit / 2 : limit)) {
+        if (queuedCount >= (task.isInHotArea() ? limit / 2 : limit)) {
             task.onAborted();
             return;
         }
@@ -45,7 +45,7 @@ final class PlayerQueues {
         queue.add(task);
         if (queue.size() > 1) {
             // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
-            if (task.getPriority() != PendingEdit.Priority.CROWD) {
+            if (!task.isInHotArea()) {
                 scheduler.requestResources(task.getResources());
             }
             return;

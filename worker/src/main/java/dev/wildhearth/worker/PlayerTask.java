@@ -60,6 +60,10 @@ abstract class PlayerTask extends PendingEdit {
         return gateway.isClosed();
     }
 
+    boolean isInHotArea() {
+        return false;
+    }
+
     Priority getPriority() {
         return Priority.PLAYER;
     }

@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.EventLoop;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -14,6 +15,14 @@ import org.jspecify.annotations.Nullable;
 /** Runs edits by priority, in slices that leave the event loop time for renewals, replies and new arrivals. */
 final class RunQueue {
     private static final int EDITS_PER_SLICE = 256;
+    private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
+
+    private static final int EDITS_PER_CLOCK_READ = 8;
+
+    /** One slice in this many serves one class first, each in turn, so that overload slows a class but starves none. */
+    private static final int SLICES_PER_TURN = 2;
+
+    private static final List<PendingEdit.Priority> PRIORITIES = List.of(PendingEdit.Priority.values());
 
     /** Bounds how long one player's edits delay those of others. */
     private static final int MAX_CONSECUTIVE_EDITS = 32;
@@ -22,13 +31,16 @@ final class RunQueue {
             new EnumMap<>(PendingEdit.Priority.class);
     private final EventLoop loop;
     private final BooleanSupplier isPaused;
+    private final LargeEditLimiter largeEdits;
     private final Consumer<PendingEdit> runner;
     private boolean isSliceScheduled;
+    private long sliceCount;
 
     /** The length of the current player's turn, including the running edit. */
     private int consecutiveCount;
 
-    RunQueue(EventLoop loop, BooleanSupplier isPaused, Consumer<PendingEdit> runner) {
+    RunQueue(EventLoop loop, BooleanSupplier isPaused, LargeEditLimiter largeEdits, Consumer<PendingEdit> runner) {
+        this.largeEdits = largeEdits;
         this.loop = loop;
         this.isPaused = isPaused;
         this.runner = runner;
@@ -40,7 +52,7 @@ final class RunQueue {
     void addEdit(PendingEdit edit, PendingEdit.Priority priority) {
         if (!edit.isQueued) {
             edit.isQueued = true;
-            requireNonNull(queuesByPriority.get(priority)).add(edit);
+            getQueue(priority).add(edit);
             requestSlice();
         }
     }
@@ -50,12 +62,12 @@ final class RunQueue {
      * and a reply frame, and find the player's record in the CPU cache.
      */
     void addSuccessor(PendingEdit edit, PendingEdit.Priority priority) {
-        if (consecutiveCount >= MAX_CONSECUTIVE_EDITS) {
+        if (consecutiveCount >= MAX_CONSECUTIVE_EDITS || priority.isLarge()) {
             addEdit(edit, priority);
         } else {
             edit.predecessorCount = consecutiveCount;
             edit.isQueued = true;
-            requireNonNull(queuesByPriority.get(priority)).addFirst(edit);
+            getQueue(priority).addFirst(edit);
             requestSlice();
         }
     }
@@ -68,27 +80,58 @@ final class RunQueue {
         }
     }
 
-    @Nullable
-    PendingEdit pollEdit() {
+    /** Returns whether player edits are waiting for their turn. */
+    boolean hasBacklog() {
+        return PRIORITIES.stream()
+                .anyMatch(priority -> priority != PendingEdit.Priority.MACHINE
+                        && !getQueue(priority).isEmpty());
+    }
+
+    void drainEdits(Consumer<PendingEdit> consumer) {
         for (ArrayDeque<PendingEdit> queue : queuesByPriority.values()) {
-            PendingEdit edit = queue.poll();
-            if (edit != null) {
-                edit.isQueued = false;
-                consecutiveCount = edit.predecessorCount + 1;
-                return edit;
+            queue.forEach(consumer);
+            queue.clear();
+        }
+    }
+
+    private ArrayDeque<PendingEdit> getQueue(PendingEdit.Priority priority) {
+        return requireNonNull(queuesByPriority.get(priority));
+    }
+
+    private boolean isRunnable(PendingEdit.Priority priority) {
+        return !getQueue(priority).isEmpty() && !(priority.isLarge() && largeEdits.isWindowFull());
+    }
+
+    private PendingEdit.@Nullable Priority selectPriority(PendingEdit.Priority preferred) {
+        if (isRunnable(preferred)) {
+            return preferred;
+        }
+        for (PendingEdit.Priority priority : PRIORITIES) {
+            if (isRunnable(priority)) {
+                return priority;
             }
         }
         return null;
     }
 
     private void runSlice() {
-        for (int count = 0; count < EDITS_PER_SLICE; count++) {
-            PendingEdit edit = isPaused.getAsBoolean() ? null : pollEdit();
-            if (edit == null) {
+        long deadlineNanos = loop.getMonotonicNanos() + SLICE_NANOS;
+        sliceCount++;
+        PendingEdit.Priority preferred = PRIORITIES.get(
+                sliceCount % SLICES_PER_TURN == 0 ? Math.floorMod(sliceCount / SLICES_PER_TURN, PRIORITIES.size()) : 0);
+        for (int count = 1; count <= EDITS_PER_SLICE; count++) {
+            PendingEdit.Priority priority = isPaused.getAsBoolean() ? null : selectPriority(preferred);
+            if (priority == null) {
                 isSliceScheduled = false;
                 return;
             }
+            PendingEdit edit = getQueue(priority).remove();
+            edit.isQueued = false;
+            consecutiveCount = edit.predecessorCount + 1;
             runner.accept(edit);
+            if ((priority.isLarge() || count % EDITS_PER_CLOCK_READ == 0) && loop.getMonotonicNanos() > deadlineNanos) {
+                break;
+            }
         }
         loop.schedule(Duration.ZERO, this::runSlice);
     }

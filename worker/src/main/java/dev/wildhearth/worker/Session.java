@@ -18,6 +18,7 @@ final class Session implements Environment {
     final CommitPipeline pipeline;
     final PlayerQueues players;
     final LoadTracker load = new LoadTracker();
+    final LargeEditLimiter largeEdits = new LargeEditLimiter();
 
     private final SessionId sessionId;
     private long uniqueItemCount;
@@ -25,7 +26,7 @@ final class Session implements Environment {
     Session(Services services, SessionId sessionId) {
         this.services = services;
         this.sessionId = sessionId;
-        scheduler = new EditScheduler(services, this::isPipelineFull);
+        scheduler = new EditScheduler(services, this::isPipelineFull, largeEdits);
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(services, leases);
         players = new PlayerQueues(services, scheduler);
@@ -34,7 +35,10 @@ final class Session implements Environment {
     ExecutionResult executeEdit(PreparedEdit edit, ResourceId anchorChunk) {
         ExecutionResult result = services.engine().executeEdit(edit, this);
         if (!(result instanceof ExecutionResult.Incomplete)) {
-            load.recordEdit(anchorChunk, edit.getResources());
+            load.recordEdit(
+                    anchorChunk,
+                    edit.getResources(),
+                    result instanceof ExecutionResult.Applied applied ? applied.countMutations() : 0);
         }
         return result;
     }

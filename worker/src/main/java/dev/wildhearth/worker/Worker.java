@@ -94,6 +94,7 @@ public final class Worker implements Server {
         services.metrics().ticks.increment();
         reportStorageReachability();
         services.lockSession().renewIfDue();
+        withSession(current -> current.largeEdits.finishTick(current.scheduler.hasBacklog()));
         machines.startDueSteps(tick, services.lockSession().isValid() ? session : null);
         if (session == null) {
             return;

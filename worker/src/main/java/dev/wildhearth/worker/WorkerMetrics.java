@@ -26,6 +26,7 @@ final class WorkerMetrics {
 
     final Metrics.Counter ticks;
     final Metrics.Counter retries;
+    final Metrics.Counter shedEdits;
     final Metrics.Counter redirects;
     final Metrics.Counter leaseGrants;
     final Metrics.Counter staleReads;
@@ -44,6 +45,7 @@ final class WorkerMetrics {
         this.metrics = metrics;
         ticks = metrics.getCounter("worker_ticks_total", "Ticks run");
         retries = metrics.getCounter("worker_retries_total", "Requests answered with a retry");
+        shedEdits = metrics.getCounter("worker_shed_edits_total", "Large edits that expired because of overload");
         redirects = metrics.getCounter("worker_redirects_total", "Edits redirected to the owner of an area");
         leaseGrants = metrics.getCounter("worker_lease_grants_total", "Leases received");
         staleReads =

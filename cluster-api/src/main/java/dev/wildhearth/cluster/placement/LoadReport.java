@@ -6,6 +6,7 @@ import java.util.List;
 /**
  * What one worker ran during the last {@code periodMillis}, counting player edits and machine steps.
  *
+ * @param editCount all edits, where a large one counts as several
  * @param areas edits by the area of their anchor chunk; may omit nearly idle areas
  * @param links edits that used chunks of two areas, whether or not both are on this worker
  */
