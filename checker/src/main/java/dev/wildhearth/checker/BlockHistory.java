@@ -10,34 +10,44 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
-/** The blocks of one chunk at each version of the run that wrote a block. */
+/** The blocks of one chunk at each version of the run that wrote a block. Its terrain is generated only if needed. */
 final class BlockHistory {
-    private final TerrainDecoder terrain;
+    private final GeneratedWorld world;
+    private final long chunkId;
+    private final boolean hasStoredTerrain;
+    private @Nullable TerrainDecoder terrain;
+    private @Nullable Integer terrainDigest;
     private final Int2IntOpenHashMap writtenBlocks = new Int2IntOpenHashMap(0);
     /** Every block write, in order. */
     private final IntArrayList changes = new IntArrayList(0);
 
-    private int digest;
+    /** The digest of the blocks minus that of the terrain. */
+    private int digestOffset;
 
     /** Ascending. The first is the block version before the run. The next two lists are parallel to this one. */
     private final LongArrayList versions = new LongArrayList(2);
 
-    private final IntArrayList digests = new IntArrayList(2);
+    private final IntArrayList digestOffsets = new IntArrayList(2);
     private final IntArrayList changeCounts = new IntArrayList(2);
 
-    BlockHistory(byte[] encodedTerrain) {
-        terrain = new TerrainDecoder(encodedTerrain);
-        digest = terrain.computeDigest();
+    /** An empty {@code storedTerrain} selects the generated terrain. */
+    BlockHistory(GeneratedWorld world, long chunkId, byte[] storedTerrain) {
+        this.world = world;
+        this.chunkId = chunkId;
+        hasStoredTerrain = storedTerrain.length > 0;
+        terrain = hasStoredTerrain ? new TerrainDecoder(storedTerrain) : null;
     }
 
     /** Sets a block and returns its previous type. */
     int replaceBlock(int blockIndex, int blockType) {
-        int previousType =
-                writtenBlocks.containsKey(blockIndex) ? writtenBlocks.get(blockIndex) : terrain.getBlock(blockIndex);
+        int previousType = writtenBlocks.containsKey(blockIndex)
+                ? writtenBlocks.get(blockIndex)
+                : getTerrain().getBlock(blockIndex);
         writtenBlocks.put(blockIndex, blockType);
         changes.add(BlockChanges.packChange(blockIndex, blockType));
-        digest += Digests.digestBlock(blockIndex, blockType) - Digests.digestBlock(blockIndex, previousType);
+        digestOffset += Digests.digestBlock(blockIndex, blockType) - Digests.digestBlock(blockIndex, previousType);
         return previousType;
     }
 
@@ -45,7 +55,7 @@ final class BlockHistory {
     void completeVersion(long version) {
         if (versions.isEmpty() || changeCounts.topInt() < changes.size()) {
             versions.add(version);
-            digests.add(digest);
+            digestOffsets.add(digestOffset);
             changeCounts.add(changes.size());
         }
     }
@@ -55,13 +65,19 @@ final class BlockHistory {
     }
 
     int getDigest() {
-        return digest;
+        return getTerrainDigest() + digestOffset;
+    }
+
+    boolean hasOnlyGeneratedBlocks() {
+        return !hasStoredTerrain && changes.isEmpty();
     }
 
     /** Returns the digest at {@code version}, if that version wrote a block. */
     OptionalInt findDigest(long version) {
         int versionIndex = findVersionIndex(version);
-        return versionIndex < 0 ? OptionalInt.empty() : OptionalInt.of(digests.getInt(versionIndex));
+        return versionIndex < 0
+                ? OptionalInt.empty()
+                : OptionalInt.of(getTerrainDigest() + digestOffsets.getInt(versionIndex));
     }
 
     /**
@@ -88,6 +104,20 @@ final class BlockHistory {
             }
         }
         return false;
+    }
+
+    private TerrainDecoder getTerrain() {
+        if (terrain == null) {
+            terrain = new TerrainDecoder(world.generateTerrain(chunkId));
+        }
+        return terrain;
+    }
+
+    private int getTerrainDigest() {
+        if (terrainDigest == null) {
+            terrainDigest = terrain == null ? world.computeTerrainDigest(chunkId) : terrain.computeDigest();
+        }
+        return terrainDigest;
     }
 
     private int findVersionIndex(long version) {

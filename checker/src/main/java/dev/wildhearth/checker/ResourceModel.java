@@ -44,8 +44,7 @@ final class ResourceModel {
         resourceId = initial.resourceId();
         contents = new ResourceContents(resourceId);
         if (ResourceIds.isChunk(resourceId)) {
-            blocks = new BlockHistory(
-                    initial.terrain().length > 0 ? initial.terrain() : world.generateTerrain(resourceId));
+            blocks = new BlockHistory(world, resourceId, initial.terrain());
         } else {
             blocks = null;
             contents.replaceContainer(new ContainerWrite(Location.INVENTORY_INDEX, true));
@@ -108,8 +107,13 @@ final class ResourceModel {
                 .or(() -> findDifference("lastSequenceNumber", lastSequenceNumber, actual.lastSequenceNumber()))
                 .or(() ->
                         findDifference("blockVersion", blocks == null ? 0 : blocks.getVersion(), actual.blockVersion()))
-                .or(() -> findDifference("blockDigest", blocks == null ? 0 : blocks.getDigest(), actual.blockDigest()))
+                .or(() -> findBlockDifference(actual.blockDigest()))
                 .or(() -> contents.findDifference(ResourceContents.ofWrites(resourceId, actual.contents())));
+    }
+
+    private Optional<String> findBlockDifference(int actualDigest) {
+        boolean hasNoDigest = blocks == null || (blocks.hasOnlyGeneratedBlocks() && actualDigest == 0);
+        return findDifference("blockDigest", hasNoDigest ? 0 : getBlocks().getDigest(), actualDigest);
     }
 
     private static Optional<String> findDifference(String field, long expected, long actual) {

@@ -14,6 +14,11 @@ public interface ClientListener {
     /** Delivers each frame unchanged, before the results of the edits that it answers. */
     default void onFrame(ServerFrame frame, int frameBytes) {}
 
+    /** Parses the frame for {@link #onFrame}. A process with thousands of clients overrides this to save that cost. */
+    default void onFrameReceived(ReceivedFrame frame) {
+        onFrame(frame.toMessage(), frame.getSizeBytes());
+    }
+
     /** Reports that {@code edit} has its sequence number and is about to be sent for the first time. */
     default void onEditSent(Edit edit) {}
 

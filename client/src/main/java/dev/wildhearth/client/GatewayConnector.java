@@ -1,7 +1,6 @@
 package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.ClientFrame;
-import dev.wildhearth.protocol.ServerFrame;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -18,7 +17,7 @@ final class GatewayConnector {
             ClientFrame.newBuilder().setPing(true).build();
 
     /** One connection attempt. Events of any attempt but the current one are ignored. */
-    private final class Attempt implements Transport.Handler {
+    private final class Attempt implements Transport.ReceivedFrameHandler {
         final Transport.Connection connection = transport.connect(gatewayIndex, this);
         final long startNanos = scheduler.getMonotonicNanos();
         long lastReceiveNanos;
@@ -35,12 +34,12 @@ final class GatewayConnector {
         }
 
         @Override
-        public void onFrame(ServerFrame frame, int frameBytes) {
+        public void onFrameReceived(ReceivedFrame frame) {
             if (attempt == this) {
                 lastReceiveNanos = scheduler.getMonotonicNanos();
                 isPingOutstanding = false;
-                isLoggedIn |= frame.hasWelcome();
-                handler.onFrame(frame, frameBytes);
+                isLoggedIn |= frame.getOtherFields().hasWelcome();
+                handler.onFrameReceived(frame);
             }
         }
 
@@ -58,6 +57,7 @@ final class GatewayConnector {
     private final ClientSettings settings;
     private final Transport.Handler handler;
 
+    private final long pingTimeoutNanos;
     private @Nullable Attempt attempt;
     private int gatewayIndex;
     private boolean isClosed;
@@ -73,6 +73,7 @@ final class GatewayConnector {
         this.random = random;
         this.settings = settings;
         this.handler = handler;
+        pingTimeoutNanos = settings.silenceTimeout().toNanos() / 2;
         int gatewayCount = transport.getGatewayCount();
         gatewayIndex = Objects.checkIndex(
                 settings.initialGatewayIndex().orElseGet(() -> random.nextInt(gatewayCount)), gatewayCount);
@@ -103,12 +104,24 @@ final class GatewayConnector {
         }
     }
 
+    /** Returns a delay within which no timeout elapses, whatever happens meanwhile. */
+    long computeTimeoutDelayNanos(long nowNanos) {
+        if (attempt == null || !attempt.isLoggedIn || attempt.isPingOutstanding) {
+            return 0;
+        }
+        return Math.min(
+                settings.loginTimeout().toNanos(),
+                Math.min(
+                        attempt.lastReceiveNanos - nowNanos + pingTimeoutNanos,
+                        attempt.lastSendNanos - nowNanos + KEEPALIVE_INTERVAL_NANOS));
+    }
+
     /** The reply to a ping is timed from its sending, so a pause of this process does not end a healthy connection. */
     void checkTimeouts(long nowNanos) {
         if (attempt == null) {
             return;
         }
-        long pingTimeoutNanos = settings.silenceTimeout().toNanos() / 2;
+
         if (!attempt.isLoggedIn) {
             if (nowNanos - attempt.startNanos >= settings.loginTimeout().toNanos()) {
                 reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());

@@ -3,7 +3,6 @@ package dev.wildhearth.client;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Position;
-import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import java.util.List;
 
@@ -15,9 +14,9 @@ record ListenerList(List<ClientListener> listeners) implements ClientListener {
     }
 
     @Override
-    public void onFrame(ServerFrame frame, int frameBytes) {
+    public void onFrameReceived(ReceivedFrame frame) {
         for (ClientListener listener : listeners) {
-            listener.onFrame(frame, frameBytes);
+            listener.onFrameReceived(frame);
         }
     }
 

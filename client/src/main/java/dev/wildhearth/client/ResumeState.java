@@ -1,8 +1,6 @@
 package dev.wildhearth.client;
 
 import com.google.protobuf.ByteString;
-import dev.wildhearth.protocol.ChunkDelta;
-import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Hello;
@@ -19,7 +17,7 @@ final class ResumeState {
     private final Long2LongOpenHashMap chunkVersions = new Long2LongOpenHashMap();
 
     private final Set<Position> openContainers = new LinkedHashSet<>();
-    private ByteString cursor = ByteString.EMPTY;
+    private byte[] cursor = {};
     private @Nullable Position position;
     private boolean hasLoggedIn;
 
@@ -36,15 +34,16 @@ final class ResumeState {
         return openContainers;
     }
 
-    void applyFrame(ServerFrame frame) {
+    void applyFrame(ReceivedFrame receivedFrame) {
+        ServerFrame frame = receivedFrame.getOtherFields();
         hasLoggedIn |= frame.hasWelcome();
         for (ChunkVersion chunk : frame.getUnloadedChunksList()) {
             chunkVersions.remove(computeChunkKey(chunk.getChunkX(), chunk.getChunkZ()));
         }
-        for (ChunkSnapshot snapshot : frame.getChunkSnapshotsList()) {
+        for (ChunkUpdate snapshot : receivedFrame.getChunkSnapshots()) {
             chunkVersions.put(computeChunkKey(snapshot.getChunkX(), snapshot.getChunkZ()), snapshot.getVersion());
         }
-        for (ChunkDelta delta : frame.getChunkDeltasList()) {
+        for (ChunkUpdate delta : receivedFrame.getChunkDeltas()) {
             chunkVersions.replace(computeChunkKey(delta.getChunkX(), delta.getChunkZ()), delta.getVersion());
         }
         for (ContainerUpdate update : frame.getContainerUpdatesList()) {
@@ -55,13 +54,11 @@ final class ResumeState {
         if (frame.hasCorrectedPosition()) {
             position = frame.getCorrectedPosition();
         }
-        if (!frame.getCursor().isEmpty()) {
-            cursor = frame.getCursor();
-        }
+        cursor = receivedFrame.updateCursor(cursor);
     }
 
     Hello.Builder createHello() {
-        var hello = Hello.newBuilder().setResume(hasLoggedIn).setCursor(cursor);
+        var hello = Hello.newBuilder().setResume(hasLoggedIn).setCursor(ByteString.copyFrom(cursor));
         if (position != null) {
             hello.setPosition(position);
         }

@@ -23,8 +23,24 @@ public interface Transport {
         /** Delivers a frame whose encoded size was {@code frameBytes}. */
         void onFrame(ServerFrame frame, int frameBytes);
 
+        /** Delivers a frame that is not parsed yet, in place of {@link #onFrame}. */
+        default void onFrameReceived(ReceivedFrame frame) {
+            onFrame(frame.toMessage(), frame.getSizeBytes());
+        }
+
         /** Reports that the connection ended or could not be opened. */
         void onClose(String reason);
+    }
+
+    /** A handler that needs no parsed frames. */
+    interface ReceivedFrameHandler extends Handler {
+        @Override
+        void onFrameReceived(ReceivedFrame frame);
+
+        @Override
+        default void onFrame(ServerFrame frame, int frameBytes) {
+            onFrameReceived(ReceivedFrame.of(frame));
+        }
     }
 
     int getGatewayCount();

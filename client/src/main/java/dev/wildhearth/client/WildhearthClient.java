@@ -26,7 +26,7 @@ public final class WildhearthClient {
     public static final int PROTOCOL_VERSION = 1;
 
     /** The resolution of all timeouts. One timer per client replaces one per edit. */
-    private static final Duration TIMEOUT_CHECK_PERIOD = Duration.ofMillis(250);
+    private static final long MIN_CHECK_DELAY_NANOS = Duration.ofMillis(250).toNanos();
     /** Outstanding edits are resent after this long without a final reply. */
     private static final long RESEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
@@ -209,8 +209,12 @@ public final class WildhearthClient {
         if (connector.isClosed()) {
             return;
         }
-        scheduler.schedule(TIMEOUT_CHECK_PERIOD, this::checkTimeouts);
         long nowNanos = scheduler.getMonotonicNanos();
+        long editDelayNanos = getPendingEditCount() > 0
+                ? 0
+                : Math.min(RESEND_TIMEOUT_NANOS, settings.editTimeout().toNanos());
+        long delayNanos = Math.min(editDelayNanos, connector.computeTimeoutDelayNanos(nowNanos));
+        scheduler.schedule(Duration.ofNanos(Math.max(MIN_CHECK_DELAY_NANOS, delayNanos)), this::checkTimeouts);
         connector.checkTimeouts(nowNanos);
         if (isConnected && window.getOutstandingCount() > 0 && nowNanos - resendDeadlineNanos >= 0) {
             resendEdits();
@@ -278,7 +282,7 @@ public final class WildhearthClient {
         }
     }
 
-    private final class ConnectionHandler implements Transport.Handler {
+    private final class ConnectionHandler implements Transport.ReceivedFrameHandler {
         @Override
         public void onOpen() {
             Hello.Builder hello = resumeState.createHello();
@@ -294,12 +298,13 @@ public final class WildhearthClient {
         }
 
         @Override
-        public void onFrame(ServerFrame frame, int frameBytes) {
-            resumeState.applyFrame(frame);
+        public void onFrameReceived(ReceivedFrame receivedFrame) {
+            resumeState.applyFrame(receivedFrame);
+            ServerFrame frame = receivedFrame.getOtherFields();
             if (frame.hasWelcome()) {
                 handleWelcome(frame.getWelcome());
             }
-            listener.onFrame(frame, frameBytes);
+            listener.onFrameReceived(receivedFrame);
             for (EditReply reply : frame.getEditRepliesList()) {
                 handleReply(reply);
             }

@@ -1,20 +1,16 @@
 package dev.wildhearth.evidence;
 
-import dev.wildhearth.checker.format.BlockChanges;
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.HistoryRecord;
 import dev.wildhearth.checker.format.ResourceIds;
-import dev.wildhearth.protocol.ChunkDelta;
-import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.client.ChunkUpdate;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.Position;
-import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.BlockPosition;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.Arrays;
 import java.util.Optional;
-import java.util.function.IntUnaryOperator;
-import java.util.stream.IntStream;
 
 /**
  * Records one viewer's chunks without keeping their blocks. If its snapshot and each of its later transitions match the
@@ -37,18 +33,18 @@ final class ChunkViewRecorder {
         return !states.isEmpty();
     }
 
-    void recordFrame(ServerFrame frame) {
-        for (ChunkVersion chunk : frame.getUnloadedChunksList()) {
+    void recordFrame(ReceivedFrame frame) {
+        for (ChunkVersion chunk : frame.getOtherFields().getUnloadedChunksList()) {
             long chunkId = ResourceIds.ofChunk(chunk.getChunkX(), chunk.getChunkZ());
             long unloadedState = states.remove(chunkId) & ~LOADED_BIT;
             if (unloadedState != 0) {
                 states.put(chunkId, unloadedState);
             }
         }
-        for (ChunkSnapshot snapshot : frame.getChunkSnapshotsList()) {
+        for (ChunkUpdate snapshot : frame.getChunkSnapshots()) {
             recordSnapshot(snapshot);
         }
-        for (ChunkDelta delta : frame.getChunkDeltasList()) {
+        for (ChunkUpdate delta : frame.getChunkDeltas()) {
             recordDelta(delta);
         }
     }
@@ -74,21 +70,16 @@ final class ChunkViewRecorder {
         }
     }
 
-    private void recordSnapshot(ChunkSnapshot snapshot) {
+    private void recordSnapshot(ChunkUpdate snapshot) {
         long chunkId = ResourceIds.ofChunk(snapshot.getChunkX(), snapshot.getChunkZ());
         long version = snapshot.getVersion();
         checkVersion(chunkId, states.put(chunkId, (version << 1) | LOADED_BIT) >> 1, version);
-        int[] changes = copyChanges(snapshot.getBlockChangesCount(), snapshot::getBlockChanges);
-        long terrainHash =
-                BlockDigester.hashBytes(chunkId, snapshot.getTerrain().asReadOnlyByteBuffer());
-        if (history.claimObservation(hashChanges(terrainHash, version, changes))) {
-            int digest = history.getBlockDigester()
-                    .computeDigest(chunkId, snapshot.getTerrain().toByteArray(), changes);
-            history.appendRecord(new HistoryRecord.SnapshotView(chunkId, version, digest));
+        if (history.claimObservation(hashUpdate(BlockDigester.hashBytes(chunkId, snapshot.getTerrain()), snapshot))) {
+            history.appendSnapshot(chunkId, snapshot);
         }
     }
 
-    private void recordDelta(ChunkDelta delta) {
+    private void recordDelta(ChunkUpdate delta) {
         long chunkId = ResourceIds.ofChunk(delta.getChunkX(), delta.getChunkZ());
         long version = delta.getVersion();
         long state = states.get(chunkId);
@@ -96,13 +87,8 @@ final class ChunkViewRecorder {
         checkVersion(chunkId, state >> 1, version);
         // A client ignores a delta of an unloaded chunk, so that delta need not continue from any version.
         long versionIncrease = (state & LOADED_BIT) == 0 ? 0 : Math.max(0, version - (state >> 1));
-        int[] changes = copyChanges(delta.getBlockChangesCount(), delta::getBlockChanges);
-        if (history.claimObservation(hashChanges(Digests.combineHash(chunkId, versionIncrease), version, changes))) {
-            int[] mergedChanges = BlockChanges.mergeChanges(changes);
-            int digest =
-                    IntStream.of(mergedChanges).map(Digests::digestBlockChange).sum();
-            history.appendRecord(
-                    new HistoryRecord.DeltaView(chunkId, version, versionIncrease, mergedChanges.length, digest));
+        if (history.claimObservation(hashUpdate(Digests.combineHash(chunkId, versionIncrease), delta))) {
+            history.appendDelta(chunkId, versionIncrease, delta);
         }
     }
 
@@ -112,17 +98,13 @@ final class ChunkViewRecorder {
         }
     }
 
-    private static int[] copyChanges(int changeCount, IntUnaryOperator changeGetter) {
-        int[] changes = new int[changeCount];
-        Arrays.setAll(changes, changeGetter);
-        return changes;
-    }
-
-    private static long hashChanges(long seed, long version, int[] changes) {
-        long hash = Digests.combineHash(seed, version);
-        for (int change : changes) {
-            hash = Digests.combineHash(hash, change);
+    private static long hashUpdate(long seed, ChunkUpdate update) {
+        long hash = Digests.combineHash(seed, update.getVersion());
+        // The terms depend on their indexes but not on each other, so the processor overlaps their computation.
+        long sum = 0;
+        for (int index = 0; index < update.getBlockChangeCount(); index++) {
+            sum += HashCommon.murmurHash3(hash + ((long) index << Integer.SIZE) + update.getBlockChange(index));
         }
-        return hash;
+        return Digests.combineHash(hash, sum);
     }
 }

@@ -12,7 +12,7 @@ import java.util.function.IntSupplier;
 
 /** A direct-mapped, thread-safe cache of 32-bit digests by the 64-bit hash of their input. */
 public final class DigestCache {
-    private static final int MAPPED_ENTRY_COUNT = 1 << 22;
+    private static final int SHARED_ENTRY_COUNT = 1 << 22;
     /** An entry has the high half of the hash above the digest, so that one atomic access covers both. */
     private static final long TAG_MASK = -1L << Integer.SIZE;
 
@@ -28,12 +28,17 @@ public final class DigestCache {
         return new DigestCache(MemorySegment.ofArray(new long[Integer.highestOneBit(entryCount)]));
     }
 
+    /** Returns a cache for all shards of one process. */
+    public static DigestCache allocateShared() {
+        return allocateEntries(SHARED_ENTRY_COUNT);
+    }
+
     /** Returns a cache that all processes which map {@code file} share. */
     public static DigestCache mapFile(Path file) throws IOException {
         try (var channel =
                 FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
             return new DigestCache(channel.map(
-                    FileChannel.MapMode.READ_WRITE, 0, (long) MAPPED_ENTRY_COUNT * Long.BYTES, Arena.ofAuto()));
+                    FileChannel.MapMode.READ_WRITE, 0, (long) SHARED_ENTRY_COUNT * Long.BYTES, Arena.ofAuto()));
         }
     }
 

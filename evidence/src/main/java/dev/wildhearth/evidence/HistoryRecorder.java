@@ -1,20 +1,27 @@
 package dev.wildhearth.evidence;
 
+import dev.wildhearth.checker.format.BlockChanges;
+import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.EvidenceFiles;
 import dev.wildhearth.checker.format.EvidenceWriter;
 import dev.wildhearth.checker.format.HistoryRecord;
+import dev.wildhearth.client.ChunkUpdate;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /** Writes the history of all clients of one shard. Thread-safe. */
 public final class HistoryRecorder implements AutoCloseable {
     private static final int CACHE_ENTRIES_PER_PLAYER = 256;
     private static final int MAX_CACHE_ENTRIES = 1 << 22;
+
+    private static final int MAX_QUEUED_BYTES = 64 << 20;
 
     private final LongSupplier clockMillis;
     private final BlockDigester blockDigester;
@@ -23,6 +30,7 @@ public final class HistoryRecorder implements AutoCloseable {
 
     private final Set<PlayerRecorder> activeRecorders = new LinkedHashSet<>();
     private final EvidenceWriter<HistoryRecord> writer;
+    private final TaskBatcher writeTasks;
     private boolean isClosed;
 
     /**
@@ -32,17 +40,24 @@ public final class HistoryRecorder implements AutoCloseable {
      * @param clockMillis the clock of the fault timeline
      */
     public HistoryRecorder(Path directory, int shardIndex, int shardCount, int playerCount, LongSupplier clockMillis) {
-        this(directory, shardIndex, shardCount, playerCount, clockMillis, Optional.empty());
+        this(directory, shardIndex, shardCount, playerCount, clockMillis, Optional.empty(), Runnable::run);
     }
 
-    /** With {@code sharedDigests}, the shards of one machine decode each distinct terrain once between them. */
+    /**
+     * Creates a recorder for clients whose timing matters.
+     *
+     * @param sharedDigests lets the shards of one machine decode each distinct terrain once between them
+     * @param executor computes digests and writes the file
+     */
     public HistoryRecorder(
             Path directory,
             int shardIndex,
             int shardCount,
             int playerCount,
             LongSupplier clockMillis,
-            Optional<DigestCache> sharedDigests) {
+            Optional<DigestCache> sharedDigests,
+            Executor executor) {
+        writeTasks = new TaskBatcher(executor, MAX_QUEUED_BYTES);
         this.clockMillis = clockMillis;
         int cacheSize =
                 Math.clamp((long) playerCount * CACHE_ENTRIES_PER_PLAYER, CACHE_ENTRIES_PER_PLAYER, MAX_CACHE_ENTRIES);
@@ -66,13 +81,40 @@ public final class HistoryRecorder implements AutoCloseable {
         if (!isClosed) {
             List.copyOf(activeRecorders).forEach(PlayerRecorder::abandonClient);
             isClosed = true;
-            writer.close();
+            try (writer) {
+                writeTasks.submitBatch().join();
+            }
         }
     }
 
-    synchronized void appendRecord(HistoryRecord record) {
+    void appendRecord(HistoryRecord record) {
+        appendLazily(0, () -> record);
+    }
+
+    void appendSnapshot(long chunkId, ChunkUpdate snapshot) {
+        long version = snapshot.getVersion();
+        int[] changes = snapshot.copyBlockChanges();
+        byte[] terrain = new byte[snapshot.getTerrain().remaining()];
+        snapshot.getTerrain().get(terrain);
+        appendLazily(
+                terrain.length + changes.length * Integer.BYTES,
+                () -> new HistoryRecord.SnapshotView(
+                        chunkId, version, blockDigester.computeDigest(chunkId, terrain, changes)));
+    }
+
+    void appendDelta(long chunkId, long versionIncrease, ChunkUpdate delta) {
+        int[] mergedChanges = BlockChanges.mergeChanges(delta.copyBlockChanges());
+        int digest = 0;
+        for (int change : mergedChanges) {
+            digest += Digests.digestBlockChange(change);
+        }
+        appendRecord(new HistoryRecord.DeltaView(
+                chunkId, delta.getVersion(), versionIncrease, mergedChanges.length, digest));
+    }
+
+    private synchronized void appendLazily(int inputBytes, Supplier<HistoryRecord> record) {
         if (!isClosed) {
-            writer.appendRecord(record);
+            writeTasks.addTask(inputBytes, () -> writer.appendRecord(record.get()));
         }
     }
 
@@ -88,10 +130,6 @@ public final class HistoryRecorder implements AutoCloseable {
         }
         fingerprints.setOpaque(cacheIndex, fingerprint);
         return true;
-    }
-
-    BlockDigester getBlockDigester() {
-        return blockDigester;
     }
 
     long getClockMillis() {

@@ -7,12 +7,12 @@ import dev.wildhearth.checker.format.Location;
 import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Position;
-import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -63,9 +63,9 @@ public final class PlayerRecorder implements ClientListener {
     }
 
     @Override
-    public void onFrame(ServerFrame frame, int frameBytes) {
+    public void onFrameReceived(ReceivedFrame frame) {
         chunks.recordFrame(frame);
-        for (ContainerUpdate update : frame.getContainerUpdatesList()) {
+        for (ContainerUpdate update : frame.getOtherFields().getContainerUpdatesList()) {
             if (update.getCloseReason().isEmpty()) {
                 getContainer(update.getPosition())
                         .recordUpdate(update.getVersion(), update.getIsSnapshot(), update.getSlotsList(), List.of());
@@ -73,7 +73,7 @@ public final class PlayerRecorder implements ClientListener {
                 onContainerClosed(update.getPosition());
             }
         }
-        for (PlayerUpdate update : frame.getPlayerUpdatesList()) {
+        for (PlayerUpdate update : frame.getOtherFields().getPlayerUpdatesList()) {
             inventory.recordUpdate(
                     update.getVersion(), update.getIsSnapshot(), update.getSlotsList(), update.getDataList());
         }

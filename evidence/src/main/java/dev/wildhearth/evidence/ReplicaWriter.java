@@ -9,7 +9,6 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceImage;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -20,28 +19,23 @@ import java.util.function.Function;
  * executor, one batch at a time, while the next batch is received.
  */
 final class ReplicaWriter {
-    private static final int BATCH_BYTES = 2 << 20;
-    private static final int ENTRY_OVERHEAD_BYTES = 64;
+    private static final int MAX_QUEUED_BYTES = 4 << 20;
 
     private final EvidenceWriter<StorageRecord> writer;
-    private final Executor executor;
+    private final TaskBatcher tasks;
 
-    private List<Runnable> batch = new ArrayList<>();
-    private long batchBytes;
-    private CompletableFuture<Void> runningBatch = CompletableFuture.allOf();
-
-    // Only batches use the remaining fields.
+    // Only tasks use the remaining fields.
     private long digestStartPosition;
     private long trailDigest;
     private long deltaCount;
 
     ReplicaWriter(Path file, Executor executor) {
         writer = new EvidenceWriter<>(file, StorageRecord.class);
-        this.executor = executor;
+        tasks = new TaskBatcher(executor, MAX_QUEUED_BYTES);
     }
 
     void addAuditRecord(AuditRecord record, boolean withDeltas) {
-        addTask(record.deltas().length, () -> {
+        tasks.addTask(record.deltas().length, () -> {
             long startPosition = record.position() - record.position() % TrailDigest.POSITION_COUNT;
             if (startPosition != digestStartPosition) {
                 writeTrailDigest();
@@ -57,32 +51,15 @@ final class ReplicaWriter {
     }
 
     void addImage(ResourceImage image, Function<ResourceImage, StorageRecord> converter) {
-        addTask(
+        tasks.addTask(
                 image.state().length + image.terrain().length + image.customData().length,
                 () -> writer.appendRecord(converter.apply(image)));
     }
 
     /** Completes the file, and returns the number of deltas in it. */
     CompletableFuture<Long> closeFile() {
-        batch.add(this::writeTrailDigest);
-        List<Runnable> tasks = batch;
-        return runningBatch
-                .thenRunAsync(() -> tasks.forEach(Runnable::run), executor)
-                .whenComplete((_, _) -> writer.close())
-                .thenApply(_ -> deltaCount);
-    }
-
-    private void addTask(int inputBytes, Runnable task) {
-        batch.add(task);
-        batchBytes += inputBytes + ENTRY_OVERHEAD_BYTES;
-        if (batchBytes >= BATCH_BYTES) {
-            List<Runnable> tasks = batch;
-            batch = new ArrayList<>();
-            batchBytes = 0;
-            // Back-pressure: at most two batches exist.
-            runningBatch.join();
-            runningBatch = CompletableFuture.runAsync(() -> tasks.forEach(Runnable::run), executor);
-        }
+        tasks.addTask(0, this::writeTrailDigest);
+        return tasks.submitBatch().whenComplete((_, _) -> writer.close()).thenApply(_ -> deltaCount);
     }
 
     private void writeTrailDigest() {

@@ -1,5 +1,6 @@
 package dev.wildhearth.evidence;
 
+import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.StorageRecord;
 import dev.wildhearth.checker.format.StorageRecord.ResourceState;
@@ -37,12 +38,14 @@ final class StorageConverter {
     private static final int MAX_DIGEST_CACHE_ENTRIES = 1 << 20;
 
     private final TerrainGenerator generator;
+    private final DigestCache digestCache;
     private final BlockDigester blockDigester;
 
     StorageConverter(WorldSettings world) {
         generator = new TerrainGenerator(world);
-        blockDigester = new BlockDigester(DigestCache.allocateEntries(
-                Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES)));
+        digestCache = DigestCache.allocateEntries(
+                Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES));
+        blockDigester = new BlockDigester(digestCache);
     }
 
     static StorageRecord.Delta convertDelta(long position, ResourceDelta delta) {
@@ -71,10 +74,17 @@ final class StorageConverter {
     ResourceState convertFinalImage(ResourceImage image) {
         Resource resource = image.toResource();
         int blockDigest = 0;
-        if (resource instanceof Chunk chunk) {
-            Terrain terrain = chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
-            blockDigest =
-                    blockDigester.computeDigest(chunk.getId().value(), terrain.getEncoding(), chunk.getBlockChanges());
+        if (resource instanceof Chunk chunk && (chunk.hasTerrain() || chunk.getBlockChangeCount() > 0)) {
+            int[] changes = chunk.getBlockChanges();
+            long hash = BlockDigester.hashBytes(~chunk.getId().value(), ByteBuffer.wrap(image.terrain()));
+            for (int change : changes) {
+                hash = Digests.combineHash(hash, change);
+            }
+            // The replicas of a chunk are usually identical, so its terrain is generated once.
+            blockDigest = digestCache.computeIfAbsent(hash, () -> {
+                Terrain terrain = chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
+                return blockDigester.computeDigest(chunk.getId().value(), terrain.getEncoding(), changes);
+            });
         }
         return createState(resource, blockDigest, new byte[0], listContents(resource));
     }

@@ -3,6 +3,7 @@ package dev.wildhearth.evidence;
 import dev.wildhearth.checker.Checker;
 import dev.wildhearth.checker.GeneratedWorld;
 import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.ResourceId;
@@ -24,6 +25,11 @@ public final class Verifier {
         @Override
         public byte[] generateTerrain(long chunkId) {
             return generator.generateTerrain(new ResourceId(chunkId)).getEncoding();
+        }
+
+        @Override
+        public int computeTerrainDigest(long chunkId) {
+            return generator.sumBlocks(new ResourceId(chunkId), Digests::digestBlock);
         }
     }
 

@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.checker.format.Digests;
+import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ChunkVersion;
@@ -23,6 +26,8 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -62,6 +67,18 @@ class ViewRecordingTest {
                         .build(),
                 0);
         deliverInventory(1, 5);
+    }
+
+    @Test
+    void digestsGeneratedBlocksLikeTheirEncoding() {
+        var terrainGenerator = new TerrainGenerator(new WorldSettings(1, 1, 64, 4, 0, 77));
+        for (int chunkX = 0; chunkX < 64; chunkX++) {
+            ResourceId chunkId = ResourceId.ofChunk(chunkX, chunkX);
+            assertThat(terrainGenerator.sumBlocks(chunkId, Digests::digestBlock))
+                    .isEqualTo(new TerrainDecoder(
+                                    terrainGenerator.generateTerrain(chunkId).getEncoding())
+                            .computeDigest());
+        }
     }
 
     @Test
@@ -245,7 +262,7 @@ class ViewRecordingTest {
     }
 
     private void deliverFrame(ServerFrame.Builder frame) {
-        viewer.onFrame(frame.build(), 0);
+        viewer.onFrameReceived(ReceivedFrame.of(frame.build()));
     }
 
     private static Slot createSlot(int stoneCount) {

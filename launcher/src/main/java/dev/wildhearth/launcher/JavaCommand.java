@@ -23,6 +23,15 @@ public final class JavaCommand {
             "-XX:InlineSmallCode=1000",
             "-XX:MaxInlineLevel=9");
 
+    public static final List<String> SHENANDOAH_OPTIONS = List.of(
+            "-XX:+UseShenandoahGC",
+            "-XX:+UnlockExperimentalVMOptions",
+            // By default the control thread wakes every millisecond, at 2% of a core.
+            "-XX:ShenandoahControlIntervalMin=10",
+            "-XX:ShenandoahControlIntervalMax=40",
+            // Pacing delays an allocating event loop by up to 10 ms at a time.
+            "-XX:-ShenandoahPacing");
+
     private JavaCommand() {}
 
     public static String getExecutable() {

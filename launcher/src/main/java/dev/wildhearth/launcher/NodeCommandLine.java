@@ -120,15 +120,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return switch (settings.collector()) {
             case G1 -> List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
             case ZGC -> List.of("-XX:+UseZGC");
-            case SHENANDOAH ->
-                List.of(
-                        "-XX:+UseShenandoahGC",
-                        "-XX:+UnlockExperimentalVMOptions",
-                        // By default the control thread wakes every millisecond, at 2% of a core.
-                        "-XX:ShenandoahControlIntervalMin=10",
-                        "-XX:ShenandoahControlIntervalMax=40",
-                        // Pacing delays an allocating event loop by up to 10 ms at a time.
-                        "-XX:-ShenandoahPacing");
+            case SHENANDOAH -> JavaCommand.SHENANDOAH_OPTIONS;
             case PARALLEL -> List.of("-XX:+UseParallelGC");
             case SERIAL -> List.of("-XX:+UseSerialGC");
         };

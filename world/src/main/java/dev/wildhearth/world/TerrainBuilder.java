@@ -16,6 +16,7 @@ import static dev.wildhearth.world.TerrainGenerator.SEA_LEVEL;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
 import java.util.stream.IntStream;
 
 /** Fills one chunk below given surface heights with rock strata, ore veins, caves, soil, water and trees. */
@@ -51,6 +52,20 @@ final class TerrainBuilder {
     }
 
     Terrain build() {
+        fillBlocks();
+        return Terrain.ofEncodedSections(this::encodeSection);
+    }
+
+    int sumBlocks(IntBinaryOperator termByIndexAndType) {
+        fillBlocks();
+        int sum = 0;
+        for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
+            sum += termByIndexAndType.applyAsInt(blockIndex, PALETTE[blocks[blockIndex]]);
+        }
+        return sum;
+    }
+
+    private void fillBlocks() {
         Arrays.fill(blocks, 0, SLATE_HEIGHT * COLUMN_COUNT, (byte) SLATE);
         Arrays.fill(blocks, SLATE_HEIGHT * COLUMN_COUNT, rockHeight * COLUMN_COUNT, (byte) STONE);
         for (int count = ORE_VEIN_COUNT; count > 0; count--) {
@@ -66,7 +81,6 @@ final class TerrainBuilder {
         for (int count = nextRandomInt(4); count > 0; count--) {
             addTree();
         }
-        return Terrain.ofEncodedSections(this::encodeSection);
     }
 
     private void addOreVein() {

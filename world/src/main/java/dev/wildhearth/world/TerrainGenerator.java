@@ -2,6 +2,7 @@ package dev.wildhearth.world;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import java.util.function.IntBinaryOperator;
 
 /**
  * Version 1 of the seeded generator. Its blocks are part of the storage format, because edits to a chunk that was never
@@ -24,12 +25,21 @@ public final class TerrainGenerator {
     }
 
     public Terrain generateTerrain(ResourceId chunkId) {
+        return createBuilder(chunkId).build();
+    }
+
+    /** Sums a term over the blocks below {@link #MAX_HEIGHT}, without the cost of encoding them. */
+    public int sumBlocks(ResourceId chunkId, IntBinaryOperator termByIndexAndType) {
+        return createBuilder(chunkId).sumBlocks(termByIndexAndType);
+    }
+
+    private TerrainBuilder createBuilder(ResourceId chunkId) {
         int[] surfaceHeights = new int[BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE];
         Arrays.setAll(surfaceHeights, columnIndex -> {
             var column = BlockPosition.ofBlockIndex(chunkId, columnIndex);
             return getSurfaceHeight(column.x(), column.z());
         });
-        return new TerrainBuilder(surfaceHeights, hashPoint(chunkId.getChunkX(), chunkId.getChunkZ(), 0)).build();
+        return new TerrainBuilder(surfaceHeights, hashPoint(chunkId.getChunkX(), chunkId.getChunkZ(), 0));
     }
 
     /** Returns the y of the highest ground block in a column, not counting water or trees. */

@@ -12,11 +12,11 @@ import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.PlayerUpdate;
-import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.world.BlockPosition;
 import java.time.Duration;
@@ -27,11 +27,10 @@ import java.util.random.RandomGenerator;
 
 /** One player: it moves, edits on its schedule and reconnects, through the public SDK. */
 final class Bot implements ClientListener {
-    /** A move is sent when it crosses into another chunk, with an edit, and otherwise once per second. */
-    private static final Duration MOVEMENT_CHECK_PERIOD = Duration.ofMillis(250);
+    /** A move is sent with an edit, when it crosses into another chunk, and otherwise at this interval. */
+    private static final double MAX_MOVE_INTERVAL_SECONDS = 2;
 
-    private static final double MAX_MOVE_INTERVAL_SECONDS = 1;
-
+    private static final double MIN_MOVEMENT_CHECK_SECONDS = 0.25;
     /** A slow reader must not mistake its own stall for a dead gateway. */
     private static final Duration SLOW_READER_SILENCE_TIMEOUT = Duration.ofMinutes(10);
 
@@ -59,7 +58,7 @@ final class Bot implements ClientListener {
         this.player = player;
         Group group = player.group();
         random = shard.population().getSeeds().createRandom("bot", player.index());
-        transport = new BotTransport(sockets, shard.scheduler(), group.client(), random);
+        transport = new BotTransport(sockets, shard, group.client(), random);
         viewTimer = new ViewTimer(shard, player);
         isSampledViewer = VisibilitySampler.isSampledViewer(player);
         viewRadiusChunks = group.viewRadiusChunks().drawCount(random);
@@ -122,7 +121,7 @@ final class Bot implements ClientListener {
         if (player.loginSeconds() >= 0) {
             scheduleInRun(firstSeconds, _ -> logIn());
         }
-        scheduleInRun(firstSeconds + random.nextDouble() * MOVEMENT_CHECK_PERIOD.toMillis() / 1e3, _ -> {
+        scheduleInRun(firstSeconds + random.nextDouble() * MIN_MOVEMENT_CHECK_SECONDS, _ -> {
             transport.setMisbehaving(true);
             checkMovement();
         });
@@ -177,15 +176,15 @@ final class Bot implements ClientListener {
     }
 
     @Override
-    public void onFrame(ServerFrame frame, int frameBytes) {
+    public void onFrameReceived(ReceivedFrame frame) {
         long nowMicros = shard.clock().getMicros();
-        receivedBytes += nowMicros >= 0 ? frameBytes : 0;
+        receivedBytes += nowMicros >= 0 ? frame.getSizeBytes() : 0;
         viewTimer.applyFrame(frame, nowMicros);
         if (isSampledViewer) {
-            frame.getChunkDeltasList().forEach(delta -> shard.visibility().recordDelta(player, delta, nowMicros));
+            frame.getChunkDeltas().forEach(delta -> shard.visibility().recordDelta(player, delta, nowMicros));
         }
-        frame.getContainerUpdatesList().forEach(containers::applyUpdate);
-        for (PlayerUpdate update : frame.getPlayerUpdatesList()) {
+        frame.getOtherFields().getContainerUpdatesList().forEach(containers::applyUpdate);
+        for (PlayerUpdate update : frame.getOtherFields().getPlayerUpdatesList()) {
             inventory.applySlots(update.getIsSnapshot(), update.getSlotsList());
             update.getDataList().forEach(trades::applyData);
         }
@@ -248,7 +247,11 @@ final class Bot implements ClientListener {
         double nowSeconds = shard.clock().getSeconds();
         if (nowSeconds < shard.population().getScenario().getDurationSeconds()) {
             sendMove(nowSeconds, nowSeconds - sentPositionSeconds >= MAX_MOVE_INTERVAL_SECONDS);
-            shard.scheduler().schedule(MOVEMENT_CHECK_PERIOD, this::checkMovement);
+            double dueSeconds = Math.min(
+                    sentPositionSeconds + MAX_MOVE_INTERVAL_SECONDS,
+                    shard.population().locatePlayer(player, nowSeconds).computeChunkExitSeconds());
+            shard.clock()
+                    .scheduleAt(Math.max(dueSeconds, nowSeconds + MIN_MOVEMENT_CHECK_SECONDS), _ -> checkMovement());
         } else {
             transport.setMisbehaving(false);
         }
@@ -257,13 +260,15 @@ final class Bot implements ClientListener {
     private void sendMove(double timeSeconds, boolean includesMovesWithinChunk) {
         Trajectory trajectory = shard.population().locatePlayer(player, timeSeconds);
         BlockPosition position = trajectory.getPosition();
-        if (position.equals(sentPosition)
-                || (!includesMovesWithinChunk && position.getChunkId().equals(sentPosition.getChunkId()))) {
+        if (!includesMovesWithinChunk && position.getChunkId().equals(sentPosition.getChunkId())) {
+            return;
+        }
+        sentPositionSeconds = timeSeconds;
+        if (position.equals(sentPosition)) {
             return;
         }
         boolean isTeleport = trajectory.getTeleportCount() != sentTeleportCount;
         sentPosition = position;
-        sentPositionSeconds = timeSeconds;
         sentTeleportCount = trajectory.getTeleportCount();
         client.moveTo(Positions.toMessage(position));
         viewTimer.moveView(ChunkPoint.ofBlock(position), viewRadiusChunks, isTeleport);

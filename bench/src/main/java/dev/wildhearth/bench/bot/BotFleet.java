@@ -5,6 +5,7 @@ import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.model.TargetChooser;
 import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.scenario.Phase;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.evidence.PlayerRecorder;
@@ -27,9 +28,6 @@ import org.slf4j.LoggerFactory;
 /** The bots of one shard, and the events that involve several of them. Call it on the shard's event loop. */
 final class BotFleet {
     private static final Logger LOGGER = LoggerFactory.getLogger(BotFleet.class);
-
-    /** Limits the logins before the first phase, which are not measured. */
-    private static final int MAX_CONCURRENT_LOGINS = 32;
 
     private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
 
@@ -55,7 +53,8 @@ final class BotFleet {
                 clock,
                 recorder,
                 new VisibilitySampler(population.getScenario(), recorder),
-                new ContainerViews(population.getScenario(), population.getLayout()));
+                new ContainerViews(population.getScenario(), population.getLayout()),
+                new ReceivedFrame());
         new TreeMap<>(tokensByPlayerId).forEach((playerId, token) -> {
             Player player = population.findPlayer(playerId).orElseThrow();
             PlayerRecorder playerHistory = history.createListener(playerId);
@@ -73,14 +72,14 @@ final class BotFleet {
     }
 
     /** Logs in the players that are online before the first phase. */
-    void continueLogins() {
+    void continueLogins(int maxConcurrentLogins) {
         activeLogins.removeIf(Bot::isSettled);
-        while (activeLogins.size() < MAX_CONCURRENT_LOGINS && !pendingLogins.isEmpty()) {
+        while (activeLogins.size() < maxConcurrentLogins && !pendingLogins.isEmpty()) {
             activeLogins.add(pendingLogins.remove());
             activeLogins.getLast().logIn();
         }
         if (countIncompleteLogins() > 0) {
-            shard.scheduler().schedule(LOGIN_CHECK_PERIOD, this::continueLogins);
+            shard.scheduler().schedule(LOGIN_CHECK_PERIOD, () -> continueLogins(maxConcurrentLogins));
         }
     }
 
@@ -107,6 +106,12 @@ final class BotFleet {
                 .allMatch(bot -> bot.isSettled()
                         || bot.getPlayer().loginSeconds()
                                 >= shard.population().getScenario().getDurationSeconds());
+    }
+
+    int countPendingEdits() {
+        return botsByPlayerIndex.values().stream()
+                .mapToInt(bot -> bot.getClient().getPendingEditCount())
+                .sum();
     }
 
     void logOut() {

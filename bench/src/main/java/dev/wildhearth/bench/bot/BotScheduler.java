@@ -1,40 +1,39 @@
 package dev.wildhearth.bench.bot;
 
 import dev.wildhearth.client.Scheduler;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.PriorityQueue;
-import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * The timers of all bots on one event loop. The loop itself runs timers only after it has read every ready socket,
- * which takes milliseconds in a crowd, so {@link #runDueTasks} is also called after each frame. Not thread-safe.
+ * The timers of all bots on one event loop, which it also paces. The thread sleeps until the next tick instead of waiting
+ * for its sockets, because a wake-up costs more than a frame. The loop runs tasks only after it has read every ready
+ * socket, so {@link #runDueTasks} is also called after each frame. Not thread-safe.
  */
 final class BotScheduler implements Scheduler {
-    /** Timers that are not measured share wake-ups at multiples of this period. */
-    private static final long COARSE_PERIOD_NANOS = 5_000_000;
-
-    private record Timer(long deadlineNanos, long sequenceNumber, Runnable task) implements Comparable<Timer> {
-        @Override
-        public int compareTo(Timer other) {
-            return deadlineNanos == other.deadlineNanos
-                    ? Long.compare(sequenceNumber, other.sequenceNumber)
-                    : Long.compare(deadlineNanos, other.deadlineNanos);
-        }
-    }
+    /** Sends and receipts are each late by half of this on average, which the measured latencies include. */
+    private static final long TICK_NANOS = 1_000_000;
 
     private final Scheduler loop;
     private final Consumer<RuntimeException> failureHandler;
-    private final PriorityQueue<Timer> timers = new PriorityQueue<>();
+    /** Every key exceeds {@link #currentTick}. */
+    private final Long2ObjectMap<List<Runnable>> tasksByTick = new Long2ObjectOpenHashMap<>();
+
     private final ArrayDeque<Runnable> immediateTasks = new ArrayDeque<>();
-    private final TreeSet<Long> wakeUpDeadlines = new TreeSet<>();
-    private long timerCount;
+    private long currentTick;
     private boolean isRunning;
 
     BotScheduler(Scheduler loop, Consumer<RuntimeException> failureHandler) {
         this.loop = loop;
         this.failureHandler = failureHandler;
+        currentTick = Math.floorDiv(loop.getMonotonicNanos(), TICK_NANOS);
+        loop.execute(this::runNextTick);
     }
 
     @Override
@@ -44,22 +43,22 @@ final class BotScheduler implements Scheduler {
 
     @Override
     public void execute(Runnable task) {
-        if (!isRunning && immediateTasks.isEmpty()) {
-            loop.execute(this::runDueTasks);
-        }
         immediateTasks.add(task);
     }
 
     @Override
     public void schedule(Duration delay, Runnable task) {
-        scheduleExactly(
-                Math.ceilDiv(getMonotonicNanos() + delay.toNanos(), COARSE_PERIOD_NANOS) * COARSE_PERIOD_NANOS, task);
+        scheduleAt(getMonotonicNanos() + delay.toNanos(), task);
     }
 
-    /** Tasks with equal deadlines run in the order of these calls. */
-    void scheduleExactly(long deadlineNanos, Runnable task) {
-        timers.add(new Timer(deadlineNanos, timerCount++, task));
-        requestWakeUp();
+    /** Runs {@code task} in the first tick from {@code deadlineNanos}. Tasks of one tick run in the order of these calls. */
+    void scheduleAt(long deadlineNanos, Runnable task) {
+        long tick = Math.ceilDiv(deadlineNanos, TICK_NANOS);
+        if (tick <= currentTick) {
+            execute(task);
+        } else {
+            tasksByTick.computeIfAbsent(tick, (long _) -> new ArrayList<>()).add(task);
+        }
     }
 
     void runDueTasks() {
@@ -67,13 +66,16 @@ final class BotScheduler implements Scheduler {
             return;
         }
         isRunning = true;
-        long nowNanos = getMonotonicNanos();
-        while (!immediateTasks.isEmpty()
-                || (!timers.isEmpty() && timers.element().deadlineNanos() <= nowNanos)) {
-            runTask(immediateTasks.isEmpty() ? timers.remove().task() : immediateTasks.remove());
+        runImmediateTasks();
+        long dueTick = Math.floorDiv(getMonotonicNanos(), TICK_NANOS);
+        while (currentTick < dueTick) {
+            currentTick++;
+            for (Runnable task : Objects.requireNonNullElse(tasksByTick.remove(currentTick), List.<Runnable>of())) {
+                runTask(task);
+                runImmediateTasks();
+            }
         }
         isRunning = false;
-        requestWakeUp();
     }
 
     void runTask(Runnable task) {
@@ -84,17 +86,16 @@ final class BotScheduler implements Scheduler {
         }
     }
 
-    private void requestWakeUp() {
-        if (isRunning || timers.isEmpty()) {
-            return;
+    private void runImmediateTasks() {
+        while (!immediateTasks.isEmpty()) {
+            runTask(immediateTasks.remove());
         }
-        long deadlineNanos = timers.element().deadlineNanos();
-        if (wakeUpDeadlines.isEmpty() || deadlineNanos < wakeUpDeadlines.first()) {
-            wakeUpDeadlines.add(deadlineNanos);
-            loop.schedule(Duration.ofNanos(Math.max(0, deadlineNanos - getMonotonicNanos())), () -> {
-                wakeUpDeadlines.remove(deadlineNanos);
-                runDueTasks();
-            });
-        }
+    }
+
+    private void runNextTick() {
+        LockSupport.parkNanos((currentTick + 1) * TICK_NANOS - getMonotonicNanos());
+        runDueTasks();
+        // Unlike execute, schedule lets the loop read its sockets first.
+        loop.schedule(Duration.ZERO, this::runNextTick);
     }
 }

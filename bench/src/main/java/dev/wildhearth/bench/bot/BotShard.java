@@ -10,7 +10,6 @@ import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.client.netty.ClientRuntime;
-import dev.wildhearth.evidence.DigestCache;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.launcher.Polling;
 import java.io.IOException;
@@ -21,32 +20,40 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs one shard's players through a scenario on one event loop, and writes its history, samples and summary. */
 public final class BotShard {
+    /** Limits the logins of all shards before the first phase, which are not measured. */
+    private static final int CONCURRENT_LOGINS_PER_GATEWAY = 256;
+
     private static final Duration LOGIN_PROGRESS_TIMEOUT = Duration.ofSeconds(90);
-    private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(40);
+    /** The drain continues while the number of pending edits falls within each such period. */
+    private static final Duration DRAIN_PERIOD = Duration.ofSeconds(40);
+
+    private static final int MAX_DRAIN_PERIODS = 8;
 
     /** The time that viewers get to receive the last edits of all shards. */
     private static final Duration CONVERGENCE_DELAY = Duration.ofSeconds(3);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BotShard.class);
 
     private final ScenarioSource source;
     private final ShardId shard;
     private final ShardControl control;
     private final Path outputDirectory;
-    private final Optional<DigestCache> sharedDigests;
+    private final BotProcess process;
 
     private volatile long clockOffsetNanos;
 
     public BotShard(
-            ScenarioSource source,
-            ShardId shard,
-            ShardControl control,
-            Path outputDirectory,
-            Optional<DigestCache> sharedDigests) {
-        this.sharedDigests = sharedDigests;
+            ScenarioSource source, ShardId shard, ShardControl control, Path outputDirectory, BotProcess process) {
+        this.process = process;
         this.source = source;
         this.shard = shard;
         this.control = control;
@@ -64,13 +71,16 @@ public final class BotShard {
         clockOffsetNanos = control.measureClockOffsetNanos();
         ShardSummary summary;
         // The set-up edits are one more history, after those of the shards.
-        try (var history = new HistoryRecorder(
+        try (ExecutorService historyThread = Executors.newSingleThreadExecutor(
+                        Thread.ofPlatform().daemon().name("history-writer").factory());
+                var history = new HistoryRecorder(
                         outputDirectory,
                         shard.index(),
                         shard.count() + 1,
                         credentials.tokensByPlayerId().size(),
                         this::getReferenceMillis,
-                        sharedDigests);
+                        Optional.of(process.terrainDigests()),
+                        historyThread);
                 var samples = new SampleLog(outputDirectory);
                 var runtime = new ClientRuntime(
                         ShardCredentials.resolveAddresses(credentials.gateways()), certificatesFile, 1)) {
@@ -85,8 +95,9 @@ public final class BotShard {
         return summary;
     }
 
-    private static void logIn(ClientLoop loop, BotFleet fleet) {
-        loop.execute(fleet::continueLogins);
+    private void logIn(ClientLoop loop, BotFleet fleet) {
+        loop.execute(() -> fleet.continueLogins(
+                Math.ceilDiv(CONCURRENT_LOGINS_PER_GATEWAY * loop.getGatewayCount(), shard.count())));
         Supplier<Integer> incompleteCount = () -> callOnLoop(loop, fleet::countIncompleteLogins);
         for (int count = incompleteCount.get(); count > 0; count = incompleteCount.get()) {
             int previousCount = count;
@@ -104,15 +115,11 @@ public final class BotShard {
         long startUnixMillis = control.awaitStartUnixMillis();
         loop.execute(() -> fleet.scheduleRun(TimeUnit.MILLISECONDS.toNanos(startUnixMillis) - clockOffsetNanos));
         sleepUntil(startUnixMillis);
-        Duration initialCpuTime = getCpuTime();
+        Duration initialCpuTime = process.getCpuTimePerShard();
         sleepUntil(startUnixMillis + (long) (durationSeconds * 1e3));
-        double cpuCores = getCpuTime().minus(initialCpuTime).toMillis() / 1e3 / durationSeconds;
+        double cpuCores = process.getCpuTimePerShard().minus(initialCpuTime).toMillis() / 1e3 / durationSeconds;
         control.awaitRepair();
-        if (!Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), DRAIN_TIMEOUT)) {
-            loop.execute(() -> fleet.getRecorder()
-                    .recordError("players were offline or had pending edits or incomplete views at the end: timeout_s="
-                            + DRAIN_TIMEOUT.toSeconds()));
-        }
+        awaitSettlement(loop, fleet);
         control.awaitDrain();
         double clockDriftRatio = (double) (control.measureClockOffsetNanos() - clockOffsetNanos)
                 / (System.nanoTime() - offsetMeasurementNanos);
@@ -135,16 +142,31 @@ public final class BotShard {
         });
     }
 
+    /** An edit that is saved after the final views were recorded would appear as a violation of convergence. */
+    private static void awaitSettlement(ClientLoop loop, BotFleet fleet) {
+        int pendingCount = callOnLoop(loop, fleet::countPendingEdits);
+        for (int period = 1; !Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), DRAIN_PERIOD); period++) {
+            int previousCount = pendingCount;
+            pendingCount = callOnLoop(loop, fleet::countPendingEdits);
+            String state =
+                    "pending_edit_count=%d elapsed_s=%d".formatted(pendingCount, period * DRAIN_PERIOD.toSeconds());
+            if (pendingCount >= previousCount || period == MAX_DRAIN_PERIODS) {
+                loop.execute(() -> fleet.getRecorder()
+                        .recordError(
+                                "drain timeout: players were offline or had pending edits or incomplete views, so convergence cannot be checked: "
+                                        + state));
+                return;
+            }
+            LOGGER.info("still draining: {}", state);
+        }
+    }
+
     private long getReferenceMillis() {
         return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() + clockOffsetNanos);
     }
 
     private void sleepUntil(long unixMillis) {
         ReferenceClock.sleepFor(Duration.ofMillis(unixMillis - getReferenceMillis()));
-    }
-
-    private static Duration getCpuTime() {
-        return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     }
 
     private static String findHostName() {

@@ -1,24 +1,23 @@
 package dev.wildhearth.bench.bot;
 
 import dev.wildhearth.bench.scenario.Group;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Edit;
-import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.Connection;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a group's {@code client} options to one bot's connections, below the SDK. */
 final class BotTransport implements Transport {
-    /** A half-open socket is closed after this long, to free its file descriptor. */
-    private static final Duration HALF_OPEN_DURATION = Duration.ofSeconds(60);
-
     private static final int MAX_DUPLICATE_DELAY_MILLIS = 100;
 
     private final Transport sockets;
     private final BotScheduler scheduler;
+    private final ReceivedFrame delayedFrame;
     private final Group.Client options;
     private final RandomGenerator random;
     private final long oneWayDelayNanos;
@@ -27,9 +26,10 @@ final class BotTransport implements Transport {
     private @Nullable Link currentLink;
     private boolean isMisbehaving;
 
-    BotTransport(Transport sockets, BotScheduler scheduler, Group.Client options, RandomGenerator random) {
+    BotTransport(Transport sockets, ShardContext shard, Group.Client options, RandomGenerator random) {
         this.sockets = sockets;
-        this.scheduler = scheduler;
+        scheduler = shard.scheduler();
+        delayedFrame = shard.delayedFrame();
         this.options = options;
         this.random = random;
         oneWayDelayNanos = (long) (options.roundTripMillis().drawValue(random) * 1e6 / 2);
@@ -88,11 +88,11 @@ final class BotTransport implements Transport {
         if (oneWayDelayNanos == 0) {
             scheduler.runTask(task);
         } else {
-            scheduler.scheduleExactly(scheduler.getMonotonicNanos() + oneWayDelayNanos, task);
+            scheduler.scheduleAt(scheduler.getMonotonicNanos() + oneWayDelayNanos, task);
         }
     }
 
-    private final class Link implements Connection, Handler {
+    private final class Link implements Connection, ReceivedFrameHandler {
         private final Handler handler;
         private final Connection socket;
         private long resumeReadingNanos = scheduler.getMonotonicNanos();
@@ -121,7 +121,7 @@ final class BotTransport implements Transport {
         public void close() {
             if (closesSilently) {
                 socket.setReading(false);
-                scheduler.schedule(HALF_OPEN_DURATION, socket::close);
+                scheduler.schedule(Group.Client.HALF_OPEN_DURATION, socket::close);
             } else {
                 runAfterDelay(socket::close);
             }
@@ -130,15 +130,23 @@ final class BotTransport implements Transport {
         @Override
         public void onOpen() {
             // TCP, TLS and the WebSocket upgrade each take one round trip.
-            scheduler.scheduleExactly(scheduler.getMonotonicNanos() + 6 * oneWayDelayNanos, handler::onOpen);
+            scheduler.scheduleAt(scheduler.getMonotonicNanos() + 6 * oneWayDelayNanos, handler::onOpen);
         }
 
         @Override
-        public void onFrame(ServerFrame frame, int frameBytes) {
+        public void onFrameReceived(ReceivedFrame frame) {
             if (isSlowReader && isMisbehaving && options.slowReader().bytesPerSecond() > 0) {
-                suspendReading(frameBytes / options.slowReader().bytesPerSecond());
+                suspendReading(frame.getSizeBytes() / options.slowReader().bytesPerSecond());
             }
-            runAfterDelay(() -> handler.onFrame(frame, frameBytes));
+            if (oneWayDelayNanos == 0) {
+                scheduler.runTask(() -> handler.onFrameReceived(frame));
+            } else {
+                byte[] encoding = frame.copyEncoding();
+                runAfterDelay(() -> {
+                    delayedFrame.decodeBytes(ByteBuffer.wrap(encoding));
+                    handler.onFrameReceived(delayedFrame);
+                });
+            }
             scheduler.runDueTasks();
         }
 
@@ -151,7 +159,7 @@ final class BotTransport implements Transport {
             resumeReadingNanos =
                     Math.max(resumeReadingNanos, scheduler.getMonotonicNanos()) + (long) (durationSeconds * 1e9);
             socket.setReading(false);
-            scheduler.scheduleExactly(resumeReadingNanos, this::resumeReadingIfDue);
+            scheduler.scheduleAt(resumeReadingNanos, this::resumeReadingIfDue);
         }
 
         void resumeReadingIfDue() {

@@ -28,6 +28,6 @@ final class RunClock {
     /** Runs {@code task} at {@code timeSeconds}, and passes it that time in microseconds. */
     void scheduleAt(double timeSeconds, LongConsumer task) {
         long timeMicros = (long) (timeSeconds * 1e6);
-        scheduler.scheduleExactly(startNanos + timeMicros * 1000, () -> task.accept(timeMicros));
+        scheduler.scheduleAt(startNanos + timeMicros * 1000, () -> task.accept(timeMicros));
     }
 }

@@ -4,9 +4,9 @@ import dev.wildhearth.bench.layout.ChunkPoint;
 import dev.wildhearth.bench.layout.Rectangle;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.scenario.Metric;
-import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.client.ChunkUpdate;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.protocol.ChunkVersion;
-import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -66,21 +66,21 @@ final class ViewTimer {
         }
     }
 
-    void applyFrame(ServerFrame frame, long nowMicros) {
-        for (ChunkVersion chunk : frame.getUnloadedChunksList()) {
+    void applyFrame(ReceivedFrame frame, long nowMicros) {
+        for (ChunkVersion chunk : frame.getOtherFields().getUnloadedChunksList()) {
             long chunkId =
                     ResourceId.ofChunk(chunk.getChunkX(), chunk.getChunkZ()).value();
             if (loadedChunkIds.remove(chunkId) && view.contains(chunk.getChunkX(), chunk.getChunkZ())) {
                 entryTimesByMissingChunk.put(chunkId, nowMicros);
             }
         }
-        for (ChunkSnapshot snapshot : frame.getChunkSnapshotsList()) {
+        for (ChunkUpdate snapshot : frame.getChunkSnapshots()) {
             addChunk(snapshot.getChunkX(), snapshot.getChunkZ(), nowMicros);
         }
-        for (ChunkVersion chunk : frame.getConfirmedChunksList()) {
+        for (ChunkVersion chunk : frame.getOtherFields().getConfirmedChunksList()) {
             addChunk(chunk.getChunkX(), chunk.getChunkZ(), nowMicros);
         }
-        if (isComplete()) {
+        if (viewLoadStartMicros != NOT_LOADING && isComplete()) {
             finishViewLoad();
         }
     }

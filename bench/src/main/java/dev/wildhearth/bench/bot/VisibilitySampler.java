@@ -5,7 +5,7 @@ import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Scenario;
-import dev.wildhearth.protocol.ChunkDelta;
+import dev.wildhearth.client.ChunkUpdate;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -61,10 +61,10 @@ final class VisibilitySampler {
         }
     }
 
-    void recordDelta(Player viewer, ChunkDelta delta, long timeMicros) {
+    void recordDelta(Player viewer, ChunkUpdate delta, long timeMicros) {
         long chunkId = ResourceId.ofChunk(delta.getChunkX(), delta.getChunkZ()).value();
-        for (int index = 0; index < delta.getBlockChangesCount(); index++) {
-            int changeKey = selectChange(chunkId, delta.getBlockChanges(index));
+        for (int index = 0; index < delta.getBlockChangeCount(); index++) {
+            int changeKey = selectChange(chunkId, delta.getBlockChange(index));
             if (changeKey != NOT_SAMPLED) {
                 recorder.recordSample(new Sample.ChangeReceived(chunkId, changeKey, timeMicros, viewer.groupIndex()));
             }

@@ -99,6 +99,28 @@ public final class Trajectory {
         return teleportCount;
     }
 
+    /** Returns a time before which the player stays in its current chunk. */
+    public double computeChunkExitSeconds() {
+        double phaseEndSeconds = population
+                .getScenario()
+                .findPhaseAt(timeSeconds)
+                .map(Phase::getEndSeconds)
+                .orElse(Double.POSITIVE_INFINITY);
+        // Reflection at the world's edges maps chunk borders to chunk borders.
+        Vector point = origin.addScaled(velocity, timeSeconds - segmentStartSeconds);
+        double borderSeconds = Math.min(
+                computeBorderDelaySeconds(point.x(), velocity.x()), computeBorderDelaySeconds(point.z(), velocity.z()));
+        return Math.min(
+                Math.min(timeSeconds + borderSeconds, phaseEndSeconds),
+                Math.min(segmentEndSeconds, getNextTeleportSeconds()));
+    }
+
+    private static double computeBorderDelaySeconds(double coordinate, double speed) {
+        return speed == 0
+                ? Double.POSITIVE_INFINITY
+                : (Math.floor(coordinate) + (speed > 0 ? 1 : 0) - coordinate) / speed;
+    }
+
     /** Moves forward in time. An earlier time than before has no effect, and players stop after the last phase. */
     void advanceTo(double targetSeconds) {
         for (Phase phase : population.getScenario().phases()) {

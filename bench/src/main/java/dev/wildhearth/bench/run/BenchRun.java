@@ -153,7 +153,7 @@ public final class BenchRun {
                 var shards = new ShardProcesses(options.output());
                 var sessions = new PlayerSessions(cluster, historyDirectory, definition.shardCount())) {
             if (options.listenAddress().isEmpty()) {
-                shards.startShards(definition, scenario.getPlayerCount(), cpus);
+                shards.startShards(definition, scenario, cpus);
             } else {
                 log.printProgress("Start %d shards with a copy of %s"
                         .formatted(definition.shardCount(), options.output().getAccessFile()));

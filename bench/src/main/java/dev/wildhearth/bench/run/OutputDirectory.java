@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.run;
 
+import dev.wildhearth.bench.bot.ShardId;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -31,7 +32,7 @@ public record OutputDirectory(Path root) {
     }
 
     Path getShardDirectory(int shardIndex) {
-        return getHistoryDirectory().resolve("shard-" + shardIndex);
+        return ShardId.resolveDirectory(getHistoryDirectory(), shardIndex);
     }
 
     Path getLogDirectory() {

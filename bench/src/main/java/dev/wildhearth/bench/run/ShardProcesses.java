@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.run;
 
+import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wildhearth.bench.cluster.CpuAllocation;
 import dev.wildhearth.bench.coordination.RunDefinition;
 import dev.wildhearth.bench.scenario.Names;
@@ -8,23 +9,30 @@ import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /** The {@code bots} processes that a run starts on its own machine. */
 final class ShardProcesses implements AutoCloseable {
     private static final int PREFERRED_PLAYERS_PER_SHARD = 500;
     private static final int PREFERRED_EDITS_PER_SHARD_SECOND = 2000;
 
-    /** Leaves room below a limit of 20,000 open files for sockets that are left half open. */
-    private static final int MAX_PLAYERS_PER_SHARD = 8000;
+    /** The rest of a process's limit on open files is a margin for reconnections. */
+    private static final double MAX_SOCKET_FRACTION = 0.75;
 
     private static final int BASE_HEAP_MIB = 384;
-    private static final List<String> JVM_OPTIONS =
-            List.of("-XX:+UseZGC", "-XX:+AlwaysPreTouch", "-XX:+ExitOnOutOfMemoryError");
+    private static final double HEAP_MIB_PER_PLAYER = 0.5;
+    private static final int SHARDS_PER_COLLECTOR_THREAD = 6;
+    private static final List<String> JVM_OPTIONS = List.of(
+            "-XX:+UseTransparentHugePages",
+            "-XX:+AlwaysPreTouch",
+            "-XX:+UseCompactObjectHeaders",
+            "-XX:+ExitOnOutOfMemoryError");
 
     private final OutputDirectory output;
     private final List<Process> processes = new ArrayList<>();
@@ -44,19 +52,36 @@ final class ShardProcesses implements AutoCloseable {
                 .reduce(0, Math::max);
         int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
                 (peakEditsPerSecond / PREFERRED_EDITS_PER_SHARD_SECOND));
-        return Math.max(
-                1 + scenario.getPlayerCount() / MAX_PLAYERS_PER_SHARD,
-                Math.min(preferredCount, cpus.getBotShare() * 3 / 4));
+        return Math.max(computeMinProcessCount(scenario), Math.min(preferredCount, cpus.getBotShare() * 3 / 4));
     }
 
-    void startShards(RunDefinition definition, int playerCount, CpuAllocation cpus) throws IOException {
+    /** Shards share as few processes as their sockets allow, because each JVM compiles the same code. */
+    private static int computeMinProcessCount(Scenario scenario) {
+        double socketCount = scenario.groups().values().stream()
+                .mapToDouble(group -> group.playerCount() * group.client().estimateSocketCount())
+                .sum();
+        long maxFileCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        return 1 + (int) (socketCount / (MAX_SOCKET_FRACTION * maxFileCount));
+    }
+
+    void startShards(RunDefinition definition, Scenario scenario, CpuAllocation cpus) throws IOException {
         Files.writeString(output.getScenarioFile(), definition.scenario().text());
         String affinity = cpus.formatAffinity(cpus.botCpus());
-        int heapMib = BASE_HEAP_MIB + playerCount / definition.shardCount() * 3 / 4;
-        for (int shardIndex = 0; shardIndex < definition.shardCount(); shardIndex++) {
+        int processCount = Math.min(definition.shardCount(), computeMinProcessCount(scenario));
+        int heapMib = BASE_HEAP_MIB + (int) (HEAP_MIB_PER_PLAYER * scenario.getPlayerCount() / processCount);
+        for (int processIndex = 0; processIndex < processCount; processIndex++) {
+            List<String> shardIndexes = IntStream.iterate(
+                            processIndex, index -> index < definition.shardCount(), index -> index + processCount)
+                    .mapToObj(String::valueOf)
+                    .toList();
             List<String> command = JavaCommand.createPrefix(affinity);
             command.addAll(JavaCommand.SHARED_MACHINE_OPTIONS);
             command.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
+            command.addAll(JavaCommand.SHENANDOAH_OPTIONS);
+            command.add("-XX:ConcGCThreads=" + Math.ceilDiv(shardIndexes.size(), SHARDS_PER_COLLECTOR_THREAD));
+            command.add("-XX:ParallelGCThreads=" + Math.ceilDiv(shardIndexes.size(), SHARDS_PER_COLLECTOR_THREAD));
             command.addAll(JVM_OPTIONS);
             command.addAll(List.of(
                     "-cp",
@@ -67,13 +92,13 @@ final class ShardProcesses implements AutoCloseable {
                     "--child-process"));
             command.add("--size=" + Names.formatName(definition.scenario().size()));
             command.add("--digest-cache=" + output.getDigestCacheFile());
-            command.add("--shard-index=" + shardIndex);
+            command.add("--shard-index=" + String.join(",", shardIndexes));
             command.add("--shard-count=" + definition.shardCount());
             command.add("--coordinator=" + output.getAccessFile());
-            command.add("--output=" + output.getShardDirectory(shardIndex));
+            command.add("--output=" + output.getHistoryDirectory());
             processes.add(new ProcessBuilder(command)
                     .redirectErrorStream(true)
-                    .redirectOutput(getLogFile(shardIndex).toFile())
+                    .redirectOutput(getLogFile(processIndex).toFile())
                     .start());
         }
     }
@@ -81,17 +106,17 @@ final class ShardProcesses implements AutoCloseable {
     /** Returns whether all processes have ended, and throws if one has failed. */
     boolean checkExits() {
         boolean haveEnded = true;
-        for (int shardIndex = 0; shardIndex < processes.size(); shardIndex++) {
-            Process process = processes.get(shardIndex);
+        for (int processIndex = 0; processIndex < processes.size(); processIndex++) {
+            Process process = processes.get(processIndex);
             if (process.isAlive()) {
                 haveEnded = false;
             } else if (process.exitValue() != 0) {
-                throw new ClusterException("a bot shard failed: shard_index=%d exit_code=%d log=%s%n%s"
+                throw new ClusterException("a bot process failed: process_index=%d exit_code=%d log=%s%n%s"
                         .formatted(
-                                shardIndex,
+                                processIndex,
                                 process.exitValue(),
-                                getLogFile(shardIndex),
-                                DurableFiles.readText(getLogFile(shardIndex))
+                                getLogFile(processIndex),
+                                DurableFiles.readText(getLogFile(processIndex))
                                         .lines()
                                         .limit(20)
                                         .collect(Collectors.joining("\n"))));
@@ -106,7 +131,7 @@ final class ShardProcesses implements AutoCloseable {
         DurableFiles.deleteRecursively(output.getDigestCacheFile());
     }
 
-    private Path getLogFile(int shardIndex) {
-        return output.getLogDirectory().resolve("bots-" + shardIndex + ".log");
+    private Path getLogFile(int processIndex) {
+        return output.getLogDirectory().resolve("bots-" + processIndex + ".log");
     }
 }

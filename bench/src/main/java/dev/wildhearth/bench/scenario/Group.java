@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.scenario;
 
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
@@ -41,7 +42,18 @@ public record Group(
             double duplicateSendProbability,
             double disconnectBeforeAckProbability,
             double conflictingSpendProbability,
-            SlowReader slowReader) {}
+            SlowReader slowReader) {
+        /** A half-open socket is closed after this long, to free its file descriptor. */
+        public static final Duration HALF_OPEN_DURATION = Duration.ofSeconds(60);
+
+        /** Returns the mean number of sockets that one bot holds. */
+        public double estimateSocketCount() {
+            return 1
+                    + (meanSessionSeconds == 0
+                            ? 0
+                            : halfOpenDisconnectFraction * HALF_OPEN_DURATION.toSeconds() / meanSessionSeconds);
+        }
+    }
 
     public record SlowReader(double fraction, double bytesPerSecond, double stallSeconds, double stallPeriodSeconds) {}
 }

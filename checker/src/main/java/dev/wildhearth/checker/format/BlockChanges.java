@@ -1,10 +1,13 @@
 package dev.wildhearth.checker.format;
 
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import java.util.Arrays;
 
 /** Block changes in the player protocol's form: the type in the high half and the index in the low half. */
 public final class BlockChanges {
+    /** One bit per block index. All are clear between calls of {@link #mergeChanges}. */
+    private static final ThreadLocal<long[]> SEEN_BLOCKS =
+            ThreadLocal.withInitial(() -> new long[(1 << 16) / Long.SIZE]);
+
     private BlockChanges() {}
 
     public static int packChange(int blockIndex, int blockType) {
@@ -19,15 +22,25 @@ public final class BlockChanges {
         return blockChange >>> 16;
     }
 
-    /** Returns the last change to each block. */
+    /** Returns the last change to each block. The result may be {@code blockChanges} itself. */
     public static int[] mergeChanges(int[] blockChanges) {
-        var blockIndexes = new IntOpenHashSet(blockChanges.length);
-        var mergedChanges = new IntArrayList(blockChanges.length);
+        if (blockChanges.length <= 1) {
+            return blockChanges;
+        }
+        long[] seenBlocks = SEEN_BLOCKS.get();
+        int[] mergedChanges = new int[blockChanges.length];
+        int mergedCount = 0;
         for (int index = blockChanges.length - 1; index >= 0; index--) {
-            if (blockIndexes.add(getBlockIndex(blockChanges[index]))) {
-                mergedChanges.add(blockChanges[index]);
+            int blockIndex = getBlockIndex(blockChanges[index]);
+            long mask = 1L << (blockIndex % Long.SIZE);
+            if ((seenBlocks[blockIndex / Long.SIZE] & mask) == 0) {
+                seenBlocks[blockIndex / Long.SIZE] |= mask;
+                mergedChanges[mergedCount++] = blockChanges[index];
             }
         }
-        return mergedChanges.toIntArray();
+        for (int change : blockChanges) {
+            seenBlocks[getBlockIndex(change) / Long.SIZE] = 0;
+        }
+        return mergedCount == mergedChanges.length ? mergedChanges : Arrays.copyOf(mergedChanges, mergedCount);
     }
 }

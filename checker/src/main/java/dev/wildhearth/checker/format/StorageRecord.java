@@ -29,6 +29,7 @@ public sealed interface StorageRecord {
      * A resource at the position of the export.
      *
      * @param blockVersion the version of the last delta that wrote a block
+     * @param blockDigest 0 for a player, and for a chunk that stores neither terrain nor a block
      * @param terrain in an initial export only; empty for generated terrain
      * @param contents writes that rebuild the resource; in a final export, {@code blockDigest} replaces block writes
      */

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.bench;
 
+import dev.wildhearth.bench.bot.BotProcess;
 import dev.wildhearth.bench.bot.BotShard;
 import dev.wildhearth.bench.bot.FixedStartControl;
 import dev.wildhearth.bench.bot.ShardCredentials;
@@ -18,6 +19,7 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -44,8 +46,13 @@ public final class BotsCommand implements Callable<Integer> {
             description = "A cache file that the shards of one machine share, to decode each terrain once.")
     private @Nullable Path digestCacheFile;
 
-    @Option(names = "--shard-index", paramLabel = "I", required = true, description = "This shard, from 0.")
-    private int shardIndex;
+    @Option(
+            names = "--shard-index",
+            paramLabel = "I",
+            required = true,
+            split = ",",
+            description = "This shard, from 0. Several shards run on one thread each, and write to DIR/shard-I.")
+    private List<Integer> shardIndexes;
 
     @Option(names = "--shard-count", paramLabel = "N", required = true, description = "The number of shards.")
     private int shardCount;
@@ -77,7 +84,7 @@ public final class BotsCommand implements Callable<Integer> {
     private boolean isChildProcess;
 
     @Override
-    public Integer call() throws IOException {
+    public Integer call() throws IOException, InterruptedException {
         if (accessFile.isPresent() == clusterDirectory.isPresent()) {
             throw new ParameterException(spec.commandLine(), "give either --coordinator or --dir");
         }
@@ -88,36 +95,42 @@ public final class BotsCommand implements Callable<Integer> {
         if (isChildProcess) {
             var _ = ProcessHandle.current().parent().orElseThrow().onExit().thenRun(() -> System.exit(1));
         }
-        var shard = new ShardId(shardIndex, shardCount);
+        var process = new BotProcess(
+                shardIndexes.stream()
+                        .distinct()
+                        .map(index -> new ShardId(index, shardCount))
+                        .toList(),
+                digestCacheFile == null ? DigestCache.allocateShared() : DigestCache.mapFile(digestCacheFile));
         ScenarioSource source = scenario.readSource();
-        ShardSummary summary = accessFile.isPresent()
-                ? runCoordinated(source, shard, accessFile.get())
-                : runIndependently(source, shard, clusterDirectory.orElseThrow());
-        summary.errors().forEach(spec.commandLine().getErr()::println);
+        process.runShards(shard -> accessFile.isPresent()
+                        ? runCoordinated(source, shard, process, accessFile.get())
+                        : runIndependently(source, shard, process, clusterDirectory.orElseThrow()))
+                .forEach(summary -> summary.errors().forEach(spec.commandLine().getErr()::println));
         spec.commandLine().getOut().println("Wrote the results to " + outputDirectory);
         return 0;
     }
 
-    private ShardSummary runCoordinated(ScenarioSource source, ShardId shard, Path file) throws IOException {
-        try (var coordinator = new CoordinatorClient(CoordinatorAccess.readFile(file), shardIndex)) {
+    private Path getShardDirectory(ShardId shard) {
+        return shardIndexes.size() > 1 || isChildProcess
+                ? ShardId.resolveDirectory(outputDirectory, shard.index())
+                : outputDirectory;
+    }
+
+    private ShardSummary runCoordinated(ScenarioSource source, ShardId shard, BotProcess process, Path file)
+            throws IOException {
+        try (var coordinator = new CoordinatorClient(CoordinatorAccess.readFile(file), shard.index())) {
             coordinator.requireDefinition(new RunDefinition(source, shardCount));
-            ShardSummary summary = new BotShard(
-                            source,
-                            shard,
-                            coordinator,
-                            outputDirectory,
-                            digestCacheFile == null
-                                    ? Optional.empty()
-                                    : Optional.of(DigestCache.mapFile(digestCacheFile)))
-                    .runScenario();
+            ShardSummary summary =
+                    new BotShard(source, shard, coordinator, getShardDirectory(shard), process).runScenario();
             if (!isChildProcess) {
-                coordinator.uploadResults(outputDirectory);
+                coordinator.uploadResults(getShardDirectory(shard));
             }
             return summary;
         }
     }
 
-    private ShardSummary runIndependently(ScenarioSource source, ShardId shard, Path directory) throws IOException {
+    private ShardSummary runIndependently(ScenarioSource source, ShardId shard, BotProcess process, Path directory)
+            throws IOException {
         try (var cluster = new Cluster(new ClusterDirectory(directory))) {
             Scenario parsedScenario = source.parseScenario();
             ShardCredentials credentials = ShardCredentials.issueCredentials(
@@ -126,10 +139,8 @@ public final class BotsCommand implements Callable<Integer> {
                             source,
                             shard,
                             new FixedStartControl(credentials, startUnixSeconds.map(Instant::ofEpochSecond)),
-                            outputDirectory,
-                            digestCacheFile == null
-                                    ? Optional.empty()
-                                    : Optional.of(DigestCache.mapFile(digestCacheFile)))
+                            getShardDirectory(shard),
+                            process)
                     .runScenario();
         }
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.client.netty;
 
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
@@ -24,6 +25,7 @@ import java.util.function.Supplier;
 public final class ClientLoop implements Scheduler, Transport {
     private final EventLoop eventLoop;
     private final SslContext sslContext;
+    private final ReceivedFrame receivedFrame = new ReceivedFrame();
     private final List<InetSocketAddress> gateways;
 
     ClientLoop(EventLoop eventLoop, SslContext sslContext, List<InetSocketAddress> gateways) {
@@ -69,6 +71,6 @@ public final class ClientLoop implements Scheduler, Transport {
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true);
-        return new WebSocketConnection(bootstrap, sslContext, gateways.get(gatewayIndex), handler);
+        return new WebSocketConnection(bootstrap, sslContext, gateways.get(gatewayIndex), receivedFrame, handler);
     }
 }

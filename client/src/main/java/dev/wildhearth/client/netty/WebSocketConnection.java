@@ -1,11 +1,9 @@
 package dev.wildhearth.client.netty;
 
-import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
-import dev.wildhearth.protocol.ServerFrame;
 import io.netty.bootstrap.Bootstrap;
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -35,12 +33,18 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     private static final int MAX_HTTP_RESPONSE_BYTES = 8 << 10;
 
     private final Transport.Handler handler;
+    private final ReceivedFrame receivedFrame;
     private final Channel channel;
     private boolean isClosed;
 
     WebSocketConnection(
-            Bootstrap bootstrap, SslContext sslContext, InetSocketAddress gateway, Transport.Handler handler) {
+            Bootstrap bootstrap,
+            SslContext sslContext,
+            InetSocketAddress gateway,
+            ReceivedFrame receivedFrame,
+            Transport.Handler handler) {
         super(BinaryWebSocketFrame.class);
+        this.receivedFrame = receivedFrame;
         this.handler = handler;
         var webSocketConfig = WebSocketClientProtocolConfig.newBuilder()
                 .webSocketUri(
@@ -97,15 +101,13 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame message)
-            throws InvalidProtocolBufferException {
+    protected void channelRead0(ChannelHandlerContext context, BinaryWebSocketFrame message) {
         if (isClosed) {
             return;
         }
-        ByteBuf content = message.content();
-        ServerFrame frame = ServerFrame.parseFrom(content.nioBuffer());
+        receivedFrame.decodeBytes(message.content().nioBuffer());
         try {
-            handler.onFrame(frame, content.readableBytes());
+            handler.onFrameReceived(receivedFrame);
         } catch (RuntimeException e) {
             LOGGER.error("frame handler failed: gateway={}", channel.remoteAddress(), e);
             reportClose(e.toString());
