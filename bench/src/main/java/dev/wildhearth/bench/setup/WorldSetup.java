@@ -35,10 +35,15 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
     /** The rejection of an installation that an earlier run on the same cluster has already made. */
     private static final String ALREADY_INSTALLED_REASON = "position has a container or machine";
 
-    /** Installs machines last, because they start to run at once. */
     public void stockWorld() {
         WorldLayout layout = population.getLayout();
         var actions = new SetupActions(population.getScenario(), layout);
+        Parallel.awaitAll(List.of(
+                Parallel.startTask(() -> stockInventories(layout, actions)),
+                Parallel.startTask(() -> installContainersAndMachines(layout, actions))));
+    }
+
+    private void stockInventories(WorldLayout layout, SetupActions actions) {
         log.printProgress(
                 "Stocking %d inventories".formatted(population.getPlayers().size()));
         processConcurrently(population.getPlayers(), (_, players) -> {
@@ -49,6 +54,10 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
                 }
             }
         });
+    }
+
+    /** Installs machines last, because they start to run at once. */
+    private void installContainersAndMachines(WorldLayout layout, SetupActions actions) {
         List<ContainerSite> containers = Stream.concat(
                         layout.listRegionContainers().stream(), layout.getMachineContainers().stream())
                 .toList();

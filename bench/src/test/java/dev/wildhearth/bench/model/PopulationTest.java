@@ -48,6 +48,21 @@ class PopulationTest {
     }
 
     @Test
+    void keepsPlayersInTheirChunksUntilTheComputedExit() {
+        for (Player player : population.getPlayers()) {
+            for (double timeSeconds = 0; timeSeconds < 30; ) {
+                Trajectory trajectory = population.locatePlayer(player, timeSeconds);
+                ChunkPoint expectedChunk = trajectory.getChunk();
+                double exitSeconds = trajectory.computeChunkExitSeconds();
+
+                assertThat(population.locatePlayer(player, exitSeconds - 1e-6).getChunk())
+                        .isEqualTo(expectedChunk);
+                timeSeconds = exitSeconds + 1e-6;
+            }
+        }
+    }
+
+    @Test
     void teleportsAGroupWithinTheWindow() {
         for (Player builder : population.getPlayers("builders")) {
             assertThat(population.locatePlayer(builder, 11.9).getInstance().regionName())
