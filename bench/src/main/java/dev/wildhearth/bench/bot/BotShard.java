@@ -157,7 +157,7 @@ public final class BotShard {
                                         + state));
                 return;
             }
-            LOGGER.info("still draining: {}", state);
+            LOGGER.warn("still draining: {}", state);
         }
     }
 
