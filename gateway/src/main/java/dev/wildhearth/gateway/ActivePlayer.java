@@ -81,7 +81,8 @@ final class ActivePlayer {
                     actor,
                     radius,
                     login.minViewPosition(),
-                    sender::requestDelayedFlush);
+                    sender::requestDelayedFlush,
+                    sender::requestImmediateFlush);
             viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
         }
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);

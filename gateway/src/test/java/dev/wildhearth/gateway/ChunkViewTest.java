@@ -28,6 +28,37 @@ class ChunkViewTest {
     }
 
     @Test
+    void loadsWideViewWithinFourFlushDelaysOfTeleport() {
+        TestClient client = fixture.createClient("1 teleport");
+        client.hello.setViewRadiusChunks(10);
+        client.logIn(0);
+        fixture.runMillis(2000);
+        client.received.clear();
+
+        client.moveTo(new BlockPosition(320, 200, 320));
+        fixture.runMillis(200);
+
+        assertThat(client.received.getChunkSnapshotsCount()).isEqualTo(21 * 21);
+    }
+
+    @Test
+    void fetchesOnlyEditedChunksAfterReconnect() {
+        TestClient client = fixture.logIn("1");
+        client.closeConnection();
+        fixture.log.setBlock(SPAWN, 5);
+
+        client.logIn(1);
+
+        assertThat(fixture.viewSources.get(1).chunkSnapshotCount).isEqualTo(1);
+        client.assertChunkIsCurrent(SPAWN.getChunkId());
+        fixture.log.setBlock(offsetSpawn(16), 6);
+        TestClient newClient = fixture.createClient("2").logIn(1);
+        fixture.runMillis(100);
+        client.assertChunkIsCurrent(offsetSpawn(16).getChunkId());
+        newClient.assertChunkIsCurrent(offsetSpawn(16).getChunkId());
+    }
+
+    @Test
     void mergesChangesWithinFlushDelay() {
         TestClient client = fixture.logIn("1");
         fixture.log.setBlock(SPAWN, 5);

@@ -2,11 +2,14 @@ package dev.wildhearth.gateway;
 
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /** Serves a {@link FakeLog}. It can lag as far as the contract of {@link ViewSource} allows. */
 final class FakeViewSource implements ViewSource {
@@ -16,7 +19,10 @@ final class FakeViewSource implements ViewSource {
     /** Like {@code maxPosition}, for chunks only. */
     long maxChunkPosition = Long.MAX_VALUE;
 
+    int chunkSnapshotCount;
+
     private final FakeLog log;
+    private final Map<ResourceId, LongConsumer> uneditedCallbacks = new LinkedHashMap<>();
     private final Listener listener;
     private final Map<ResourceId, Long> requestedPositions = new LinkedHashMap<>();
     private final Map<ResourceId, Long> watermarks = new LinkedHashMap<>();
@@ -38,7 +44,14 @@ final class FakeViewSource implements ViewSource {
 
     @Override
     public void subscribe(ResourceId resourceId, long minPosition) {
+        uneditedCallbacks.remove(resourceId);
         requestedPositions.merge(resourceId, Math.max(minPosition, watermarks.getOrDefault(resourceId, 0L)), Math::max);
+    }
+
+    @Override
+    public void subscribeToEditedBlocks(ResourceId chunkId, long minPosition, LongConsumer onUnedited) {
+        subscribe(chunkId, minPosition);
+        uneditedCallbacks.put(chunkId, onUnedited);
     }
 
     @Override
@@ -62,7 +75,14 @@ final class FakeViewSource implements ViewSource {
             ResourceId resourceId = requestedPositions.keySet().iterator().next();
             long position = Math.max(requestedPositions.remove(resourceId), getVisiblePosition(resourceId));
             watermarks.put(resourceId, position);
-            listener.onSnapshot(log.createImage(resourceId, position), position);
+            ResourceImage image = log.createImage(resourceId, position);
+            LongConsumer onUnedited = uneditedCallbacks.remove(resourceId);
+            if (onUnedited != null && ((Chunk) image.toResource()).getBlockVersion() == 0) {
+                onUnedited.accept(position);
+            } else {
+                chunkSnapshotCount += resourceId.isChunk() ? 1 : 0;
+                listener.onSnapshot(image, position);
+            }
         }
         long lowestWatermark = watermarks.values().stream().min(Long::compare).orElse(log.getPosition());
         for (long position = lowestWatermark + 1; position <= log.getPosition(); position++) {

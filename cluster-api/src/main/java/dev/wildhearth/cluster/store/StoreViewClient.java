@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -53,21 +54,27 @@ public final class StoreViewClient implements ViewSource {
 
     @Override
     public void subscribe(ResourceId resourceId, long minPosition) {
-        requestSnapshot(resourceId, minPosition, false);
+        prepareRoute(resourceId).subscribe(resourceId, minPosition, false);
     }
 
     @Override
     public void subscribeToBlocks(ResourceId chunkId, long minPosition) {
-        requestSnapshot(chunkId, minPosition, true);
+        prepareRoute(chunkId).subscribe(chunkId, minPosition, true);
     }
 
-    private void requestSnapshot(ResourceId resourceId, long minPosition, boolean isBlocksOnly) {
+    @Override
+    public void subscribeToEditedBlocks(ResourceId chunkId, long minPosition, LongConsumer onUnedited) {
+        prepareRoute(chunkId).subscribeToEditedBlocks(chunkId, minPosition, onUnedited);
+    }
+
+    /** Returns the route for a new request, and schedules the sending of that request. */
+    private ViewRoute prepareRoute(ResourceId resourceId) {
         ViewRoute route = getRoute(resourceId);
         if (!route.hasLink()) {
             switchLink(route, selectLink(route));
         }
-        route.subscribe(resourceId, minPosition, isBlocksOnly);
         sendPacer.requestRun();
+        return route;
     }
 
     @Override

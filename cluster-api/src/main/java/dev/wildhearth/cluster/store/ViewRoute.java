@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A gateway's subscriptions in one partition, which are all at one store. */
@@ -33,6 +34,10 @@ final class ViewRoute {
         boolean isActive;
 
         boolean awaitsSnapshot;
+        /** Set until the first answer, if the subscriber needs no snapshot of an unedited chunk. */
+        @Nullable
+        LongConsumer onUnedited;
+
         boolean requestsBlocksOnly;
         /** Whether the latest snapshot was of blocks only, so that deltas may skip versions. */
         boolean hasBlocksOnly;
@@ -81,9 +86,25 @@ final class ViewRoute {
             deactivate(subscription);
         }
         subscription.awaitsSnapshot = true;
+        subscription.onUnedited = null;
         subscription.requestsBlocksOnly = isBlocksOnly;
         subscription.minPosition = Math.max(subscription.minPosition, minPosition);
         sendRequest(resourceId, subscription);
+    }
+
+    /** Resumes from version 0, which a store accepts only if the chunk's block version is 0. */
+    void subscribeToEditedBlocks(ResourceId chunkId, long minPosition, LongConsumer onUnedited) {
+        var subscription = new Subscription();
+        if (subscriptions.putIfAbsent(chunkId.value(), subscription) != null) {
+            throw new IllegalStateException("chunk is already subscribed: chunkId=" + chunkId);
+        }
+        inactiveCount++;
+        subscription.onUnedited = onUnedited;
+        subscription.requestsBlocksOnly = true;
+        subscription.hasBlocksOnly = true;
+        subscription.nextVersion = 1;
+        subscription.minPosition = minPosition;
+        sendRequest(chunkId, subscription);
     }
 
     void unsubscribe(ResourceId resourceId) {
@@ -126,7 +147,12 @@ final class ViewRoute {
     }
 
     void handleResumption(ViewProtocol.Resumed resumed) {
-        activate(resumed.resourceId(), resumed.requestId(), resumed.position());
+        Subscription subscription = activate(resumed.resourceId(), resumed.requestId(), resumed.position());
+        if (subscription != null && subscription.onUnedited != null) {
+            LongConsumer onUnedited = subscription.onUnedited;
+            subscription.onUnedited = null;
+            onUnedited.accept(resumed.position());
+        }
     }
 
     void handleDelta(ViewLink source, ResourceDelta delta, long position) {

@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.store;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.function.LongConsumer;
 
 /**
  * A gateway's subscriptions to committed resources. It hides store failures: a resource's versions never decrease, and
@@ -32,6 +33,14 @@ public interface ViewSource {
      */
     default void subscribeToBlocks(ResourceId chunkId, long minPosition) {
         subscribe(chunkId, minPosition);
+    }
+
+    /**
+     * Like {@link #subscribeToBlocks}, for a chunk that is not subscribed. If no block of it was ever set, {@code onUnedited}
+     * may receive the position in place of the first snapshot.
+     */
+    default void subscribeToEditedBlocks(ResourceId chunkId, long minPosition, LongConsumer onUnedited) {
+        subscribeToBlocks(chunkId, minPosition);
     }
 
     /** Ends a subscription. No further event of it is delivered. */

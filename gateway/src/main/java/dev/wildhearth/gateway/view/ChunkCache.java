@@ -108,6 +108,21 @@ final class ChunkCache {
         }
     }
 
+    /**
+     * Like {@link #fetchContents}, for a client that has {@code clientVersion}. Most chunks of a reconnecting client were
+     * never edited, and a store confirms that without reading their terrain.
+     */
+    void fetchUnlessCurrent(ChunkEntry entry, long clientVersion) {
+        if (clientVersion == 0 && !entry.isSubscribed) {
+            source.subscribeToEditedBlocks(entry.chunkId, registerFetch(entry), position -> {
+                finishFetch(entry);
+                entry.confirmUnedited(position);
+            });
+        } else if (clientVersion != entry.getBlockVersion()) {
+            fetchContents(entry);
+        }
+    }
+
     /** Like {@link #fetchContents}, for contents that include the containers. */
     void fetchContainers(ChunkEntry entry) {
         if (entry.needsContainers) {
@@ -119,13 +134,18 @@ final class ChunkCache {
         }
     }
 
-    private void startFetch(ChunkEntry entry) {
+    /** Returns the lowest log position that the fetch may return. */
+    private long registerFetch(ChunkEntry entry) {
         advanceFetchPeriod();
         outstandingFetchCount++;
         fetchCounter.increment();
         entry.fetchPeriod = fetchPeriod;
         entry.isSubscribed = true;
-        long minPosition = Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]);
+        return Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]);
+    }
+
+    private void startFetch(ChunkEntry entry) {
+        long minPosition = registerFetch(entry);
         if (entry.needsContainers) {
             source.subscribe(entry.chunkId, minPosition);
         } else {

@@ -69,6 +69,12 @@ final class ChunkEntry {
         position = Math.max(position, logPosition);
     }
 
+    /** Starts the subscription of a chunk in which no block was ever set. */
+    void confirmUnedited(long logPosition) {
+        blockVersion = 0;
+        position = Math.max(position, logPosition);
+    }
+
     void applyDelta(ResourceDelta delta, long logPosition) {
         version = delta.version();
         position = Math.max(position, logPosition);

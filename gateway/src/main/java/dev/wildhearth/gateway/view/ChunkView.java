@@ -20,7 +20,7 @@ final class ChunkView {
     private static final int MARGIN_CHUNKS = 3;
 
     /** How many unsent chunks are fetched ahead of the connection. */
-    private static final int PREFETCH_CHUNKS = 40;
+    private static final int PREFETCH_CHUNKS = 96;
 
     /** A view that lacks more rows than this is a bulk load, which yields to players who only walk. */
     private static final int BULK_LOAD_ROWS = 3;
@@ -105,7 +105,7 @@ final class ChunkView {
     /** Synchronizes the nearest missing chunks that are available and fit {@code budget}, and fetches the next ones. */
     void loadChunks(FrameBuilder frame, SnapshotBudget budget, long nowNanos) {
         boolean isBulkLoad = getMissingCount() > BULK_LOAD_ROWS * (2 * view.radius() + 1);
-        if (!budget.hasRemaining() || (!budget.allowsBulkLoad(nowNanos) && isBulkLoad)) {
+        if (!budget.allowsSnapshot(isBulkLoad, nowNanos)) {
             return;
         }
         int waitingCount = 0;
@@ -116,12 +116,12 @@ final class ChunkView {
                 continue;
             }
             ChunkEntry entry = retainEntry(chunkX, chunkZ);
-            if (!trySynchronize(entry, frame, budget)) {
+            if (!trySynchronize(entry, frame, budget, isBulkLoad, nowNanos)) {
                 waitingCount++;
                 if (isBulkLoad && !cache.hasFetchCapacity() && entry.fetchPeriod == ChunkEntry.NOT_FETCHING) {
                     return;
                 }
-                cache.fetchContents(entry);
+                cache.fetchUnlessCurrent(entry, clientVersions[getCell(chunkX, chunkZ)]);
             }
         }
     }
@@ -133,7 +133,8 @@ final class ChunkView {
         }
     }
 
-    private boolean trySynchronize(ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
+    private boolean trySynchronize(
+            ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget, boolean isBulkLoad, long nowNanos) {
         if (!cache.hasReached(entry, minPosition)) {
             return false;
         }
@@ -147,10 +148,10 @@ final class ChunkView {
             service.getMetrics().confirmations().increment();
         } else {
             ChunkContents contents = cache.findContents(entry);
-            if (contents == null || !budget.hasRemaining()) {
+            if (contents == null || !budget.allowsSnapshot(isBulkLoad, nowNanos)) {
                 return false;
             }
-            budget.consume(contents.writeSnapshot(frame));
+            budget.consume(contents.writeSnapshot(frame), isBulkLoad, nowNanos);
             service.getMetrics().snapshots().increment();
         }
         frame.includePosition(entry.getPosition());

@@ -3,63 +3,102 @@ package dev.wildhearth.gateway.view;
 import dev.wildhearth.gateway.limit.TokenBucket;
 
 /**
- * The snapshot bytes that one connection may send per flush. The allowance doubles while the connection drains it and
- * halves when it does not, so replies and deltas find a short queue on any link.
+ * The snapshot bytes that one connection may send per interval of {@link LoadRounds}. The allowance doubles while the
+ * connection drains it within one interval and halves when it does not, so replies find a short queue on any link.
  */
 final class SnapshotBudget {
     private static final int MIN_ALLOWANCE_BYTES = 4 << 10;
-    private static final int INITIAL_ALLOWANCE_BYTES = 64 << 10;
-
+    private static final int INITIAL_ALLOWANCE_BYTES = 80 << 10;
     /** A queue of at most this size counts as drained. */
     private static final int DRAINED_QUEUE_BYTES = 8 << 10;
-
     /** The backlog, apart from snapshots, above which changes are dropped. */
-    private static final int MAX_BACKLOG_BYTES = 64 << 10;
+    private static final int MAX_BACKLOG_BYTES = 128 << 10;
+    /** The share of the gateway's rate that loads of whole views get even if walking players need all of it. */
+    private static final double RESERVED_BULK_FRACTION = 0.25;
+    /** The burst of the gateway's budget. It bounds how long snapshots occupy the I/O threads at a time. */
+    private static final double BURST_SECONDS = 0.015;
 
-    private final TokenBucket gatewayBudget;
-    private final long intervalNanos;
+    /** The budgets that all connections of a gateway share. */
+    record Shared(TokenBucket total, TokenBucket bulkReserve) {
+        Shared(double bytesPerSecond) {
+            this(createBucket(bytesPerSecond), createBucket(RESERVED_BULK_FRACTION * bytesPerSecond));
+        }
+
+        private static TokenBucket createBucket(double bytesPerSecond) {
+            return new TokenBucket(bytesPerSecond, bytesPerSecond * BURST_SECONDS);
+        }
+    }
+
+    private final Shared shared;
     private final long maxAllowanceBytes;
-    private long allowanceBytes;
-    private long remainingBytes;
-    private long nextRefillNanos;
+    private long allowanceBytes = INITIAL_ALLOWANCE_BYTES;
+    /** The allowance when the queue was last drained, which bounds the snapshots in it. */
+    private long grantedBytes = INITIAL_ALLOWANCE_BYTES;
 
-    SnapshotBudget(ViewSettings settings, TokenBucket gatewayBudget) {
-        this.gatewayBudget = gatewayBudget;
-        intervalNanos = settings.flushDelay().toNanos();
-        maxAllowanceBytes =
-                settings.playerSnapshotBytesPerSecond() * settings.flushDelay().toMillis() / 1000;
-        allowanceBytes = INITIAL_ALLOWANCE_BYTES;
-        remainingBytes = allowanceBytes;
+    private long remainingBytes = INITIAL_ALLOWANCE_BYTES;
+    private long lastRefillNanos;
+    private int undrainedRefillCount;
+
+    SnapshotBudget(ViewSettings settings, Shared shared) {
+        this.shared = shared;
+        maxAllowanceBytes = settings.playerSnapshotBytesPerSecond() * LoadRounds.INTERVAL.toMillis() / 1000;
     }
 
     void refill(long queuedBytes, long nowNanos) {
-        if (nowNanos < nextRefillNanos) {
+        long elapsedIntervals =
+                nowNanos / LoadRounds.INTERVAL.toNanos() - lastRefillNanos / LoadRounds.INTERVAL.toNanos();
+        if (elapsedIntervals == 0) {
             return;
         }
-        nextRefillNanos = nowNanos + intervalNanos;
-        if (queuedBytes > DRAINED_QUEUE_BYTES) {
-            allowanceBytes = Math.max(MIN_ALLOWANCE_BYTES, allowanceBytes / 2);
+        lastRefillNanos = nowNanos;
+        undrainedRefillCount = queuedBytes > DRAINED_QUEUE_BYTES ? undrainedRefillCount + 1 : 0;
+        if (undrainedRefillCount > 0) {
+            // One frame that drains slowly halves the allowance once, however many intervals it takes.
+            allowanceBytes =
+                    undrainedRefillCount == 1 ? Math.max(MIN_ALLOWANCE_BYTES, allowanceBytes / 2) : allowanceBytes;
             remainingBytes = 0;
         } else {
-            allowanceBytes = Math.min(maxAllowanceBytes, remainingBytes < 0 ? 2 * allowanceBytes : allowanceBytes);
+            boolean canIncrease =
+                    remainingBytes < 0 && (elapsedIntervals <= 2 || allowanceBytes <= INITIAL_ALLOWANCE_BYTES);
+            allowanceBytes = Math.min(maxAllowanceBytes, canIncrease ? 2 * allowanceBytes : allowanceBytes);
+            grantedBytes = allowanceBytes;
             remainingBytes = allowanceBytes;
         }
     }
 
-    boolean hasRemaining() {
-        return remainingBytes > 0;
+    /** The link may be slower by the next load, if only because TCP restarts after an idle period. */
+    void finishLoad() {
+        allowanceBytes = Math.min(allowanceBytes, INITIAL_ALLOWANCE_BYTES);
     }
 
-    boolean allowsBulkLoad(long nowNanos) {
-        return gatewayBudget.getBalance(nowNanos) > 0;
+    /** Only loads of whole views wait for the gateway's budget. */
+    boolean allowsSnapshot(boolean isBulkLoad, long nowNanos) {
+        return remainingBytes > 0
+                && (!isBulkLoad
+                        || shared.total().getBalance(nowNanos) > 0
+                        || shared.bulkReserve().getBalance(nowNanos) > 0);
+    }
+
+    /** Returns whether flushing the connection in every interval would be of no use. */
+    boolean isLinkSlow() {
+        return undrainedRefillCount > 2;
     }
 
     boolean isCongested(long queuedBytes) {
-        return queuedBytes > maxAllowanceBytes + MAX_BACKLOG_BYTES;
+        return queuedBytes > grantedBytes + MAX_BACKLOG_BYTES;
     }
 
-    void consume(int byteCount) {
+    void consume(int byteCount, boolean isBulkLoad, long nowNanos) {
         remainingBytes -= byteCount;
-        gatewayBudget.consume(byteCount);
+        if (isBulkLoad) {
+            consumeWithoutDebt(shared.bulkReserve(), byteCount, nowNanos);
+        }
+        consumeWithoutDebt(shared.total(), byteCount, nowNanos);
+    }
+
+    private static void consumeWithoutDebt(TokenBucket bucket, int byteCount, long nowNanos) {
+        if (bucket.getBalance(nowNanos) > 0) {
+            bucket.consume(byteCount);
+        }
     }
 }

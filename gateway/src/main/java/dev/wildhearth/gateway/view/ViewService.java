@@ -1,7 +1,6 @@
 package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.cluster.store.ViewSource;
-import dev.wildhearth.gateway.limit.TokenBucket;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.PlayerRecord;
@@ -19,15 +18,13 @@ import java.util.stream.Stream;
 
 /** The subscriptions, cache and budget that all {@link Viewer}s of a gateway share. */
 public final class ViewService {
-    /** The burst of the gateway's snapshot budget. It bounds how long snapshots occupy the I/O threads at a time. */
-    private static final double SNAPSHOT_BURST_SECONDS = 0.01;
-
     private final ViewSettings settings;
     private final WorldSettings world;
     private final ViewSource source;
     private final ChunkCache chunkCache;
     private final ViewMetrics metrics;
-    private final TokenBucket snapshotBudget;
+    private final SnapshotBudget.Shared snapshotBudget;
+    private final LoadRounds loadRounds;
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
 
@@ -41,8 +38,8 @@ public final class ViewService {
         source = sourceFactory.apply(new EventDispatcher());
         chunkCache = new ChunkCache(context, settings, world, source);
         metrics = ViewMetrics.register(context.metrics());
-        double bytesPerSecond = (double) settings.totalSnapshotBytesPerSecond();
-        snapshotBudget = new TokenBucket(bytesPerSecond, bytesPerSecond * SNAPSHOT_BURST_SECONDS);
+        snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
+        loadRounds = new LoadRounds(context.loop());
     }
 
     /** Subscribes to a player record. {@code listener} runs after each snapshot and each change of the epoch. */
@@ -71,6 +68,10 @@ public final class ViewService {
 
     ChunkCache getChunkCache() {
         return chunkCache;
+    }
+
+    LoadRounds getLoadRounds() {
+        return loadRounds;
     }
 
     ViewMetrics getMetrics() {

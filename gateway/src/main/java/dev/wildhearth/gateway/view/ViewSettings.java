@@ -24,7 +24,7 @@ public record ViewSettings(
             Duration.ofMillis(60),
             Duration.ofMillis(140),
             Runtime.getRuntime().maxMemory() / 3,
-            4 << 20,
+            32 << 20,
             192 << 20);
 
     public ViewSettings {

@@ -19,7 +19,10 @@ public final class Viewer {
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
     private final SnapshotBudget budget;
+    private final LoadRounds loadRounds;
     private final Runnable flushRequester;
+    private final Runnable immediateFlushRequester;
+    private boolean isInLoadRound;
     private boolean needsPlayerSnapshot = true;
     /** These two let most flushes skip the views that have nothing to do, and so their cache misses. */
     private boolean needsChunks = true;
@@ -32,6 +35,7 @@ public final class Viewer {
      *
      * @param minPosition the log position before which no state is shown
      * @param flushRequester schedules a flush after the flush delay
+     * @param immediateFlushRequester schedules a flush without that delay
      */
     public Viewer(
             ViewService service,
@@ -39,7 +43,10 @@ public final class Viewer {
             Actor actor,
             int radiusChunks,
             long minPosition,
-            Runnable flushRequester) {
+            Runnable flushRequester,
+            Runnable immediateFlushRequester) {
+        this.immediateFlushRequester = immediateFlushRequester;
+        loadRounds = service.getLoadRounds();
         this.player = player;
         this.actor = actor;
         this.flushRequester = flushRequester;
@@ -107,6 +114,11 @@ public final class Viewer {
             budget.refill(queuedBytes, nowNanos);
             chunks.loadChunks(frame, budget, nowNanos);
             needsChunks = chunks.getMissingCount() > 0;
+            if (!needsChunks) {
+                budget.finishLoad();
+            } else if (!isInLoadRound && !budget.isLinkSlow()) {
+                isInLoadRound = loadRounds.tryJoinRound(this::continueLoad);
+            }
         }
         if (needsChunks || needsPlayerSnapshot || (hasOpenContainers && containers.hasPendingContainers())) {
             flushRequester.run();
@@ -117,5 +129,12 @@ public final class Viewer {
         chunks.close();
         containers.close();
         playerReader.unsubscribe(player.log);
+    }
+
+    private void continueLoad() {
+        isInLoadRound = false;
+        if (needsChunks) {
+            immediateFlushRequester.run();
+        }
     }
 }

@@ -1,0 +1,56 @@
+package dev.wildhearth.gateway.view;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+class SnapshotBudgetTest {
+    private static final int SNAPSHOT_BYTES = 5000;
+    private static final int TOTAL_BYTES_PER_SECOND = 4_000_000;
+    private static final long INTERVAL_NANOS = LoadRounds.INTERVAL.toNanos();
+    private static final long SECOND_NANOS = 1_000_000_000;
+
+    private final SnapshotBudget.Shared shared = new SnapshotBudget.Shared(TOTAL_BYTES_PER_SECOND);
+    private final SnapshotBudget budget = new SnapshotBudget(ViewSettings.DEFAULTS, shared);
+
+    @Test
+    void reservesShareForBulkLoadsWhileWalkingPlayersExceedTotalRate() {
+        var walker = new SnapshotBudget(ViewSettings.DEFAULTS, shared);
+        int walkerBytes = 0;
+        int bulkBytes = 0;
+        for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += INTERVAL_NANOS) {
+            walkerBytes += sendSnapshots(walker, false, 0, nowNanos);
+            bulkBytes += sendSnapshots(budget, true, 0, nowNanos);
+        }
+
+        assertThat(walkerBytes).isGreaterThan(TOTAL_BYTES_PER_SECOND);
+        assertThat(bulkBytes).isBetween(TOTAL_BYTES_PER_SECOND / 5, TOTAL_BYTES_PER_SECOND / 3);
+    }
+
+    @Test
+    void keepsQueueOfSlowLinkShortAndLinkBusy() {
+        int linkBytesPerInterval = 10_000;
+        int queuedBytes = 0;
+        int sentBytes = 0;
+        for (int interval = 0; interval < 200; interval++) {
+            int byteCount = sendSnapshots(budget, false, queuedBytes, interval * INTERVAL_NANOS);
+            sentBytes += byteCount;
+            queuedBytes = Math.max(0, queuedBytes + byteCount - linkBytesPerInterval);
+            if (interval > 20) {
+                assertThat(queuedBytes).isLessThanOrEqualTo(4 * linkBytesPerInterval);
+            }
+        }
+
+        assertThat(sentBytes).isGreaterThan(160 * linkBytesPerInterval);
+    }
+
+    private static int sendSnapshots(SnapshotBudget budget, boolean isBulkLoad, long queuedBytes, long nowNanos) {
+        budget.refill(queuedBytes, nowNanos);
+        int byteCount = 0;
+        while (budget.allowsSnapshot(isBulkLoad, nowNanos)) {
+            budget.consume(SNAPSHOT_BYTES, isBulkLoad, nowNanos);
+            byteCount += SNAPSHOT_BYTES;
+        }
+        return byteCount;
+    }
+}
