@@ -1,5 +1,6 @@
 package dev.wildhearth.checker;
 
+import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.BlockChanges;
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.HistoryRecord.DeltaView;
@@ -12,13 +13,11 @@ import java.util.Arrays;
 import java.util.OptionalInt;
 import org.jspecify.annotations.Nullable;
 
-/** The blocks of one chunk at each version of the run that wrote a block. Its terrain is generated only if needed. */
+/** The blocks of one chunk at each version of the run that wrote a block. */
 final class BlockHistory {
-    private final GeneratedWorld world;
-    private final long chunkId;
-    private final boolean hasStoredTerrain;
-    private @Nullable TerrainDecoder terrain;
-    private @Nullable Integer terrainDigest;
+    private final TerrainBlocks terrain; private final boolean hasStoredTerrain;
+/** Computed on demand, since nobody sees most of the chunks that only machines change. */
+private @Nullable Integer terrainDigest;
     private final Int2IntOpenHashMap writtenBlocks = new Int2IntOpenHashMap(0);
     /** Every block write, in order. */
     private final IntArrayList changes = new IntArrayList(0);
@@ -32,19 +31,13 @@ final class BlockHistory {
     private final IntArrayList digestOffsets = new IntArrayList(2);
     private final IntArrayList changeCounts = new IntArrayList(2);
 
-    /** An empty {@code storedTerrain} selects the generated terrain. */
-    BlockHistory(GeneratedWorld world, long chunkId, byte[] storedTerrain) {
-        this.world = world;
-        this.chunkId = chunkId;
-        hasStoredTerrain = storedTerrain.length > 0;
-        terrain = hasStoredTerrain ? new TerrainDecoder(storedTerrain) : null;
-    }
+    BlockHistory(GeneratedWorld world, long chunkId, byte[] storedTerrain) { hasStoredTerrain = storedTerrain.length > 0; terrain = hasStoredTerrain ? new TerrainDecoder(storedTerrain) : world.generateTerrain(chunkId); }
 
-    /** Sets a block and returns its previous type. */
+/** Sets a block and returns its previous type. */
     int replaceBlock(int blockIndex, int blockType) {
         int previousType = writtenBlocks.containsKey(blockIndex)
                 ? writtenBlocks.get(blockIndex)
-                : getTerrain().getBlock(blockIndex);
+                : terrain.getBlock(blockIndex);
         writtenBlocks.put(blockIndex, blockType);
         changes.add(BlockChanges.packChange(blockIndex, blockType));
         digestOffset += Digests.digestBlock(blockIndex, blockType) - Digests.digestBlock(blockIndex, previousType);
@@ -106,16 +99,9 @@ final class BlockHistory {
         return false;
     }
 
-    private TerrainDecoder getTerrain() {
-        if (terrain == null) {
-            terrain = new TerrainDecoder(world.generateTerrain(chunkId));
-        }
-        return terrain;
-    }
-
     private int getTerrainDigest() {
         if (terrainDigest == null) {
-            terrainDigest = terrain == null ? world.computeTerrainDigest(chunkId) : terrain.computeDigest();
+            terrainDigest =  terrain.computeDigest();
         }
         return terrainDigest;
     }

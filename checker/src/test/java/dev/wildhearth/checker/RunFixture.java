@@ -1,5 +1,7 @@
 package dev.wildhearth.checker;
 
+import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.checker.format.TerrainDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -62,8 +64,7 @@ final class RunFixture {
         }
 
         @Override
-        public byte[] generateTerrain(long chunkId) {
-            return new byte[16];
+        public TerrainBlocks generateTerrain(long chunkId) { return new TerrainDecoder(new byte[16]);
         }
     };
 

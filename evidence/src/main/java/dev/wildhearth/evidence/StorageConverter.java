@@ -1,5 +1,7 @@
 package dev.wildhearth.evidence;
 
+import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.StorageRecord;
@@ -39,13 +41,13 @@ final class StorageConverter {
 
     private final TerrainGenerator generator;
     private final DigestCache digestCache;
-    private final BlockDigester blockDigester;
+    
 
     StorageConverter(WorldSettings world) {
         generator = new TerrainGenerator(world);
         digestCache = DigestCache.allocateEntries(
                 Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES));
-        blockDigester = new BlockDigester(digestCache);
+        
     }
 
     static StorageRecord.Delta convertDelta(long position, ResourceDelta delta) {
@@ -82,9 +84,7 @@ final class StorageConverter {
             }
             // The replicas of a chunk are usually identical, so its terrain is generated once.
             blockDigest = digestCache.computeIfAbsent(hash, () -> {
-                Terrain terrain = chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
-                return blockDigester.computeDigest(chunk.getId().value(), terrain.getEncoding(), changes);
-            });
+                TerrainBlocks terrain = chunk.hasTerrain() ? new TerrainDecoder(image.terrain()) : new GeneratedBlocks(generator, chunk.getId()); return terrain.computeDigest() + BlockDigester.computeDifference(terrain, changes);});
         }
         return createState(resource, blockDigest, new byte[0], listContents(resource));
     }

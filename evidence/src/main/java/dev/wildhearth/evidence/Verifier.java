@@ -1,5 +1,6 @@
 package dev.wildhearth.evidence;
 
+import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.Checker;
 import dev.wildhearth.checker.GeneratedWorld;
 import dev.wildhearth.checker.Verdict;
@@ -23,17 +24,9 @@ public final class Verifier {
         }
 
         @Override
-        public byte[] generateTerrain(long chunkId) {
-            return generator.generateTerrain(new ResourceId(chunkId)).getEncoding();
-        }
+        public TerrainBlocks generateTerrain(long chunkId) { return new GeneratedBlocks(generator, new ResourceId(chunkId)); } }
 
-        @Override
-        public int computeTerrainDigest(long chunkId) {
-            return generator.sumBlocks(new ResourceId(chunkId), Digests::digestBlock);
-        }
-    }
-
-    private Verifier() {}
+private Verifier() {}
 
     /** Merges and checks the evidence of one run, which may be spread over {@code directories}. */
     public static Verdict verify(List<Path> directories) {

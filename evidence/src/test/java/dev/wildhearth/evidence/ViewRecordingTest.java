@@ -1,5 +1,6 @@
 package dev.wildhearth.evidence;
 
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -74,10 +75,10 @@ class ViewRecordingTest {
         var terrainGenerator = new TerrainGenerator(new WorldSettings(1, 1, 64, 4, 0, 77));
         for (int chunkX = 0; chunkX < 64; chunkX++) {
             ResourceId chunkId = ResourceId.ofChunk(chunkX, chunkX);
-            assertThat(terrainGenerator.sumBlocks(chunkId, Digests::digestBlock))
-                    .isEqualTo(new TerrainDecoder(
-                                    terrainGenerator.generateTerrain(chunkId).getEncoding())
-                            .computeDigest());
+            var expected = new TerrainDecoder(terrainGenerator.generateTerrain(chunkId).getEncoding()); var actual = new GeneratedBlocks(terrainGenerator, chunkId);
+
+assertThat(actual.computeDigest()).isEqualTo(expected.computeDigest());
+assertThat(IntStream.range(0, 1 << 16).filter(index -> actual.getBlock(index) != expected.getBlock(index))).isEmpty();
         }
     }
 

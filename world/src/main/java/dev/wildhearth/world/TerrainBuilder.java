@@ -16,7 +16,7 @@ import static dev.wildhearth.world.TerrainGenerator.SEA_LEVEL;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Fills one chunk below given surface heights with rock strata, ore veins, caves, soil, water and trees. */
@@ -56,16 +56,9 @@ final class TerrainBuilder {
         return Terrain.ofEncodedSections(this::encodeSection);
     }
 
-    int sumBlocks(IntBinaryOperator termByIndexAndType) {
-        fillBlocks();
-        int sum = 0;
-        for (int blockIndex = 0; blockIndex < blocks.length; blockIndex++) {
-            sum += termByIndexAndType.applyAsInt(blockIndex, PALETTE[blocks[blockIndex]]);
-        }
-        return sum;
-    }
+    IntUnaryOperator buildBlocks() { fillBlocks(); return blockIndex -> PALETTE[blocks[blockIndex]]; }
 
-    private void fillBlocks() {
+private void fillBlocks() {
         Arrays.fill(blocks, 0, SLATE_HEIGHT * COLUMN_COUNT, (byte) SLATE);
         Arrays.fill(blocks, SLATE_HEIGHT * COLUMN_COUNT, rockHeight * COLUMN_COUNT, (byte) STONE);
         for (int count = ORE_VEIN_COUNT; count > 0; count--) {

@@ -2,7 +2,7 @@ package dev.wildhearth.world;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
 
 /**
  * Version 1 of the seeded generator. Its blocks are part of the storage format, because edits to a chunk that was never
@@ -28,12 +28,10 @@ public final class TerrainGenerator {
         return createBuilder(chunkId).build();
     }
 
-    /** Sums a term over the blocks below {@link #MAX_HEIGHT}, without the cost of encoding them. */
-    public int sumBlocks(ResourceId chunkId, IntBinaryOperator termByIndexAndType) {
-        return createBuilder(chunkId).sumBlocks(termByIndexAndType);
-    }
+    /** Returns the type at each block index below {@link #MAX_HEIGHT}, without the cost of an encoding. */
+public IntUnaryOperator generateBlocks(ResourceId chunkId) { return createBuilder(chunkId).buildBlocks(); }
 
-    private TerrainBuilder createBuilder(ResourceId chunkId) {
+private TerrainBuilder createBuilder(ResourceId chunkId) {
         int[] surfaceHeights = new int[BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE];
         Arrays.setAll(surfaceHeights, columnIndex -> {
             var column = BlockPosition.ofBlockIndex(chunkId, columnIndex);

@@ -10,7 +10,7 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /** Reads the player protocol's terrain encoding, independently of the servers' implementation. Not thread-safe. */
-public final class TerrainDecoder {
+public final class TerrainDecoder implements TerrainBlocks {
     private static final int SECTION_COUNT = 16;
     private static final int SECTION_BLOCKS = 4096;
     private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
@@ -24,7 +24,7 @@ public final class TerrainDecoder {
         this.encoding = encoding;
     }
 
-    public int getBlock(int blockIndex) {
+    @Override public int getBlock(int blockIndex) {
         char[] blockTypes = cachedSections.computeIfAbsent(blockIndex / SECTION_BLOCKS, (int sectionIndex) -> {
             char[] section = new char[SECTION_BLOCKS];
             decodeSection(sectionIndex, section);
@@ -33,7 +33,7 @@ public final class TerrainDecoder {
         return blockTypes[blockIndex % SECTION_BLOCKS];
     }
 
-    /** Returns the sum of {@link Digests#digestBlock} over all blocks. */
+    @Override
     public int computeDigest() {
         char[] blockTypes = new char[SECTION_BLOCKS];
         int digest = 0;

@@ -16,7 +16,7 @@ final class SnapshotBudget {
     /** The share of the gateway's rate that loads of whole views get even if walking players need all of it. */
     private static final double RESERVED_BULK_FRACTION = 0.25;
     /** The burst of the gateway's budget. It bounds how long snapshots occupy the I/O threads at a time. */
-    private static final double BURST_SECONDS = 0.015;
+    private static final double BURST_SECONDS = 0.01;
 
     /** The budgets that all connections of a gateway share. */
     record Shared(TokenBucket total, TokenBucket bulkReserve) {

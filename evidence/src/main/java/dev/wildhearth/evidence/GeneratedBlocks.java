@@ -1,0 +1,50 @@
+package dev.wildhearth.evidence;
+
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.checker.format.Digests;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.world.TerrainGenerator;
+import java.util.function.IntUnaryOperator;
+/** A chunk's generated blocks. They are never encoded, since that costs several times as much as generating them. */
+final class GeneratedBlocks implements TerrainBlocks {
+    private static final int BLOCK_COUNT = TerrainGenerator.MAX_HEIGHT * BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE;
+    private static final int SECTION_BLOCKS = 4096;
+
+    private final TerrainGenerator generator;
+    private final ResourceId chunkId;
+    /** Only the sections that were read, because the checker keeps every chunk of a partition. */
+    private final Int2ObjectMap<char[]> sections = new Int2ObjectArrayMap<>();
+
+    GeneratedBlocks(TerrainGenerator generator, ResourceId chunkId) {
+        this.generator = generator;
+        this.chunkId = chunkId;
+    }
+
+    @Override
+    public int getBlock(int blockIndex) {
+        return blockIndex >= BLOCK_COUNT ? NaturalBlocks.AIR : sections.computeIfAbsent(blockIndex / SECTION_BLOCKS, this::generateSection)[blockIndex % SECTION_BLOCKS];
+    }
+
+    @Override
+    public int computeDigest() {
+        IntUnaryOperator blocks = generator.generateBlocks(chunkId);
+        int digest = 0;
+        for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
+            digest += Digests.digestBlock(blockIndex, blocks.applyAsInt(blockIndex));
+        }
+        return digest;
+    }
+
+    private char[] generateSection(int sectionIndex) {
+        IntUnaryOperator blocks = generator.generateBlocks(chunkId);
+        char[] section = new char[SECTION_BLOCKS];
+        for (int index = 0; index < SECTION_BLOCKS; index++) {
+            section[index] = (char) blocks.applyAsInt(sectionIndex * SECTION_BLOCKS + index);
+        }
+        return section;
+    }
+}
