@@ -90,25 +90,26 @@ class BlockSubscriptionTest {
     }
 
     @Test
-void omitsSnapshotOnlyOfUneditedChunk() {
-ResourceId uneditedId = ResourceId.ofChunk(91, 90);
-viewer.unsubscribe(CHUNK_ID);
-viewer.subscribeToEditedBlocks(CHUNK_ID, cluster.log.getPosition());
-viewer.subscribeToEditedBlocks(uneditedId, cluster.log.getPosition());
-cluster.waitUntil(viewer::areAllCurrent);
-assertThat(getChunk().getBlock(1)).isEqualTo(2);
+    void omitsSnapshotOnlyOfUneditedChunk() {
+        ResourceId uneditedId = ResourceId.ofChunk(91, 90);
+        viewer.unsubscribe(CHUNK_ID);
+        viewer.subscribeToEditedBlocks(CHUNK_ID, cluster.log.getPosition());
+        viewer.subscribeToEditedBlocks(uneditedId, cluster.log.getPosition());
+        cluster.waitUntil(viewer::areAllCurrent);
+        assertThat(getChunk().getBlock(1)).isEqualTo(2);
 
-cluster.stores.getFirst().node.pause();
-commitItemCount(7);
-cluster.waitUntil(viewer::areAllCurrent);
-cluster.log.commitEdit(uneditedId, new Mutation.SetBlock(1, 3));
-cluster.waitUntil(viewer::areAllCurrent);
+        cluster.stores.getFirst().node.pause();
+        commitItemCount(7);
+        cluster.waitUntil(viewer::areAllCurrent);
+        cluster.log.commitEdit(uneditedId, new Mutation.SetBlock(1, 3));
+        cluster.waitUntil(viewer::areAllCurrent);
 
-assertThat(requireNonNull(viewer.resources.get(uneditedId)).getVersion()).isEqualTo(1);
-assertThat(viewer.snapshotCount).isEqualTo(2);
-}
+        assertThat(requireNonNull(viewer.resources.get(uneditedId)).getVersion())
+                .isEqualTo(1);
+        assertThat(viewer.snapshotCount).isEqualTo(2);
+    }
 
-private Chunk getChunk() {
+    private Chunk getChunk() {
         return (Chunk) requireNonNull(viewer.resources.get(CHUNK_ID));
     }
 

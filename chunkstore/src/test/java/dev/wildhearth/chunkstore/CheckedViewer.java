@@ -46,11 +46,19 @@ final class CheckedViewer implements ViewSource.Listener {
         client.subscribeToBlocks(chunkId, minPosition);
     }
 
-    void subscribeToEditedBlocks(ResourceId chunkId, long minPosition) { minPositions.put(chunkId, minPosition); blockRequestIds.add(chunkId);
-client.subscribeToEditedBlocks(chunkId, minPosition, position -> { assertThat(position).isGreaterThanOrEqualTo(minPosition); blockCopyIds.add(chunkId);
-assertThat(resources.put(chunkId, new ResourceImage(chunkId, new byte[0], new byte[0], new byte[0]).toResource())).isNull(); }); }
+    void subscribeToEditedBlocks(ResourceId chunkId, long minPosition) {
+        minPositions.put(chunkId, minPosition);
+        blockRequestIds.add(chunkId);
+        client.subscribeToEditedBlocks(chunkId, minPosition, position -> {
+            assertThat(position).isGreaterThanOrEqualTo(minPosition);
+            blockCopyIds.add(chunkId);
+            assertThat(resources.put(
+                            chunkId, new ResourceImage(chunkId, new byte[0], new byte[0], new byte[0]).toResource()))
+                    .isNull();
+        });
+    }
 
-void unsubscribe(ResourceId id) {
+    void unsubscribe(ResourceId id) {
         minPositions.remove(id);
         resources.remove(id);
         client.unsubscribe(id);

@@ -140,6 +140,7 @@ final class ViewRoute {
         Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
         if (subscription != null) {
             subscription.awaitsSnapshot = false;
+            subscription.onUnedited = null;
             subscription.hasBlocksOnly = subscription.requestsBlocksOnly;
             subscription.nextVersion = snapshot.image().readVersion() + 1;
             listener.onSnapshot(snapshot.image(), snapshot.position());

@@ -71,6 +71,10 @@ final class ChunkEntry {
 
     /** Starts the subscription of a chunk in which no block was ever set. */
     void confirmUnedited(long logPosition) {
+        if (blockVersion != UNKNOWN_VERSION) {
+            throw new IllegalStateException(
+                    "subscription has already started: chunkId=%s blockVersion=%d".formatted(chunkId, blockVersion));
+        }
         blockVersion = 0;
         position = Math.max(position, logPosition);
     }
