@@ -1,9 +1,9 @@
 package dev.wildhearth.checker;
 
-import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.BlockChanges;
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.HistoryRecord.DeltaView;
+import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -15,9 +15,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The blocks of one chunk at each version of the run that wrote a block. */
 final class BlockHistory {
-    private final TerrainBlocks terrain; private final boolean hasStoredTerrain;
-/** Computed on demand, since nobody sees most of the chunks that only machines change. */
-private @Nullable Integer terrainDigest;
+    private final TerrainBlocks terrain;
+    private final boolean hasStoredTerrain;
+    /** Computed on demand, since nobody sees most of the chunks that only machines change. */
+    private @Nullable Integer terrainDigest;
+
     private final Int2IntOpenHashMap writtenBlocks = new Int2IntOpenHashMap(0);
     /** Every block write, in order. */
     private final IntArrayList changes = new IntArrayList(0);
@@ -31,13 +33,15 @@ private @Nullable Integer terrainDigest;
     private final IntArrayList digestOffsets = new IntArrayList(2);
     private final IntArrayList changeCounts = new IntArrayList(2);
 
-    BlockHistory(GeneratedWorld world, long chunkId, byte[] storedTerrain) { hasStoredTerrain = storedTerrain.length > 0; terrain = hasStoredTerrain ? new TerrainDecoder(storedTerrain) : world.generateTerrain(chunkId); }
+    BlockHistory(GeneratedWorld world, long chunkId, byte[] storedTerrain) {
+        hasStoredTerrain = storedTerrain.length > 0;
+        terrain = hasStoredTerrain ? new TerrainDecoder(storedTerrain) : world.generateTerrain(chunkId);
+    }
 
-/** Sets a block and returns its previous type. */
+    /** Sets a block and returns its previous type. */
     int replaceBlock(int blockIndex, int blockType) {
-        int previousType = writtenBlocks.containsKey(blockIndex)
-                ? writtenBlocks.get(blockIndex)
-                : terrain.getBlock(blockIndex);
+        int previousType =
+                writtenBlocks.containsKey(blockIndex) ? writtenBlocks.get(blockIndex) : terrain.getBlock(blockIndex);
         writtenBlocks.put(blockIndex, blockType);
         changes.add(BlockChanges.packChange(blockIndex, blockType));
         digestOffset += Digests.digestBlock(blockIndex, blockType) - Digests.digestBlock(blockIndex, previousType);
@@ -101,7 +105,7 @@ private @Nullable Integer terrainDigest;
 
     private int getTerrainDigest() {
         if (terrainDigest == null) {
-            terrainDigest =  terrain.computeDigest();
+            terrainDigest = terrain.computeDigest();
         }
         return terrainDigest;
     }

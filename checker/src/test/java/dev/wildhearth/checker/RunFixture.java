@@ -1,7 +1,5 @@
 package dev.wildhearth.checker;
 
-import dev.wildhearth.checker.format.TerrainBlocks;
-import dev.wildhearth.checker.format.TerrainDecoder;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.MessageLite;
@@ -24,6 +22,8 @@ import dev.wildhearth.checker.format.StorageRecord;
 import dev.wildhearth.checker.format.StorageRecord.Commit;
 import dev.wildhearth.checker.format.StorageRecord.Delta;
 import dev.wildhearth.checker.format.StorageRecord.ResourceState;
+import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Write;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
@@ -64,7 +64,8 @@ final class RunFixture {
         }
 
         @Override
-        public TerrainBlocks generateTerrain(long chunkId) { return new TerrainDecoder(new byte[16]);
+        public TerrainBlocks generateTerrain(long chunkId) {
+            return new TerrainDecoder(new byte[16]);
         }
     };
 

@@ -13,6 +13,9 @@ public interface Transport {
         /** Suspends or resumes reading from the socket. A transport without flow control ignores this. */
         default void setReading(boolean isReading) {}
 
+        /** Limits what the operating system buffers, so that the gateway notices a slow reader. Call it before {@code onOpen}. */
+        default void setReceiveBufferBytes(int byteCount) {}
+
         void close();
     }
 

@@ -1,8 +1,8 @@
 package dev.wildhearth.evidence;
 
-import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.BlockChanges;
 import dev.wildhearth.checker.format.Digests;
+import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -23,10 +23,14 @@ final class BlockDigester {
     }
 
     int computeDigest(long chunkId, byte[] terrain, int[] blockChanges) {
-        var decoder = new TerrainDecoder(terrain); return terrainDigests.computeIfAbsent(hashBytes(chunkId, ByteBuffer.wrap(terrain)), decoder::computeDigest) + computeDifference(decoder, blockChanges); }
+        var decoder = new TerrainDecoder(terrain);
+        return terrainDigests.computeIfAbsent(hashBytes(chunkId, ByteBuffer.wrap(terrain)), decoder::computeDigest)
+                + computeDifference(decoder, blockChanges);
+    }
 
-/** Returns what {@code blockChanges} add to the digest of {@code terrain}. */
-static int computeDifference(TerrainBlocks terrain, int[] blockChanges) { int digest = 0;
+    /** Returns what {@code blockChanges} add to the digest of {@code terrain}. */
+    static int computeDifference(TerrainBlocks terrain, int[] blockChanges) {
+        int digest = 0;
         for (int change : BlockChanges.mergeChanges(blockChanges)) {
             int blockIndex = BlockChanges.getBlockIndex(change);
             digest += Digests.digestBlock(blockIndex, BlockChanges.getBlockType(change))

@@ -1,17 +1,19 @@
 package dev.wildhearth.evidence;
 
-import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.checker.format.Digests;
-import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
-import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.world.TerrainGenerator;
+import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.function.IntUnaryOperator;
+
 /** A chunk's generated blocks. They are never encoded, since that costs several times as much as generating them. */
 final class GeneratedBlocks implements TerrainBlocks {
-    private static final int BLOCK_COUNT = TerrainGenerator.MAX_HEIGHT * BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE;
+    private static final int BLOCK_COUNT =
+            TerrainGenerator.MAX_HEIGHT * BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE;
     private static final int SECTION_BLOCKS = 4096;
 
     private final TerrainGenerator generator;
@@ -26,7 +28,10 @@ final class GeneratedBlocks implements TerrainBlocks {
 
     @Override
     public int getBlock(int blockIndex) {
-        return blockIndex >= BLOCK_COUNT ? NaturalBlocks.AIR : sections.computeIfAbsent(blockIndex / SECTION_BLOCKS, this::generateSection)[blockIndex % SECTION_BLOCKS];
+        return blockIndex >= BLOCK_COUNT
+                ? NaturalBlocks.AIR
+                : sections.computeIfAbsent(blockIndex / SECTION_BLOCKS, this::generateSection)[
+                        blockIndex % SECTION_BLOCKS];
     }
 
     @Override

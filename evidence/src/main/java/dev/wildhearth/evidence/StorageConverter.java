@@ -1,11 +1,11 @@
 package dev.wildhearth.evidence;
 
-import dev.wildhearth.checker.format.TerrainBlocks;
-import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.StorageRecord;
 import dev.wildhearth.checker.format.StorageRecord.ResourceState;
+import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Write;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.world.Chunk;
@@ -23,7 +23,6 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceImage;
-import dev.wildhearth.world.Terrain;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.ByteBuffer;
@@ -41,13 +40,11 @@ final class StorageConverter {
 
     private final TerrainGenerator generator;
     private final DigestCache digestCache;
-    
 
     StorageConverter(WorldSettings world) {
         generator = new TerrainGenerator(world);
         digestCache = DigestCache.allocateEntries(
                 Math.clamp(4L * world.sideChunks() * world.sideChunks(), 1, MAX_DIGEST_CACHE_ENTRIES));
-        
     }
 
     static StorageRecord.Delta convertDelta(long position, ResourceDelta delta) {
@@ -84,7 +81,11 @@ final class StorageConverter {
             }
             // The replicas of a chunk are usually identical, so its terrain is generated once.
             blockDigest = digestCache.computeIfAbsent(hash, () -> {
-                TerrainBlocks terrain = chunk.hasTerrain() ? new TerrainDecoder(image.terrain()) : new GeneratedBlocks(generator, chunk.getId()); return terrain.computeDigest() + BlockDigester.computeDifference(terrain, changes);});
+                TerrainBlocks terrain = chunk.hasTerrain()
+                        ? new TerrainDecoder(image.terrain())
+                        : new GeneratedBlocks(generator, chunk.getId());
+                return terrain.computeDigest() + BlockDigester.computeDifference(terrain, changes);
+            });
         }
         return createState(resource, blockDigest, new byte[0], listContents(resource));
     }

@@ -1,10 +1,9 @@
 package dev.wildhearth.evidence;
 
-import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.Checker;
 import dev.wildhearth.checker.GeneratedWorld;
 import dev.wildhearth.checker.Verdict;
-import dev.wildhearth.checker.format.Digests;
+import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.ResourceId;
@@ -24,9 +23,12 @@ public final class Verifier {
         }
 
         @Override
-        public TerrainBlocks generateTerrain(long chunkId) { return new GeneratedBlocks(generator, new ResourceId(chunkId)); } }
+        public TerrainBlocks generateTerrain(long chunkId) {
+            return new GeneratedBlocks(generator, new ResourceId(chunkId));
+        }
+    }
 
-private Verifier() {}
+    private Verifier() {}
 
     /** Merges and checks the evidence of one run, which may be spread over {@code directories}. */
     public static Verdict verify(List<Path> directories) {

@@ -1,12 +1,10 @@
 package dev.wildhearth.evidence;
 
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.checker.Verdict;
-import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ReceivedFrame;
@@ -32,6 +30,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -75,10 +74,13 @@ class ViewRecordingTest {
         var terrainGenerator = new TerrainGenerator(new WorldSettings(1, 1, 64, 4, 0, 77));
         for (int chunkX = 0; chunkX < 64; chunkX++) {
             ResourceId chunkId = ResourceId.ofChunk(chunkX, chunkX);
-            var expected = new TerrainDecoder(terrainGenerator.generateTerrain(chunkId).getEncoding()); var actual = new GeneratedBlocks(terrainGenerator, chunkId);
+            var expected =
+                    new TerrainDecoder(terrainGenerator.generateTerrain(chunkId).getEncoding());
+            var actual = new GeneratedBlocks(terrainGenerator, chunkId);
 
-assertThat(actual.computeDigest()).isEqualTo(expected.computeDigest());
-assertThat(IntStream.range(0, 1 << 16).filter(index -> actual.getBlock(index) != expected.getBlock(index))).isEmpty();
+            assertThat(actual.computeDigest()).isEqualTo(expected.computeDigest());
+            assertThat(IntStream.range(0, 1 << 16).filter(index -> actual.getBlock(index) != expected.getBlock(index)))
+                    .isEmpty();
         }
     }
 

@@ -127,6 +127,7 @@ class ChunkViewTest {
     @Test
     void resynchronizesSlowClientInsteadOfBuffering() {
         TestClient client = fixture.logIn("1");
+        fixture.runMillis(100);
         client.isReading = false;
         for (int round = 1; round <= 200; round++) {
             int blockType = 1000 + round;
@@ -137,7 +138,7 @@ class ChunkViewTest {
                             .toArray(Mutation[]::new));
             fixture.runMillis(50);
         }
-        assertThat(client.queuedBytes).isBetween(200_000L, 320_000L);
+        assertThat(client.queuedBytes).isBetween(65_000L, 85_000L);
 
         client.isReading = true;
         fixture.runMillis(500);

@@ -56,9 +56,12 @@ final class TerrainBuilder {
         return Terrain.ofEncodedSections(this::encodeSection);
     }
 
-    IntUnaryOperator buildBlocks() { fillBlocks(); return blockIndex -> PALETTE[blocks[blockIndex]]; }
+    IntUnaryOperator buildBlocks() {
+        fillBlocks();
+        return blockIndex -> PALETTE[blocks[blockIndex]];
+    }
 
-private void fillBlocks() {
+    private void fillBlocks() {
         Arrays.fill(blocks, 0, SLATE_HEIGHT * COLUMN_COUNT, (byte) SLATE);
         Arrays.fill(blocks, SLATE_HEIGHT * COLUMN_COUNT, rockHeight * COLUMN_COUNT, (byte) STONE);
         for (int count = ORE_VEIN_COUNT; count > 0; count--) {

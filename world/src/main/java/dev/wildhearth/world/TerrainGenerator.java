@@ -29,9 +29,11 @@ public final class TerrainGenerator {
     }
 
     /** Returns the type at each block index below {@link #MAX_HEIGHT}, without the cost of an encoding. */
-public IntUnaryOperator generateBlocks(ResourceId chunkId) { return createBuilder(chunkId).buildBlocks(); }
+    public IntUnaryOperator generateBlocks(ResourceId chunkId) {
+        return createBuilder(chunkId).buildBlocks();
+    }
 
-private TerrainBuilder createBuilder(ResourceId chunkId) {
+    private TerrainBuilder createBuilder(ResourceId chunkId) {
         int[] surfaceHeights = new int[BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE];
         Arrays.setAll(surfaceHeights, columnIndex -> {
             var column = BlockPosition.ofBlockIndex(chunkId, columnIndex);

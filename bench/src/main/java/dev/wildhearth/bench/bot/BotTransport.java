@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a group's {@code client} options to one bot's connections, below the SDK. */
 final class BotTransport implements Transport {
+    /** By default the kernel buffers megabytes for a slow reader, and the gateway never meets back-pressure. */
+    private static final int SLOW_READER_BUFFER_BYTES = 32 << 10;
+
     private static final int MAX_DUPLICATE_DELAY_MILLIS = 100;
 
     private final Transport sockets;
@@ -101,6 +104,9 @@ final class BotTransport implements Transport {
         Link(int gatewayIndex, Handler handler) {
             this.handler = handler;
             socket = sockets.connect(gatewayIndex, this);
+            if (isSlowReader) {
+                socket.setReceiveBufferBytes(SLOW_READER_BUFFER_BYTES);
+            }
         }
 
         @Override

@@ -24,7 +24,8 @@ public final class TerrainDecoder implements TerrainBlocks {
         this.encoding = encoding;
     }
 
-    @Override public int getBlock(int blockIndex) {
+    @Override
+    public int getBlock(int blockIndex) {
         char[] blockTypes = cachedSections.computeIfAbsent(blockIndex / SECTION_BLOCKS, (int sectionIndex) -> {
             char[] section = new char[SECTION_BLOCKS];
             decodeSection(sectionIndex, section);

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
@@ -92,6 +93,13 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     @Override
     public void setReading(boolean isReading) {
         channel.config().setAutoRead(isReading);
+    }
+
+    @Override
+    public void setReceiveBufferBytes(int byteCount) {
+        if (channel.isOpen()) {
+            channel.config().setOption(ChannelOption.SO_RCVBUF, byteCount);
+        }
     }
 
     @Override

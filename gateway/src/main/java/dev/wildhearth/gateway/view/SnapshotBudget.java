@@ -12,11 +12,11 @@ final class SnapshotBudget {
     /** A queue of at most this size counts as drained. */
     private static final int DRAINED_QUEUE_BYTES = 8 << 10;
     /** The backlog, apart from snapshots, above which changes are dropped. */
-    private static final int MAX_BACKLOG_BYTES = 128 << 10;
+    private static final int MAX_BACKLOG_BYTES = 64 << 10;
     /** The share of the gateway's rate that loads of whole views get even if walking players need all of it. */
     private static final double RESERVED_BULK_FRACTION = 0.25;
     /** The burst of the gateway's budget. It bounds how long snapshots occupy the I/O threads at a time. */
-    private static final double BURST_SECONDS = 0.01;
+    private static final double BURST_SECONDS = 0.015;
 
     /** The budgets that all connections of a gateway share. */
     record Shared(TokenBucket total, TokenBucket bulkReserve) {
@@ -32,8 +32,8 @@ final class SnapshotBudget {
     private final Shared shared;
     private final long maxAllowanceBytes;
     private long allowanceBytes = INITIAL_ALLOWANCE_BYTES;
-    /** The allowance when the queue was last drained, which bounds the snapshots in it. */
-    private long grantedBytes = INITIAL_ALLOWANCE_BYTES;
+    /** An upper bound on the snapshots in the connection's queue. */
+    private long queuedSnapshotBytes;
 
     private long remainingBytes = INITIAL_ALLOWANCE_BYTES;
     private long lastRefillNanos;
@@ -61,7 +61,7 @@ final class SnapshotBudget {
             boolean canIncrease =
                     remainingBytes < 0 && (elapsedIntervals <= 2 || allowanceBytes <= INITIAL_ALLOWANCE_BYTES);
             allowanceBytes = Math.min(maxAllowanceBytes, canIncrease ? 2 * allowanceBytes : allowanceBytes);
-            grantedBytes = allowanceBytes;
+
             remainingBytes = allowanceBytes;
         }
     }
@@ -85,11 +85,13 @@ final class SnapshotBudget {
     }
 
     boolean isCongested(long queuedBytes) {
-        return queuedBytes > grantedBytes + MAX_BACKLOG_BYTES;
+        queuedSnapshotBytes = Math.min(queuedSnapshotBytes, queuedBytes);
+        return queuedBytes > queuedSnapshotBytes + MAX_BACKLOG_BYTES;
     }
 
     void consume(int byteCount, boolean isBulkLoad, long nowNanos) {
         remainingBytes -= byteCount;
+        queuedSnapshotBytes += byteCount;
         if (isBulkLoad) {
             consumeWithoutDebt(shared.bulkReserve(), byteCount, nowNanos);
         }

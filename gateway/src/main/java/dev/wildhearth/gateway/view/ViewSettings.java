@@ -25,7 +25,7 @@ public record ViewSettings(
             Duration.ofMillis(140),
             Runtime.getRuntime().maxMemory() / 3,
             32 << 20,
-            320 << 20);
+            256 << 20);
 
     public ViewSettings {
         Ranges.requireRange("max_radius_chunks", maxRadiusChunks, 0, 32);
