@@ -15,6 +15,7 @@ import java.util.regex.Pattern;
  * @param reserveHeaps commits each heap in huge pages at start-up, which avoids page faults under load. Off by default
  *     because start-up takes seconds longer and an idle cluster keeps all its memory; turn it on in production. See
  *     journal/garbage-collectors.md.
+ * @param pinEventLoops keeps each event loop on one CPU while a machine with many nodes is busy
  * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.
  */
 public record JvmSettings(
@@ -22,6 +23,7 @@ public record JvmSettings(
         String cpuList,
         Collector collector,
         boolean reserveHeaps,
+        boolean pinEventLoops,
         Map<String, List<String>> options) {
     /** A garbage collector. */
     public enum Collector {
@@ -33,7 +35,7 @@ public record JvmSettings(
     }
 
     public static final String SECTION = "jvm";
-    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, false, Map.of());
+    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, false, true, Map.of());
     static final String ALL_NODES = "all";
 
     public JvmSettings {

@@ -27,6 +27,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
 
+    /** On fewer cores, the nodes evict each other from the CPU caches wherever they run. */
+    private static final int MIN_PINNING_CORE_COUNT = 4;
+
     /**
      * Gives compilers, collectors (Java priority 9) and background executors (1) a nice value of 5. A waking event loop
      * then preempts them, and they keep a quarter of a contended core. See journal/thread-priorities.md.
@@ -68,6 +71,11 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(MAIN_CLASS, directory.root().toString(), nodeId.toString()));
+        if (settings.pinEventLoops()
+                && settings.countCores() >= MIN_PINNING_CORE_COUNT
+                && 2 * machineNodes.size() > settings.countCores()) {
+            command.add("--pin-event-loops");
+        }
         return command;
     }
 

@@ -6,6 +6,7 @@ import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.affinity.LoopPinner;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.NodeConfig;
@@ -31,7 +32,7 @@ public final class NodeMain {
 
     private NodeMain() {}
 
-    /** Takes {@code DIR ID [--quiet] [--stop-on-eof]}: whether to log only to the file, and to stop with standard input. */
+    /** Takes {@code DIR ID [--pin-event-loops] [--quiet] [--stop-on-eof]}. A quiet node logs only to its file. */
     public static void main(String[] arguments) {
         Locale.setDefault(Locale.ROOT);
         try {
@@ -66,6 +67,9 @@ public final class NodeMain {
                 node.id(),
                 ProcessHandle.current().pid(),
                 node.getAddress());
+        if (flags.contains("--pin-event-loops")) {
+            LoopPinner.startPinning();
+        }
         if (flags.contains("--stop-on-eof")) {
             System.in.transferTo(OutputStream.nullOutputStream());
         } else {

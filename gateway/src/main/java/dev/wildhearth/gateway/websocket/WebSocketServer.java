@@ -4,6 +4,7 @@ import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.affinity.AffinityGroup;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
 import io.netty.bootstrap.ServerBootstrap;
@@ -29,6 +30,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
@@ -72,7 +74,8 @@ public final class WebSocketServer implements Closeable {
         this.acceptor = acceptor;
         ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
-                new DefaultThreadFactory("player-io", true),
+                (ThreadFactory) task ->
+                        new AffinityGroup().createThreadFactory("player-io").newThread(task),
                 PacedIoHandler.createFactory(settings.readInterval()));
         ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
         handshakeThreads = new MultiThreadIoEventLoopGroup(

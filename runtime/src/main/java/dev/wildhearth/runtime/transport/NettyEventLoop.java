@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.affinity.AffinityGroup;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -16,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
@@ -26,6 +28,7 @@ public final class NettyEventLoop implements EventLoop, Closeable {
     /** Tasks yield to socket I/O and timers after this long. */
     private static final Duration TASK_QUANTUM = Duration.ofMillis(1);
 
+    private final AffinityGroup affinityGroup = new AffinityGroup();
     private final SingleThreadIoEventLoop nettyLoop;
     private final Consumer<Throwable> failureHandler;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
@@ -41,7 +44,7 @@ public final class NettyEventLoop implements EventLoop, Closeable {
         this.failureHandler = failureHandler;
         nettyLoop = new SingleThreadIoEventLoop(
                 null,
-                new DefaultThreadFactory(threadName, true),
+                affinityGroup.createThreadFactory(threadName),
                 NativeTransport.createIoHandlerFactory(),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
@@ -96,17 +99,19 @@ public final class NettyEventLoop implements EventLoop, Closeable {
 
     @Override
     public BlockingExecutor createBlockingExecutor(String name, int threadCount) {
-        return createExecutor(name, threadCount, Thread.NORM_PRIORITY);
+        // A single thread, such as a log's writer, alternates with the loop. A pool is for work in parallel with it.
+        return createExecutor(
+                threadCount,
+                threadCount == 1 ? affinityGroup.createThreadFactory(name) : new DefaultThreadFactory(name, true));
     }
 
     @Override
     public BlockingExecutor createBackgroundExecutor(String name) {
-        return createExecutor(name, 1, Thread.MIN_PRIORITY);
+        return createExecutor(1, new DefaultThreadFactory(name, true, Thread.MIN_PRIORITY));
     }
 
-    private BlockingExecutor createExecutor(String name, int threadCount, int priority) {
-        ExecutorService threadPool =
-                Executors.newFixedThreadPool(threadCount, new DefaultThreadFactory(name, true, priority));
+    private BlockingExecutor createExecutor(int threadCount, ThreadFactory threadFactory) {
+        ExecutorService threadPool = Executors.newFixedThreadPool(threadCount, threadFactory);
         threadPools.add(threadPool);
         return new BlockingExecutor() {
             @Override
