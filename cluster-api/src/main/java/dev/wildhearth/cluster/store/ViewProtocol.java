@@ -16,7 +16,7 @@ public final class ViewProtocol {
     public static final Protocol<Commands, Update> PROTOCOL =
             Protocol.of("store-view", 1, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
 
-    /** The store sends an update at least this often. */
+    /** The store sends an update at this interval, unless it has sent one in the last half of it. */
     public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
 
     /** The store starts no snapshot while this many snapshot bytes are unacknowledged. */
