@@ -15,7 +15,7 @@ import java.util.ArrayDeque;
  */
 final class FlushScheduler {
 
-    private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 512;
+    private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 384;
 
     /** Keeps the loop from spinning on a saturated I/O thread if the round interval is zero. */
     private static final long MIN_WAIT_NANOS = Duration.ofMillis(1).toNanos();

@@ -54,7 +54,7 @@ public final class Gateway implements Server {
                         () -> List.copyOf(sessions).forEach(Gateway::disconnectForIsolation)),
                 new ViewService(context, settings.views(), world, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
-                new FlushScheduler(loop, settings.batchInterval(), flushDelay),
+                new FlushScheduler(loop, settings.readInterval(), flushDelay),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(

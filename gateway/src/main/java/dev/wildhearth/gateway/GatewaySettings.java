@@ -10,8 +10,8 @@ import java.time.Duration;
  * A gateway's configuration; see docs/gateway.md.
  *
  * @param ioThreadCount threads for the TLS and system calls of player connections
- * @param readInterval how often a busy I/O thread wakes up to read; see journal/fan-out.md
- * @param batchInterval minimum time between batches to one worker or I/O thread; an idle gateway adds no delay
+ * @param readInterval how often a busy I/O thread wakes up to read and write; see journal/fan-out.md
+ * @param batchInterval minimum time between batches to one worker; an idle gateway adds no delay
  * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
  * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
  */
@@ -30,8 +30,7 @@ public record GatewaySettings(
         PresenceSettings presence) {
     public static final GatewaySettings DEFAULTS = new GatewaySettings(
             2,
-            Duration.ofMillis(4),
-            RoutingMode.PLACEMENT,
+            Duration.ofMillis(2), RoutingMode.PLACEMENT,
             20_000,
             Duration.ofMillis(4),
             Duration.ofSeconds(10),

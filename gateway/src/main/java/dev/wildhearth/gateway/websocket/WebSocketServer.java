@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.websocket;
 
+import java.time.Duration;
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
@@ -72,11 +73,13 @@ public final class WebSocketServer implements Closeable {
         this.settings = settings;
         this.sslContexts = sslContexts;
         this.acceptor = acceptor;
-        ioThreads = new MultiThreadIoEventLoopGroup(
+        // Output wakes a busy thread once per interval. Its own timer is later, so that it does not wake up twice.
+Duration maxPollInterval = settings.readInterval().multipliedBy(3).dividedBy(2);
+ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
                 (ThreadFactory) task ->
                         new AffinityGroup().createThreadFactory("player-io").newThread(task),
-                PacedIoHandler.createFactory(settings.readInterval()));
+                PacedIoHandler.createFactory(maxPollInterval));
         ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
         handshakeThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
