@@ -34,6 +34,9 @@ final class FlushScheduler {
 
     private boolean isTimerScheduled;
 
+/** The time of the input that the loop is processing, or 0 if it has not been read. */
+private long inputNanos;
+
     FlushScheduler(EventLoop loop, Duration roundInterval, FlushDelay delay) {
         this.loop = loop;
         this.delay = delay;
@@ -54,18 +57,21 @@ final class FlushScheduler {
             if (delayedFlushes.isEmpty()) {
                 scheduleRound(delay.getDelayNanos());
             }
-            sender.delayStartNanos = loop.getMonotonicNanos();
+            sender.delayStartNanos = getInputNanos();
             delayedFlushes.addLast(new DelayedFlush(sender, sender.delayStartNanos));
         }
     }
 
-    private void runRound() {
+    /** Reading the clock waits for all earlier memory accesses, so cache misses of many viewers could not overlap. */
+private long getInputNanos() { if (inputNanos == 0) { inputNanos = loop.getMonotonicNanos(); loop.execute(() -> inputNanos = 0); } return inputNanos; }
+
+private void runRound() { long nowNanos = loop.getMonotonicNanos();
         while (!immediateSenders.isEmpty()) {
             FrameSender sender = immediateSenders.removeFirst();
             sender.isImmediateFlushRequested = false;
-            flushSender(sender);
+            flushSender(sender, nowNanos);
         }
-        long nowNanos = loop.getMonotonicNanos();
+        
         int remainingCount = MAX_DELAYED_FLUSHES_PER_ROUND;
         while (!delayedFlushes.isEmpty()) {
             DelayedFlush next = delayedFlushes.getFirst();
@@ -75,7 +81,7 @@ final class FlushScheduler {
                     scheduleRound(Math.max(waitNanos, MIN_WAIT_NANOS));
                     return;
                 }
-                flushSender(next.sender());
+                flushSender(next.sender(), nowNanos);
             }
             delayedFlushes.removeFirst();
         }
@@ -93,8 +99,8 @@ final class FlushScheduler {
         }
     }
 
-    private static void flushSender(FrameSender sender) {
+    private static void flushSender(FrameSender sender, long nowNanos) {
         sender.delayStartNanos = 0;
-        sender.flush();
+        sender.flush(nowNanos);
     }
 }

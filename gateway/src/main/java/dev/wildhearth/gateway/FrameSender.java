@@ -66,7 +66,7 @@ final class FrameSender {
         return connection.isWriterSaturated();
     }
 
-    void flush() {
+    void flush(long nowNanos) {
         if (isClosed) {
             return;
         }
@@ -82,7 +82,7 @@ final class FrameSender {
             presence.writeUpdate(frame);
         }
         sendFrame(frame);
-        viewer.writeSnapshots(frame, queuedBytes, services.loop().getMonotonicNanos());
+        viewer.writeSnapshots(frame, queuedBytes, nowNanos);
         sendFrame(frame);
     }
 
@@ -111,7 +111,7 @@ final class FrameSender {
         if (frame.getPosition() > cursorPosition) {
             cursorPosition = frame.getPosition();
             byte[] cursor = ViewCursor.encodePosition(cursorPosition, services.world());
-            frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, cursor.length);
+            frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, 0, cursor.length);
         }
         if (frame.getSizeBytes() > 0) {
             services.metrics().egressBytes.add(frame.getSizeBytes());

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.presence;
 
+import java.util.Arrays;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.protocol.NearbyPlayer;
 import dev.wildhearth.protocol.NearbyPlayers;
@@ -101,10 +102,10 @@ final class NearbyPlayerView {
                 index.shownIndexes.set((int) previousRows[row + SLOT_COLUMN], row);
             }
         }
-        LongHeapPriorityQueue selection = selectPlayers(viewerId, viewerPosition);
+        LongArrayList selection = selectPlayers(viewerId, viewerPosition);
         rows = new long[selection.size() * COLUMN_COUNT];
         for (int row = 0; row < rows.length; row += COLUMN_COUNT) {
-            int slot = (int) -selection.dequeueLong();
+            int slot = (int) selection.getLong(row / COLUMN_COUNT);
             int previousRow = index.shownIndexes.set(slot, -1);
             rows[row + SLOT_COLUMN] = slot;
             rows[row + PLAYER_ID_COLUMN] = index.getPlayerId(slot);
@@ -119,9 +120,9 @@ final class NearbyPlayerView {
         }
     }
 
-    /** Each element of the result is a rank above a slot, negated so that the farthest player comes first. */
-    private LongHeapPriorityQueue selectPlayers(long viewerId, long viewerPosition) {
-        var nearest = new LongHeapPriorityQueue(maxPlayerCount + 1);
+    /** Each element of the result is a rank above a slot. */
+    private LongArrayList selectPlayers(long viewerId, long viewerPosition) {
+        LongArrayList nearest = index.candidates; nearest.clear();
         long squaredRange = (long) rangeBlocks * rangeBlocks;
         long rankLimit = Long.MAX_VALUE;
         for (int areaIndex = 0; areaIndex < areaCodes.size(); areaIndex++) {
@@ -132,15 +133,12 @@ final class NearbyPlayerView {
                         PackedPosition.computeSquaredDistance(index.getPackedPosition(slot), viewerPosition);
                 long rank = index.shownIndexes.getInt(slot) < 0 ? squaredDistance : squaredDistance / HYSTERESIS_FACTOR;
                 if (rank < rankLimit && squaredDistance <= squaredRange && index.getPlayerId(slot) != viewerId) {
-                    nearest.enqueue(-((rank << Integer.SIZE) | slot));
-                    if (nearest.size() > maxPlayerCount) {
-                        rankLimit = -nearest.dequeueLong() >> Integer.SIZE;
-                    }
-                }
-            }
-        }
-        return nearest;
-    }
+                    nearest.add((rank << Integer.SIZE) | slot);
+if (nearest.size() == 2 * maxPlayerCount) { discardFarthest(nearest); rankLimit = nearest.topLong() >> Integer.SIZE; } } } }
+if (nearest.size() > maxPlayerCount) { discardFarthest(nearest); }
+return nearest; }
+
+private void discardFarthest(LongArrayList candidates) { Arrays.sort(candidates.elements(), 0, candidates.size()); candidates.size(maxPlayerCount); }
 
     private static void writeMove(FrameBuilder frame, long playerId, long position) {
         int playerOffset = frame.startMessage(NearbyPlayers.MOVED_PLAYERS_FIELD_NUMBER);

@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway.view;
 
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -19,19 +21,22 @@ final class ChangeLog<T> {
 
     private final T subject;
 
-    /** The readers that have read everything. */
-    private final List<ChangeReader<T>> currentReaders = new ArrayList<>(0);
+    /** The first {@code currentReaderCount} elements are the readers that have read everything. */
+    @SuppressWarnings("unchecked")
+    private @Nullable ChangeReader<T>[] currentReaders = (ChangeReader<T>[]) new ChangeReader<?>[1];
+
+    private int currentReaderCount;
 
     /** The number of other readers. While it is 0, no change is retained. */
     private int laggingReaderCount;
 
-    /** The fields that identify the subject and its latest version. */
-    private byte[] header = EMPTY;
-
-    /** The first {@code size} bytes are those from {@code startOffset} of the log. */
+    /**
+     * The first {@code size} bytes are those from {@code startOffset} of the log. The next {@code trailerSize} are the
+     * fields that identify the subject and its latest version, so a reader's message is one range.
+     */
     private byte[] buffer = EMPTY;
 
-    private int size;
+    private int size; private int trailerSize;
     private long startOffset;
     private long position;
 
@@ -44,23 +49,23 @@ final class ChangeLog<T> {
     }
 
     boolean hasReaders() {
-        return laggingReaderCount > 0 || !currentReaders.isEmpty();
+        return laggingReaderCount > 0 || currentReaderCount > 0;
     }
 
     /** Appends the repeated fields {@code changes}, committed at {@code logPosition}. The log must have readers. */
-    void append(byte[] newHeader, byte[] changes, long logPosition) {
+    void append(byte[] trailer, byte[] changes, long logPosition) {
         notifyReaders();
         if (size > 2 * RETAINED_BYTES) {
             buffer = Arrays.copyOfRange(buffer, size - RETAINED_BYTES, size);
             startOffset += size - RETAINED_BYTES;
             size = RETAINED_BYTES;
         }
-        if (size + changes.length > buffer.length) {
-            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, size + changes.length));
+        int requiredBytes = size + changes.length + trailer.length;
+if (requiredBytes > buffer.length) { buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, requiredBytes));
         }
         System.arraycopy(changes, 0, buffer, size, changes.length);
         size += changes.length;
-        header = newHeader;
+        System.arraycopy(trailer, 0, buffer, size, trailer.length); trailerSize = trailer.length;
         position = logPosition;
     }
 
@@ -72,11 +77,12 @@ final class ChangeLog<T> {
     }
 
     void addReader(ChangeReader<T> reader) {
-        currentReaders.add(reader);
+        if (currentReaderCount == currentReaders.length) { currentReaders = Arrays.copyOf(currentReaders, 2 * currentReaderCount + 1); }
+currentReaders[currentReaderCount++] = reader;
     }
 
     void removeCurrentReader(ChangeReader<T> reader) {
-        currentReaders.remove(reader);
+        for (int index = 0; index < currentReaderCount; index++) { if (reader.equals(currentReaders[index])) { currentReaders[index] = currentReaders[--currentReaderCount]; currentReaders[currentReaderCount] = null; return; } }
     }
 
     void removeLaggingReader() {
@@ -91,23 +97,19 @@ final class ChangeLog<T> {
             return false;
         }
         int startIndex = (int) (offset - startOffset);
-        frame.appendMessage(fieldNumber, header, buffer, startIndex, size - startIndex);
+        frame.appendField(fieldNumber, buffer, startIndex, size + trailerSize - startIndex);
         frame.includePosition(position);
         return true;
     }
 
     private void notifyReaders() {
-        for (ChangeReader<T> reader : currentReaders) {
-            reader.onFirstChange(this, startOffset + size);
-        }
-        laggingReaderCount += currentReaders.size();
-        currentReaders.clear();
-    }
+for (int index = 0; index < currentReaderCount; index++) { requireNonNull(currentReaders[index]).onFirstChange(this, startOffset + size); currentReaders[index] = null; }
+laggingReaderCount += currentReaderCount; currentReaderCount = 0; }
 
     private void discardChanges() {
         startOffset += size;
         size = 0;
         buffer = EMPTY;
-        header = EMPTY;
+        
     }
 }

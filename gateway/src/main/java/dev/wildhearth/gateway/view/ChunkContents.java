@@ -68,10 +68,9 @@ final class ChunkContents {
             snapshotPrefix = encodePrefix(terrain.length());
             prefixVersion = chunk.getBlockVersion();
         }
-        byte[] snapshot = Arrays.copyOf(snapshotPrefix, snapshotPrefix.length + terrain.length());
-        pagePool.copyBytes(terrain, snapshot, snapshotPrefix.length);
-        frame.appendPart(snapshot);
-        return snapshot.length;
+frame.appendRaw(snapshotPrefix, 0, snapshotPrefix.length);
+pagePool.appendBytes(terrain, frame);
+return snapshotPrefix.length + terrain.length();
     }
 
     /** Frees the terrain. The contents must not be used afterwards. */

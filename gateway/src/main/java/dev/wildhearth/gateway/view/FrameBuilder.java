@@ -43,10 +43,10 @@ public final class FrameBuilder {
         position = 0;
     }
 
-    /** Appends a length-delimited field whose content is the first {@code length} bytes of {@code content}. */
-    public void appendField(int fieldNumber, byte[] content, int length) {
+    /** Appends a length-delimited field whose content is a range of {@code content}. */
+    public void appendField(int fieldNumber, byte[] content, int offset, int length) {
         writeFieldPrefix(writer, fieldNumber, length);
-        writer.writeRaw(content, 0, length);
+        writer.writeRaw(content, offset, length);
     }
 
     public void appendVarint(int fieldNumber, long value) {
@@ -74,16 +74,8 @@ public final class FrameBuilder {
         }
     }
 
-    /** Appends a message field that consists of {@code header} and a range of {@code body}. */
-    void appendMessage(int fieldNumber, byte[] header, byte[] body, int offset, int length) {
-        writeFieldPrefix(writer, fieldNumber, header.length + length);
-        writer.writeRaw(header, 0, header.length);
-        writer.writeRaw(body, offset, length);
-    }
-
-    /** Appends encoded fields. */
-    void appendPart(byte[] part) {
-        writer.writeRaw(part, 0, part.length);
+    void appendRaw(byte[] source, int offset, int length) {
+        writer.writeRaw(source, offset, length);
     }
 
     /** Writes the tag and length of a length-delimited field. */

@@ -34,15 +34,7 @@ final class PagePool {
         return new Allocation(pages, bytes.length);
     }
 
-    void copyBytes(Allocation allocation, byte[] target, int targetOffset) {
-        int offset = 0;
-        for (int page : allocation.pages()) {
-            System.arraycopy(
-                    getSlab(page),
-                    getSlabOffset(page),
-                    target,
-                    targetOffset + offset,
-                    Math.min(PAGE_BYTES, allocation.length() - offset));
+void appendBytes(Allocation allocation, FrameBuilder frame) { int offset = 0; for (int page : allocation.pages()) { frame.appendRaw(getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, allocation.length() - offset));
             offset += PAGE_BYTES;
         }
     }

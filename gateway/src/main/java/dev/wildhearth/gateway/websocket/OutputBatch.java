@@ -9,28 +9,29 @@ import java.util.List;
 
 /** The WebSocket messages that the event loop passes to one I/O thread in one step. */
 final class OutputBatch {
-    /** A batch is passed on once it has this many bytes. */
-    static final int TARGET_BYTES = 96 << 10;
+    /** A batch is larger only if it has a single message. */
+    static final int CAPACITY_BYTES = 128 << 10;
 
-    private static final int INITIAL_CAPACITY_BYTES = 128 << 10;
+    /** Encrypting and copying this much takes about as long as a small write. */
+    private static final int BYTES_PER_WRITE = 16 << 10;
+
     private static final int FINAL_BINARY_FRAME = 0x82;
     private static final int LENGTH_IN_16_BITS = 126;
-    private static final int LENGTH_IN_64_BITS = 127;
+    private static final int LENGTH_IN_64_BITS = 127; private static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
 
-    private final ByteBuf buffer = ByteBufAllocator.DEFAULT.directBuffer(INITIAL_CAPACITY_BYTES);
+    private final ByteBuf buffer;
 
     /** Each socket write has an element in {@code connections}, and its end in the buffer in {@code endOffsets}. */
     private final List<WebSocketConnection> connections = new ArrayList<>(64);
 
     private final IntArrayList endOffsets = new IntArrayList(64);
 
-    int getWriteCount() {
-        return connections.size();
-    }
+OutputBatch(int firstPayloadBytes) { buffer = ByteBufAllocator.DEFAULT.directBuffer(Math.max(CAPACITY_BYTES, MAX_HEADER_BYTES + firstPayloadBytes)); }
 
-    boolean isFull() {
-        return buffer.writerIndex() >= TARGET_BYTES;
-    }
+/** Returns the work of writing the batch, as a number of small writes. */
+int estimateCost() { return connections.size() + buffer.writerIndex() / BYTES_PER_WRITE; }
+
+boolean hasCapacity(int payloadBytes) { return buffer.isWritable(MAX_HEADER_BYTES + payloadBytes); }
 
     /**
      * Appends a binary message in the format of RFC 6455, section 5.2, and returns its size in bytes. Consecutive

@@ -13,16 +13,16 @@ import org.jspecify.annotations.Nullable;
 /** Passes input and output between one I/O thread and the gateway's event loop, in order and in batches. */
 final class ThreadBridge {
     /** This many socket writes take a few milliseconds, which a reply that follows them has to wait. */
-    private static final int SATURATION_WRITE_COUNT = 256;
+    private static final int SATURATION_COST = 256;
 
     private final io.netty.channel.EventLoop ioThread;
     private final EventLoop logicLoop;
 
-    /** The writes in the batches that the I/O thread has received and not finished. */
-    private final AtomicInteger queuedWriteCount = new AtomicInteger();
+    /** The cost of the batches that the I/O thread has received and not finished. */
+    private final AtomicInteger queuedCost = new AtomicInteger();
 
     /** Confined to the I/O thread, like {@code logicTasks}. */
-    private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(2 * OutputBatch.TARGET_BYTES);
+    private final ByteBuffer ciphertext = ByteBuffer.allocateDirect(2 * OutputBatch.CAPACITY_BYTES);
 
     private List<Runnable> logicTasks = new ArrayList<>();
 
@@ -51,16 +51,16 @@ final class ThreadBridge {
     }
 
     boolean isSaturated() {
-        return queuedWriteCount.get() >= SATURATION_WRITE_COUNT;
+        return queuedCost.get() >= SATURATION_COST;
     }
 
     /** Queues a binary message, and returns its encoded size in bytes. Called on the event loop. */
     int submitMessage(WebSocketConnection connection, byte[] payload, int length) {
-        if (openBatch != null && openBatch.isFull()) {
+        if (openBatch != null && !openBatch.hasCapacity(length)) {
             transferBatch();
         }
         if (openBatch == null) {
-            openBatch = new OutputBatch();
+            openBatch = new OutputBatch(length);
             logicLoop.execute(this::transferBatch);
         }
         return openBatch.appendMessage(connection, payload, length);
@@ -76,7 +76,7 @@ final class ThreadBridge {
         OutputBatch batch = openBatch;
         if (batch != null) {
             openBatch = null;
-            queuedWriteCount.addAndGet(batch.getWriteCount());
+            queuedCost.addAndGet(batch.estimateCost());
             executeOnIoThread(() -> writeBatch(batch));
         }
     }
@@ -84,9 +84,9 @@ final class ThreadBridge {
     private void writeBatch(OutputBatch batch) {
         // The input that this wake-up has read does not wait for the writes.
         transferLogicTasks();
-        int writeCount = batch.getWriteCount();
+        int cost = batch.estimateCost();
         batch.writeToSockets(ciphertext);
-        queuedWriteCount.addAndGet(-writeCount);
+        queuedCost.addAndGet(-cost);
     }
 
     private void transferLogicTasks() {
