@@ -1,12 +1,12 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.runtime.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.Role;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,7 +24,8 @@ final class ViewSender {
 
     private static final int MAX_MESSAGE_BYTES = 128 << 10;
 
-    private final EventLoop loop; private final PartitionTable partitions;
+    private final EventLoop loop;
+    private final PartitionTable partitions;
     private final Connection<ViewProtocol.Update> connection;
     private final Pacer sendPacer;
     private final List<ViewProtocol.Event> events = new ArrayList<>();
@@ -36,13 +37,15 @@ final class ViewSender {
     private final BitSet subscribedPartitions = new BitSet();
 
     private final long[] sentWatermarks;
-    private long lastSendNanos; private long unsentBytes;
+    private long lastSendNanos;
+    private long unsentBytes;
     private long lastDeltaPosition;
     private long unacknowledgedBytes;
 
     ViewSender(StoreContext context, Connection<ViewProtocol.Update> connection) {
         this.connection = connection;
-        loop = context.getLoop(); partitions = context.partitions();
+        loop = context.getLoop();
+        partitions = context.partitions();
         sentWatermarks = new long[context.world().partitionCount()];
         int storeCount = context.node().topology().getNodes(Role.CHUNKSTORE).size();
         long intervalNanos = Math.clamp(
@@ -107,12 +110,16 @@ final class ViewSender {
         if (!events.isEmpty() || watermarks.length > 0) {
             connection.send(new ViewProtocol.Update(List.copyOf(events), watermarks, partitions.computeMinPosition()));
             events.clear();
-            unsentBytes = 0; lastSendNanos = loop.getMonotonicNanos();
+            unsentBytes = 0;
+            lastSendNanos = loop.getMonotonicNanos();
         }
     }
 
     /** Sends nothing on a busy connection, whose updates carry the same information. */
-void sendHeartbeat() { if (loop.getMonotonicNanos() - lastSendNanos > ViewProtocol.HEARTBEAT_INTERVAL.toNanos() / 2) { connection.send(new ViewProtocol.Update(List.of(), new long[0], partitions.computeMinPosition())); }
+    void sendHeartbeat() {
+        if (loop.getMonotonicNanos() - lastSendNanos > ViewProtocol.HEARTBEAT_INTERVAL.toNanos() / 2) {
+            connection.send(new ViewProtocol.Update(List.of(), new long[0], partitions.computeMinPosition()));
+        }
     }
 
     private void finishDeltas() {

@@ -34,8 +34,8 @@ final class FlushScheduler {
 
     private boolean isTimerScheduled;
 
-/** The time of the input that the loop is processing, or 0 if it has not been read. */
-private long inputNanos;
+    /** The time of the input that the loop is processing, or 0 if it has not been read. */
+    private long inputNanos;
 
     FlushScheduler(EventLoop loop, Duration roundInterval, FlushDelay delay) {
         this.loop = loop;
@@ -63,15 +63,22 @@ private long inputNanos;
     }
 
     /** Reading the clock waits for all earlier memory accesses, so cache misses of many viewers could not overlap. */
-private long getInputNanos() { if (inputNanos == 0) { inputNanos = loop.getMonotonicNanos(); loop.execute(() -> inputNanos = 0); } return inputNanos; }
+    private long getInputNanos() {
+        if (inputNanos == 0) {
+            inputNanos = loop.getMonotonicNanos();
+            loop.execute(() -> inputNanos = 0);
+        }
+        return inputNanos;
+    }
 
-private void runRound() { long nowNanos = loop.getMonotonicNanos();
+    private void runRound() {
+        long nowNanos = loop.getMonotonicNanos();
         while (!immediateSenders.isEmpty()) {
             FrameSender sender = immediateSenders.removeFirst();
             sender.isImmediateFlushRequested = false;
             flushSender(sender, nowNanos);
         }
-        
+
         int remainingCount = MAX_DELAYED_FLUSHES_PER_ROUND;
         while (!delayedFlushes.isEmpty()) {
             DelayedFlush next = delayedFlushes.getFirst();

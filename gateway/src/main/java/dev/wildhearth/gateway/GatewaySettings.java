@@ -30,7 +30,8 @@ public record GatewaySettings(
         PresenceSettings presence) {
     public static final GatewaySettings DEFAULTS = new GatewaySettings(
             2,
-            Duration.ofMillis(2), RoutingMode.PLACEMENT,
+            Duration.ofMillis(2),
+            RoutingMode.PLACEMENT,
             20_000,
             Duration.ofMillis(4),
             Duration.ofSeconds(10),

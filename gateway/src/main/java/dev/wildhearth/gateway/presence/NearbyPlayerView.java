@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway.presence;
 
-import java.util.Arrays;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.protocol.NearbyPlayer;
 import dev.wildhearth.protocol.NearbyPlayers;
@@ -11,7 +10,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
+import java.util.Arrays;
 
 /**
  * The players that one client is shown. Selecting the nearest ones scans whole areas, so it runs only on every fourth
@@ -122,7 +121,8 @@ final class NearbyPlayerView {
 
     /** Each element of the result is a rank above a slot. */
     private LongArrayList selectPlayers(long viewerId, long viewerPosition) {
-        LongArrayList nearest = index.candidates; nearest.clear();
+        LongArrayList nearest = index.candidates;
+        nearest.clear();
         long squaredRange = (long) rangeBlocks * rangeBlocks;
         long rankLimit = Long.MAX_VALUE;
         for (int areaIndex = 0; areaIndex < areaCodes.size(); areaIndex++) {
@@ -134,11 +134,23 @@ final class NearbyPlayerView {
                 long rank = index.shownIndexes.getInt(slot) < 0 ? squaredDistance : squaredDistance / HYSTERESIS_FACTOR;
                 if (rank < rankLimit && squaredDistance <= squaredRange && index.getPlayerId(slot) != viewerId) {
                     nearest.add((rank << Integer.SIZE) | slot);
-if (nearest.size() == 2 * maxPlayerCount) { discardFarthest(nearest); rankLimit = nearest.topLong() >> Integer.SIZE; } } } }
-if (nearest.size() > maxPlayerCount) { discardFarthest(nearest); }
-return nearest; }
+                    if (nearest.size() == 2 * maxPlayerCount) {
+                        discardFarthest(nearest);
+                        rankLimit = nearest.topLong() >> Integer.SIZE;
+                    }
+                }
+            }
+        }
+        if (nearest.size() > maxPlayerCount) {
+            discardFarthest(nearest);
+        }
+        return nearest;
+    }
 
-private void discardFarthest(LongArrayList candidates) { Arrays.sort(candidates.elements(), 0, candidates.size()); candidates.size(maxPlayerCount); }
+    private void discardFarthest(LongArrayList candidates) {
+        Arrays.sort(candidates.elements(), 0, candidates.size());
+        candidates.size(maxPlayerCount);
+    }
 
     private static void writeMove(FrameBuilder frame, long playerId, long position) {
         int playerOffset = frame.startMessage(NearbyPlayers.MOVED_PLAYERS_FIELD_NUMBER);

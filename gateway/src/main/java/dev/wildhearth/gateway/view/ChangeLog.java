@@ -1,10 +1,9 @@
 package dev.wildhearth.gateway.view;
 
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
-import java.util.ArrayList;
+
 import java.util.Arrays;
-import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoded recent changes of one chunk, container or inventory. Each change is encoded once, and each reader copies
@@ -36,7 +35,8 @@ final class ChangeLog<T> {
      */
     private byte[] buffer = EMPTY;
 
-    private int size; private int trailerSize;
+    private int size;
+    private int trailerSize;
     private long startOffset;
     private long position;
 
@@ -61,11 +61,13 @@ final class ChangeLog<T> {
             size = RETAINED_BYTES;
         }
         int requiredBytes = size + changes.length + trailer.length;
-if (requiredBytes > buffer.length) { buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, requiredBytes));
+        if (requiredBytes > buffer.length) {
+            buffer = Arrays.copyOf(buffer, Math.max(2 * buffer.length, requiredBytes));
         }
         System.arraycopy(changes, 0, buffer, size, changes.length);
         size += changes.length;
-        System.arraycopy(trailer, 0, buffer, size, trailer.length); trailerSize = trailer.length;
+        System.arraycopy(trailer, 0, buffer, size, trailer.length);
+        trailerSize = trailer.length;
         position = logPosition;
     }
 
@@ -77,12 +79,20 @@ if (requiredBytes > buffer.length) { buffer = Arrays.copyOf(buffer, Math.max(2 *
     }
 
     void addReader(ChangeReader<T> reader) {
-        if (currentReaderCount == currentReaders.length) { currentReaders = Arrays.copyOf(currentReaders, 2 * currentReaderCount + 1); }
-currentReaders[currentReaderCount++] = reader;
+        if (currentReaderCount == currentReaders.length) {
+            currentReaders = Arrays.copyOf(currentReaders, 2 * currentReaderCount + 1);
+        }
+        currentReaders[currentReaderCount++] = reader;
     }
 
     void removeCurrentReader(ChangeReader<T> reader) {
-        for (int index = 0; index < currentReaderCount; index++) { if (reader.equals(currentReaders[index])) { currentReaders[index] = currentReaders[--currentReaderCount]; currentReaders[currentReaderCount] = null; return; } }
+        for (int index = 0; index < currentReaderCount; index++) {
+            if (reader.equals(currentReaders[index])) {
+                currentReaders[index] = currentReaders[--currentReaderCount];
+                currentReaders[currentReaderCount] = null;
+                return;
+            }
+        }
     }
 
     void removeLaggingReader() {
@@ -103,13 +113,17 @@ currentReaders[currentReaderCount++] = reader;
     }
 
     private void notifyReaders() {
-for (int index = 0; index < currentReaderCount; index++) { requireNonNull(currentReaders[index]).onFirstChange(this, startOffset + size); currentReaders[index] = null; }
-laggingReaderCount += currentReaderCount; currentReaderCount = 0; }
+        for (int index = 0; index < currentReaderCount; index++) {
+            requireNonNull(currentReaders[index]).onFirstChange(this, startOffset + size);
+            currentReaders[index] = null;
+        }
+        laggingReaderCount += currentReaderCount;
+        currentReaderCount = 0;
+    }
 
     private void discardChanges() {
         startOffset += size;
         size = 0;
         buffer = EMPTY;
-        
     }
 }

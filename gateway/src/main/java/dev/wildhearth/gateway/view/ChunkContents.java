@@ -5,7 +5,6 @@ import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceDelta;
-import java.util.Arrays;
 
 /** A cached copy of a chunk, and its encoded snapshot. The terrain bytes are those of the store, and are never decoded. */
 final class ChunkContents {
@@ -68,9 +67,9 @@ final class ChunkContents {
             snapshotPrefix = encodePrefix(terrain.length());
             prefixVersion = chunk.getBlockVersion();
         }
-frame.appendRaw(snapshotPrefix, 0, snapshotPrefix.length);
-pagePool.appendBytes(terrain, frame);
-return snapshotPrefix.length + terrain.length();
+        frame.appendRaw(snapshotPrefix, 0, snapshotPrefix.length);
+        pagePool.appendBytes(terrain, frame);
+        return snapshotPrefix.length + terrain.length();
     }
 
     /** Frees the terrain. The contents must not be used afterwards. */

@@ -34,7 +34,10 @@ final class PagePool {
         return new Allocation(pages, bytes.length);
     }
 
-void appendBytes(Allocation allocation, FrameBuilder frame) { int offset = 0; for (int page : allocation.pages()) { frame.appendRaw(getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, allocation.length() - offset));
+    void appendBytes(Allocation allocation, FrameBuilder frame) {
+        int offset = 0;
+        for (int page : allocation.pages()) {
+            frame.appendRaw(getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, allocation.length() - offset));
             offset += PAGE_BYTES;
         }
     }

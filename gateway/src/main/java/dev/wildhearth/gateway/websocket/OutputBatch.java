@@ -17,7 +17,8 @@ final class OutputBatch {
 
     private static final int FINAL_BINARY_FRAME = 0x82;
     private static final int LENGTH_IN_16_BITS = 126;
-    private static final int LENGTH_IN_64_BITS = 127; private static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
+    private static final int LENGTH_IN_64_BITS = 127;
+    private static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
 
     private final ByteBuf buffer;
 
@@ -26,12 +27,18 @@ final class OutputBatch {
 
     private final IntArrayList endOffsets = new IntArrayList(64);
 
-OutputBatch(int firstPayloadBytes) { buffer = ByteBufAllocator.DEFAULT.directBuffer(Math.max(CAPACITY_BYTES, MAX_HEADER_BYTES + firstPayloadBytes)); }
+    OutputBatch(int firstPayloadBytes) {
+        buffer = ByteBufAllocator.DEFAULT.directBuffer(Math.max(CAPACITY_BYTES, MAX_HEADER_BYTES + firstPayloadBytes));
+    }
 
-/** Returns the work of writing the batch, as a number of small writes. */
-int estimateCost() { return connections.size() + buffer.writerIndex() / BYTES_PER_WRITE; }
+    /** Returns the work of writing the batch, as a number of small writes. */
+    int estimateCost() {
+        return connections.size() + buffer.writerIndex() / BYTES_PER_WRITE;
+    }
 
-boolean hasCapacity(int payloadBytes) { return buffer.isWritable(MAX_HEADER_BYTES + payloadBytes); }
+    boolean hasCapacity(int payloadBytes) {
+        return buffer.isWritable(MAX_HEADER_BYTES + payloadBytes);
+    }
 
     /**
      * Appends a binary message in the format of RFC 6455, section 5.2, and returns its size in bytes. Consecutive

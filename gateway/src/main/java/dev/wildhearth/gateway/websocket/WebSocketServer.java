@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway.websocket;
 
-import java.time.Duration;
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
@@ -29,6 +28,7 @@ import io.netty.util.concurrent.Future;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
@@ -74,8 +74,8 @@ public final class WebSocketServer implements Closeable {
         this.sslContexts = sslContexts;
         this.acceptor = acceptor;
         // Output wakes a busy thread once per interval. Its own timer is later, so that it does not wake up twice.
-Duration maxPollInterval = settings.readInterval().multipliedBy(3).dividedBy(2);
-ioThreads = new MultiThreadIoEventLoopGroup(
+        Duration maxPollInterval = settings.readInterval().multipliedBy(3).dividedBy(2);
+        ioThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
                 (ThreadFactory) task ->
                         new AffinityGroup().createThreadFactory("player-io").newThread(task),
