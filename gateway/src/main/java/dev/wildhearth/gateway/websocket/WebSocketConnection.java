@@ -106,7 +106,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
                 writer.writePlaintext(plaintext, ciphertext);
             }
         } catch (IOException e) {
-            channel.pipeline().fireExceptionCaught(e);
+            guard.closeAfterFailure(e);
         }
         writtenBytes = totalBytes;
     }

@@ -82,9 +82,14 @@ final class WebSocketGuard extends ChannelDuplexHandler {
         } else if (cause instanceof CorruptedWebSocketFrameException) {
             refuseInput(Disconnect.Code.MALFORMED_REQUEST, "invalid WebSocket frame: " + cause.getMessage());
         } else {
-            LOG.debug("player connection failed: address={} cause={}", channel.remoteAddress(), cause.toString());
-            channel.close();
+            closeAfterFailure(cause);
         }
+    }
+
+    void closeAfterFailure(Throwable cause) {
+        LOG.debug("player connection failed: address={} cause={}", channel.remoteAddress(), cause.toString());
+        isClosing = true;
+        channel.close();
     }
 
     private boolean admitFrame(WebSocketFrame frame) {
