@@ -40,8 +40,8 @@ final class Leader {
     private static final long SLOW_DISK_PENDING_BYTES = 32 << 20;
     /** If callers ignore overload up to this backlog, stepping down is the only way to drop their commands. */
     private static final long MAX_BACKLOG_BYTES = 256 << 20;
-    /** Heartbeats are sent between slices of this size when a long log is applied after a restart. */
-    private static final long APPLY_SLICE_BYTES = 1 << 20;
+    /** A backlog is applied in slices of this size, between which the loop replicates and sends heartbeats. */
+    private static final long APPLY_SLICE_BYTES = 256 << 10;
     /** Under load, most commit indexes reach followers with the next entries instead of in their own message. */
     private static final Duration COMMIT_NOTICE_INTERVAL = Duration.ofMillis(3);
 
@@ -51,7 +51,7 @@ final class Leader {
     private final ProposalQueue proposals;
     private final Pacer appendPacer;
     private final Pacer heartbeatPacer;
-    private final Pacer applyPacer;
+
     private final Pacer commitNoticePacer;
     private final Map<NodeId, FollowerProgress> followers = new TreeMap<>();
     private final Map<NodeId, AppendedRejoin> appendedRejoins = new TreeMap<>();
@@ -61,6 +61,7 @@ final class Leader {
 
     private List<NodeId> voters = List.of();
     private long durableIndex;
+    private boolean isSliceScheduled;
     private long sentRound;
     private long confirmedRound;
     private int unconfirmedTickCount;
@@ -81,7 +82,7 @@ final class Leader {
         Duration batchInterval = raft.settings().batchInterval();
         appendPacer = createPacer(batchInterval, this::appendProposals);
         heartbeatPacer = createPacer(batchInterval, this::sendHeartbeats);
-        applyPacer = createPacer(Duration.ofMillis(1), this::advanceCommitIndex);
+
         commitNoticePacer = createPacer(COMMIT_NOTICE_INTERVAL, this::sendCommitNotices);
     }
 
@@ -213,7 +214,15 @@ final class Leader {
         }));
     }
 
+    private void applyNextSlice() {
+        isSliceScheduled = false;
+        advanceCommitIndex();
+    }
+
     private void advanceCommitIndex() {
+        if (isSliceScheduled) {
+            return;
+        }
         long quorumIndex = findQuorumPosition(durableIndex, FollowerProgress::getMatchIndex);
         long commitIndex = core.getCommitIndex();
         if (quorumIndex < firstIndex || quorumIndex <= commitIndex) {
@@ -226,8 +235,9 @@ final class Leader {
         proposals.recordCommit(commitIndex);
         core.commitEntries(commitIndex);
         commitNoticePacer.requestRun();
-        if (commitIndex < quorumIndex) {
-            applyPacer.requestRun();
+        if (sliceBytes >= APPLY_SLICE_BYTES) {
+            isSliceScheduled = true;
+            raft.node().loop().schedule(Duration.ZERO, guardAction(this::applyNextSlice));
         }
     }
 
