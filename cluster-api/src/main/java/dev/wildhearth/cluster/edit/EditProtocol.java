@@ -1,8 +1,10 @@
 package dev.wildhearth.cluster.edit;
 
+import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Gateways send players' requests to workers. A gateway sends one player's requests in order, and to one worker at a
@@ -10,7 +12,7 @@ import java.util.List;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL =
-            Protocol.of("edit", 1, Requests.class, Replies.class, Role.GATEWAY);
+            new Protocol<>("edit", 2, Set.of(Role.GATEWAY), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** Requests of many players. An empty list is a ping, which a worker that can commit answers with no replies. */
     public record Requests(List<PlayerRequest> requests) {}
