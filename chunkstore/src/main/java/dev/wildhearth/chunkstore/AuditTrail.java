@@ -81,6 +81,10 @@ final class AuditTrail {
         return byteCount;
     }
 
+    long getUnflushedBytes() {
+        return unflushedBytes;
+    }
+
     boolean hasUnflushedChanges() {
         return unflushedBytes > 0 || !unflushedChanges.isEmpty();
     }

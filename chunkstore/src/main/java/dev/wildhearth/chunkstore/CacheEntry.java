@@ -32,9 +32,11 @@ final class CacheEntry {
     /** The parts that changed since they were last encoded for a checkpoint. */
     int dirtyParts;
 
-    /** The checkpoint that needs the present contents, and must encode them before they change. */
-    @Nullable
-    Checkpoint pendingCheckpoint;
+    /**
+     * The checkpoint that must encode the present contents before they change, or 0. With a reference instead of a
+     * number, each young collection would scan every recently changed entry.
+     */
+    long pendingCheckpointNumber;
 
     /** Loads, queued deltas and unflushed changes each pin the entry, which prevents its eviction. */
     int pinCount;

@@ -23,6 +23,9 @@ final class Checkpoint {
             ? Long.compare(left.key(), right.key())
             : left.table().compareTo(right.table());
 
+    /** Positive, and unique in the process. */
+    final long number;
+
     final Partition partition;
     final long position;
 
@@ -42,9 +45,11 @@ final class Checkpoint {
 
     Checkpoint(
             StoreContext context,
+            long number,
             Partition partition,
             long heapBytes,
             @Nullable Consumer<RowStore.Snapshot> snapshotConsumer) {
+        this.number = number;
         this.partition = partition;
         this.heapBytes = heapBytes;
         this.snapshotConsumer = snapshotConsumer;
@@ -52,7 +57,7 @@ final class Checkpoint {
         partition.checkpointPosition = position;
         entries = List.copyOf(partition.dirtyEntries);
         partition.dirtyEntries.clear();
-        entries.forEach(entry -> entry.pendingCheckpoint = this);
+        entries.forEach(entry -> entry.pendingCheckpointNumber = number);
         AuditTrail.Summary audit = partition.auditTrail.drainChanges(
                 changes, context.settings(), context.getLoop().getWallClockMillis());
         changes.add(new PartitionHeader(position, audit).toChange(partition.index));
@@ -70,7 +75,7 @@ final class Checkpoint {
         }
         long startBytes = encodedBytes;
         CacheEntry entry = entries.get(nextEntryIndex++);
-        if (equals(entry.pendingCheckpoint)) {
+        if (entry.pendingCheckpointNumber == number) {
             encodeEntry(entry);
         }
         return encodedBytes - startBytes;
@@ -89,7 +94,7 @@ final class Checkpoint {
             addRow(Table.MACHINES, entry, PartitionMachines.encodeRow((Chunk) resource));
         }
         entry.dirtyParts = 0;
-        entry.pendingCheckpoint = null;
+        entry.pendingCheckpointNumber = 0;
     }
 
     /** Lists an encoded checkpoint's changes. The database inserts rows much faster when their keys ascend. */

@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -23,13 +24,22 @@ final class Checkpointer implements PartitionTable.Listener {
     private static final Duration SLICE_INTERVAL = Duration.ofMillis(2);
     private static final int SLICE_ENTRY_COUNT = 512;
     private static final int SLICE_BYTES = 512 << 10;
+    private static final Duration BUSY_CHECK_PERIOD = Duration.ofMillis(250);
+
+    // A partition is busy once its unflushed records exceed both of these sizes.
+    private static final long BUSY_RECORD_BYTES = 128 << 10;
+    private static final long BUSY_RECORD_BYTES_PER_ROW_BYTE = 2;
+
     private static final String PROBE_FILE = "write-probe";
 
     private final StoreContext context;
     private final ResourceCache cache;
     private final Pacer slicePacer;
     private final Metrics.Counter writtenBytes;
-    private final ArrayDeque<Checkpoint> encodingQueue = new ArrayDeque<>();
+
+    /** By number, in ascending order. */
+    private final Long2ObjectLinkedOpenHashMap<Checkpoint> encodingQueue = new Long2ObjectLinkedOpenHashMap<>();
+
     private final ArrayDeque<Checkpoint> writeQueue = new ArrayDeque<>();
 
     /** By partition: the memory pinned by changes that belong to no checkpoint yet. */
@@ -38,6 +48,7 @@ final class Checkpointer implements PartitionTable.Listener {
     private Consumer<Partition> flushListener = _ -> {};
     private long totalDirtyBytes;
     private long checkpointBytes;
+    private long checkpointCount;
     private int nextGroup;
     private boolean isWriting;
 
@@ -49,6 +60,7 @@ final class Checkpointer implements PartitionTable.Listener {
         writtenBytes = context.getMetrics().getCounter("store_written_bytes_total", "Bytes of flushed rows");
         Duration flushInterval = context.settings().flushInterval();
         context.getLoop().scheduleRepeating(flushInterval.dividedBy(GROUP_COUNT), this::flushNextGroup);
+        context.getLoop().scheduleRepeating(BUSY_CHECK_PERIOD, this::flushBusyPartitions);
         context.partitions().addListener(this);
     }
 
@@ -59,8 +71,8 @@ final class Checkpointer implements PartitionTable.Listener {
 
     /** Must precede every change to {@code entry}. The caller then adds any part besides the state to its dirty parts. */
     void prepareChange(CacheEntry entry) {
-        if (entry.pendingCheckpoint != null) {
-            entry.pendingCheckpoint.encodeEntry(entry);
+        if (entry.pendingCheckpointNumber != 0) {
+            encodingQueue.get(entry.pendingCheckpointNumber).encodeEntry(entry);
         }
         if (entry.dirtyParts == 0) {
             entry.dirtyParts = CacheEntry.STATE;
@@ -86,10 +98,11 @@ final class Checkpointer implements PartitionTable.Listener {
 
     /** Flushes {@code partition} at its present position. {@code snapshotConsumer} is not called after a reset. */
     void startCheckpoint(Partition partition, @Nullable Consumer<RowStore.Snapshot> snapshotConsumer) {
-        var checkpoint = new Checkpoint(context, partition, dirtyBytes[partition.index], snapshotConsumer);
+        var checkpoint =
+                new Checkpoint(context, ++checkpointCount, partition, dirtyBytes[partition.index], snapshotConsumer);
         checkpointBytes += checkpoint.heapBytes;
         clearDirtyBytes(partition);
-        encodingQueue.add(checkpoint);
+        encodingQueue.put(checkpoint.number, checkpoint);
         slicePacer.requestRun();
     }
 
@@ -128,16 +141,32 @@ final class Checkpointer implements PartitionTable.Listener {
         }
     }
 
+    /**
+     * A later flush would save few row writes in a partition whose records far outweigh its changed rows. Until the
+     * flush, this store and every log replica keep those records in memory, and the replicas write them to snapshots.
+     */
+    private void flushBusyPartitions() {
+        for (Partition partition : context.partitions().getAll()) {
+            long recordBytes = partition.auditTrail.getUnflushedBytes();
+            long rowBytes = dirtyBytes[partition.index] - RecordApplier.DIRTY_BYTES_PER_RECORD_BYTE * recordBytes;
+            if (partition.flushedPosition == partition.checkpointPosition
+                    && recordBytes > Math.max(BUSY_RECORD_BYTES, BUSY_RECORD_BYTES_PER_ROW_BYTE * rowBytes)) {
+                startCheckpoint(partition, null);
+            }
+        }
+    }
+
     private void encodeSlice() {
         if (needsEarlyFlush()) {
             flushNextGroup();
         }
         long byteCount = 0;
         for (int step = 0; step < SLICE_ENTRY_COUNT && byteCount < SLICE_BYTES && !encodingQueue.isEmpty(); step++) {
-            if (encodingQueue.element().isEncoded()) {
-                writeQueue.add(encodingQueue.remove());
+            Checkpoint oldest = encodingQueue.get(encodingQueue.firstLongKey());
+            if (oldest.isEncoded()) {
+                writeQueue.add(encodingQueue.removeFirst());
             } else {
-                byteCount += encodingQueue.element().encodeNextEntry(cache);
+                byteCount += oldest.encodeNextEntry(cache);
             }
         }
         if (!encodingQueue.isEmpty()) {

@@ -13,6 +13,9 @@ final class RecordApplier {
     /** A delta, its pinned cache entry, and the end of its encoding in the record. */
     record Step(ResourceDelta delta, CacheEntry entry, int endOffset) {}
 
+    /** A record's bytes count once in the audit trail, and once as possible growth of its resources. */
+    static final long DIRTY_BYTES_PER_RECORD_BYTE = 2;
+
     private final Checkpointer checkpointer;
     private final BlockCompactor compactor;
     private final ViewService views;
@@ -40,8 +43,8 @@ final class RecordApplier {
             offset = step.endOffset();
         }
         appliedDeltas.add(steps.size());
-        // The record's bytes count twice: once in the audit trail, and once as possible growth of its resources.
-        checkpointer.addDirtyBytes(partition, 2L * partition.auditTrail.appendRecord(record));
+
+        checkpointer.addDirtyBytes(partition, DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.appendRecord(record));
         advancePosition(partition, record.position());
     }
 

@@ -35,7 +35,7 @@ final class CommitPipeline {
     private final LeaseTable leases;
     private final Pacer closePacer;
     private final DeltaBuffer openDeltas;
-    private PendingBatch openBatch = new PendingBatch();
+    private PendingBatch openBatch = new PendingBatch(1);
     private long uncommittedBytes;
     private long confirmedProbeNumber;
 
@@ -122,8 +122,8 @@ final class CommitPipeline {
                 // The batch may have set blocks, which a later read of evicted terrain must include.
                 lease.minReadPosition = position;
             }
-            if (batch.equals(lease.uncommittedBatch)) {
-                lease.uncommittedBatch = null;
+            if (lease.uncommittedBatchNumber == batch.number) {
+                lease.uncommittedBatchNumber = 0;
                 leases.releaseIfDue(lease);
             }
         }
@@ -145,7 +145,7 @@ final class CommitPipeline {
         uncommittedBytes = 0;
         for (PendingBatch batch : batches) {
             for (Lease lease : batch.leases) {
-                lease.uncommittedBatch = null;
+                lease.uncommittedBatchNumber = 0;
                 leases.invalidateLease(lease);
             }
             batch.edits.forEach(PendingEdit::onAborted);
@@ -169,7 +169,7 @@ final class CommitPipeline {
     private PendingBatch takeOpenBatch() {
         PendingBatch batch = openBatch;
         batch.deltas = openDeltas.drainDeltas();
-        openBatch = new PendingBatch();
+        openBatch = new PendingBatch(batch.number + 1);
         return batch;
     }
 

@@ -29,11 +29,13 @@ final class Lease {
     boolean isSurrendered;
     /** The lease is released or its copy is invalid, so late answers for it are ignored. */
     boolean isAbandoned;
-    /** The newest batch that reads or writes the resource, until that batch is answered. */
-    @Nullable
-    PendingBatch uncommittedBatch;
+    /**
+     * The newest unanswered batch that reads or writes the resource, or 0. With a reference instead of a number, each
+     * young collection would scan every recently used lease.
+     */
+    long uncommittedBatchNumber;
 
-    /** The index of this lease's guard in {@link #uncommittedBatch}. */
+    /** The index of this lease's guard in that batch. */
     int guardIndex;
 
     /** A stored copy is current if it was read at this position or later; -1 until the fence is committed. */
@@ -82,6 +84,6 @@ final class Lease {
     }
 
     boolean isBusy() {
-        return pinCount > 0 || uncommittedBatch != null;
+        return pinCount > 0 || uncommittedBatchNumber != 0;
     }
 }

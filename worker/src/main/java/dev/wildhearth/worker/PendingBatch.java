@@ -15,6 +15,9 @@ final class PendingBatch {
     /** Upper bound on an encoded guard, and a stand-in for the memory of an edit that writes nothing. */
     private static final int OVERHEAD_BYTES = 40;
 
+    /** Positive, and unique in the session. */
+    final long number;
+
     final List<PendingEdit> edits = new ArrayList<>();
     final List<Lease> leases = new ArrayList<>();
 
@@ -33,6 +36,10 @@ final class PendingBatch {
 
     private long sizeBytes;
 
+    PendingBatch(long number) {
+        this.number = number;
+    }
+
     void addEdit(PendingEdit edit) {
         edits.add(edit);
         sizeBytes += OVERHEAD_BYTES;
@@ -40,8 +47,8 @@ final class PendingBatch {
 
     /** Makes the batch conditional on the lease's token, and on the version before this batch's first write. */
     void addGuard(Lease lease) {
-        if (!equals(lease.uncommittedBatch)) {
-            lease.uncommittedBatch = this;
+        if (lease.uncommittedBatchNumber != number) {
+            lease.uncommittedBatchNumber = number;
             lease.guardIndex = leases.size();
             leases.add(lease);
             resourceIds.add(lease.resourceId.value());
