@@ -85,7 +85,8 @@ final class PlacementService implements LockState.Observer {
     @Override
     public void onRevocationRequested(ResourceId resourceId) {
         if (resourceId.isChunk()) {
-            revocationRates.addCount(AreaId.ofChunk(resourceId), 1, 0, context.getMonotonicNanos());
+            planner.recordHandover();
+revocationRates.addCount(AreaId.ofChunk(resourceId), 1, 0, context.getMonotonicNanos());
         }
     }
 

@@ -26,7 +26,7 @@ class PlacementTest {
         assertThat(getTownOwners(cluster.placement)).hasSizeGreaterThan(1);
         var report = new LoadReport(
                 500,
-                200,
+                200, 0,
                 TOWN.stream().map(area -> new LoadReport.AreaLoad(area, 50)).toList(),
                 TOWN.stream()
                         .skip(1)
@@ -62,7 +62,7 @@ class PlacementTest {
         var subscriber = new PlacementClient(node.start());
         for (int step = 0; step < 200; step++) {
             var link = new LoadReport.AreaLink(new AreaId(step * 2L), new AreaId(step * 2L + 1), 5);
-            cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, List.of(), List.of(link)));
+            cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, 0, List.of(), List.of(link)));
             cluster.runMillis(500);
             if (step == 10) {
                 cluster.simulation.getNetwork().isolateNode(node.getId());

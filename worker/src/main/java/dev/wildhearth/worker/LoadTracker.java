@@ -33,6 +33,7 @@ final class LoadTracker {
     private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
     private final Object2IntOpenHashMap<AreaPair> editCountsByPair = new Object2IntOpenHashMap<>();
     private int editCount;
+private int distantAreaCount;
 
     /** Returns the cost of an edit, as a number of small edits. */
     static int computeCost(int mutationCount) {
@@ -51,8 +52,8 @@ final class LoadTracker {
             AreaId area = AreaId.ofChunk(resources.getResourceId(index));
             if (!area.equals(anchorArea) && !area.equals(previousArea)) {
                 recordLink(new AreaPair(anchorArea.mortonCode(), area.mortonCode()));
-            }
-            previousArea = area;
+distantAreaCount += area.isAdjacentTo(anchorArea) ? 0 : 1;}
+previousArea = area;
         }
     }
 
@@ -68,10 +69,11 @@ final class LoadTracker {
                 links.add(new LoadReport.AreaLink(new AreaId(pair.anchorArea()), new AreaId(pair.otherArea()), count));
             }
         });
-        var report = new LoadReport((int) period.toMillis(), editCount, areas, links);
+        var report = new LoadReport((int) period.toMillis(), editCount, distantAreaCount, areas, links);
         editCountsByArea.clear();
         editCountsByPair.clear();
         editCount = 0;
+distantAreaCount = 0;
         return report;
     }
 

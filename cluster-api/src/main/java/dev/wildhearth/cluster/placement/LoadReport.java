@@ -7,10 +7,11 @@ import java.util.List;
  * What one worker ran during the last {@code periodMillis}, counting player edits and machine steps.
  *
  * @param editCount all edits, where a large one counts as several
+ * @param distantAreaCount the areas that edits used and that are not adjacent to their anchor, summed over the edits
  * @param areas edits by the area of their anchor chunk; may omit nearly idle areas
  * @param links edits that used chunks of two areas, whether or not both are on this worker
  */
-public record LoadReport(int periodMillis, int editCount, List<AreaLoad> areas, List<AreaLink> links) {
+public record LoadReport(int periodMillis, int editCount, int distantAreaCount, List<AreaLoad> areas, List<AreaLink> links) {
     /** Edits anchored in one area. */
     public record AreaLoad(AreaId areaId, int editCount) {}
 

@@ -11,15 +11,6 @@ record AreaPair(AreaId first, AreaId second) {
                 : new AreaPair(otherArea, area);
     }
 
-    /** Returns whether the areas share an edge or a corner. */
-    boolean isAdjacent() {
-        int distanceX = Math.abs(
-                first.getFirstChunk().getChunkX() - second.getFirstChunk().getChunkX());
-        int distanceZ = Math.abs(
-                first.getFirstChunk().getChunkZ() - second.getFirstChunk().getChunkZ());
-        return Math.max(distanceX, distanceZ) <= AreaId.SIDE_CHUNKS;
-    }
-
     /** The default hash of adjacent Morton codes is nearly a multiple of 32. */
     @Override
     public int hashCode() {

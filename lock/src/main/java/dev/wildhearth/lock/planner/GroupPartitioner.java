@@ -93,7 +93,7 @@ final class GroupPartitioner {
      */
     private boolean isRecurring(AreaPair link, long nowNanos) {
         long editCount = statistics.linkRates().getTotalCount(link);
-        if (link.isAdjacent()) {
+        if (link.first().isAdjacentTo(link.second())) {
             return editCount > 1;
         }
         if (editCount < MIN_DISTANT_LINK_EDITS) {

@@ -14,11 +14,7 @@ record LoadStatistics(RateTable<NodeId> workerRates, RateTable<AreaId> areaRates
     }
 
     double sumAreaRates(Collection<AreaId> areas, long nowNanos) {
-        double sum = 0;
-        for (AreaId area : areas) {
-            sum += areaRates.getRate(area, nowNanos);
-        }
-        return sum;
+        return areaRates.sumRates(areas, nowNanos);
     }
 
     /** Returns {@code links} in descending order of rate. */

@@ -121,8 +121,6 @@ final class WorkerBalancer {
     }
 
     private double sumWorkerRates(SlotTable slots, long nowNanos) {
-        return slots.getLiveWorkers().stream()
-                .mapToDouble(worker -> getRate(worker, nowNanos))
-                .sum();
+        return statistics.workerRates().sumRates(slots.getLiveWorkers(), nowNanos);
     }
 }
