@@ -1,5 +1,6 @@
 package dev.wildhearth.codec;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
@@ -8,19 +9,21 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes an implementation of a sealed interface as its {@link Tag} and then its components. */
 final class UnionCodec implements Codec<Object> {
-    private record Variant(int tag, Codec<Object> codec) {}
+    private record Variant(Class<?> type, int tag, Codec<Object> codec) {}
 
     private final Class<?> type;
-    private final Map<Class<?>, Variant> variantsByClass = new HashMap<>();
+    
+/** Searched linearly, which for a few variants is faster than hashing. */
+private final Variant[] variants;
+
     private final @Nullable Variant[] variantsByTag;
 
     UnionCodec(Class<?> type) {
         this.type = type;
-        collectVariants(type);
-        int maxTag =
-                variantsByClass.values().stream().mapToInt(Variant::tag).max().orElseThrow();
+        variants = streamVariants(type).toArray(Variant[]::new);
+int maxTag = Stream.of(variants).mapToInt(Variant::tag).max().orElseThrow();
         variantsByTag = new Variant[maxTag + 1];
-        for (Variant variant : variantsByClass.values()) {
+        for (Variant variant : variants) {
             if (variantsByTag[variant.tag()] != null) {
                 throw new IllegalArgumentException("duplicate tag: type=%s tag=%d".formatted(type, variant.tag()));
             }
@@ -30,9 +33,10 @@ final class UnionCodec implements Codec<Object> {
 
     @Override
     public void write(ByteWriter writer, Object value) {
-        Variant variant = requireNonNull(variantsByClass.get(value.getClass()));
-        writer.writeInt(variant.tag());
-        variant.codec().write(writer, value);
+        int index = 0;
+while (variants[index].type() != value.getClass()) {index++;}
+writer.writeInt(variants[index].tag());
+variants[index].codec().write(writer, value);
     }
 
     @Override
@@ -45,14 +49,11 @@ final class UnionCodec implements Codec<Object> {
         return variant.codec().read(reader);
     }
 
-    private void collectVariants(Class<?> sealedType) {
-        for (Class<?> subtype : sealedType.getPermittedSubclasses()) {
-            if (subtype.isSealed()) {
-                collectVariants(subtype);
-            } else {
-                Tag tag = requireNonNull(subtype.getAnnotation(Tag.class), () -> "missing @Tag: type=" + subtype);
-                variantsByClass.put(subtype, new Variant(tag.value(), Codecs.deriveErased(subtype)));
-            }
+    private static Stream<Variant> streamVariants(Class<?> type) {
+        if (type.isSealed()) {
+            return Stream.of(type.getPermittedSubclasses()).flatMap(UnionCodec::streamVariants);
         }
+        Tag tag = requireNonNull(type.getAnnotation(Tag.class), () -> "missing @Tag: type=" + type);
+        return Stream.of(new Variant(type, tag.value(), Codecs.deriveErased(type)));
     }
 }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ActionTask extends PlayerTask {
     private static final Outcome EXPIRED = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
     private static final Outcome SHED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
+private static final int CACHE_LINE_BYTES = 64;
+private static final int MAX_PREFETCH_BYTES = 512;
 
     private final PlayerRequest.Edit request;
     private final long arrivalNanos;
@@ -42,26 +44,38 @@ final class ActionTask extends PlayerTask {
         isInHotArea = session.services.placement().isHot(AreaId.ofChunk(request.anchorChunk()));
     }
 
-    /** Sends the edit to the owner of a hot chunk that it declares, instead of taking that chunk from a crowd. */
-    boolean tryRedirect() {
-        if (request.isRedirected() || isInHotArea) {
-            return false;
+    @Override
+    @Nullable ResourceId findRemoteHotChunk() {
+        if (isInHotArea || request.isRedirected()) {
+            return null;
         }
         ResourceSet resources = getResources();
-        for (int index = 0;
-                index < resources.size() && resources.getResourceId(index).isChunk();
-                index++) {
-            ResourceId chunkId = resources.getResourceId(index);
-            if (session.services.placement().isHot(AreaId.ofChunk(chunkId)) && tryRedirectToOwnerOf(chunkId)) {
-                return true;
+        for (int index = 0; index < resources.size() && resources.getResourceId(index).isChunk(); index++) {
+            AreaId areaId = AreaId.ofChunk(resources.getResourceId(index));
+            if (session.services.placement().isHot(areaId) && isRemote(areaId)) {
+                return resources.getResourceId(index);
             }
         }
-        return false;
+        return null;
     }
 
     @Override
     boolean tryRedirectToOwner() {
-        return !request.isRedirected() && tryRedirectToOwnerOf(request.anchorChunk());
+        if (request.isRedirected() || !isRemote(AreaId.ofChunk(request.anchorChunk()))) {
+            return false;
+        }
+        sendRedirect(request.anchorChunk());
+        return true;
+    }
+
+    @Override
+    long prefetchRequest() {
+        byte[] payload = request.payload();
+        long sum = request.anchorChunk().value();
+        for (int offset = 0; offset < Math.min(payload.length, MAX_PREFETCH_BYTES); offset += CACHE_LINE_BYTES) {
+            sum += payload[offset];
+        }
+        return sum;
     }
 
     @Override
@@ -98,7 +112,8 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
-    void shedIfOverloaded() {
+    void onFirstTurn() {
+super.onFirstTurn();
         if (expiration == null
                 && !isDuplicate
                 && session.largeEdits.isOverloaded()
@@ -177,17 +192,9 @@ final class ActionTask extends PlayerTask {
         return session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
     }
 
-    private boolean tryRedirectToOwnerOf(ResourceId chunkId) {
+    private boolean isRemote(AreaId areaId) {
         Services services = session.services;
-        if (services.placement()
-                .findOwner(AreaId.ofChunk(chunkId))
-                .orElse(services.nodeId())
-                .equals(services.nodeId())) {
-            return false;
-        }
-        services.metrics().redirects.increment();
-        sendReply(new PlayerReply.Redirect(requestId, chunkId));
-        return true;
+        return !services.placement().findOwner(areaId).orElse(services.nodeId()).equals(services.nodeId());
     }
 
     private PreparedEdit getEdit() {

@@ -78,17 +78,17 @@ final class EditScheduler implements LeaseTable.Listener {
 
     @Override
     public void onLeaseGranted(Lease lease) {
-        lease.waiters.forEach(edit -> pinLease(edit, lease));
+        lease.getWaiters().forEach(edit -> pinLease(edit, lease));
         onLeaseChanged(lease);
     }
 
     @Override
     public void onLeaseChanged(Lease lease) {
-        for (PendingEdit edit : lease.waiters) {
+        for (PendingEdit edit : lease.getWaiters()) {
             edit.awaitedLease = null;
             runQueue.addEdit(edit, PendingEdit.Priority.RESUMED);
         }
-        lease.waiters.clear();
+        lease.clearWaiters();
     }
 
     @Override
@@ -98,7 +98,7 @@ final class EditScheduler implements LeaseTable.Listener {
 
     private void advanceEdit(PendingEdit edit) {
         if (edit.waitStartNanos == 0) {
-            edit.shedIfOverloaded();
+            edit.onFirstTurn();
         }
         while (areResourcesUsable(edit.getResources())) {
             if (usesBlockedPartition(edit.getResources())) {
@@ -115,7 +115,8 @@ final class EditScheduler implements LeaseTable.Listener {
             restartEdit(edit, 0);
             return;
         }
-        if (waitingEdits.add(edit)) {
+        boolean isFirstWait = waitingEdits.add(edit);
+if (isFirstWait) {
             edit.lastProgressNanos = services.loop().getMonotonicNanos();
             if (edit.waitStartNanos == 0) {
                 edit.waitStartNanos = edit.lastProgressNanos;
@@ -124,7 +125,8 @@ final class EditScheduler implements LeaseTable.Listener {
             }
         }
         edit.awaitedLease = pinResources(edit);
-        edit.awaitedLease.waiters.add(edit);
+        edit.awaitedLease.addWaiter(edit);
+if (isFirstWait) {edit.onWaitStarted();}
     }
 
     private boolean areResourcesUsable(ResourceSet resources) {
@@ -196,7 +198,7 @@ final class EditScheduler implements LeaseTable.Listener {
 
     private void unpinFrom(PendingEdit edit, int firstIndex) {
         if (edit.awaitedLease != null) {
-            edit.awaitedLease.waiters.remove(edit);
+            edit.awaitedLease.removeWaiter(edit);
             edit.awaitedLease = null;
         }
         while (edit.pins.size() > firstIndex) {

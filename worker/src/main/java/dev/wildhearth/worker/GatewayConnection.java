@@ -45,12 +45,22 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
         if (requests.isEmpty() && !session.pipeline.isStalled(nowNanos)) {
             connection.send(new EditProtocol.Replies(List.of()));
         }
-        for (int start = 0; start < requests.size(); start += REQUESTS_PER_PREFETCH) {
-            admitRequests(
-                    session,
-                    requests.subList(start, Math.min(requests.size(), start + REQUESTS_PER_PREFETCH)),
-                    nowNanos);
+        var tasks = new ArrayList<PlayerTask>();
+        var firstTasks = new ArrayList<PlayerTask>();
+        for (PlayerRequest request : requests) {
+            PlayerTask task = request instanceof PlayerRequest.Edit edit
+                    ? new ActionTask(session, edit, this, nowNanos)
+                    : new ConnectionTask(session, request, this);
+            // A crowd's edits stay undecoded until they are admitted, and a player's later edits until their turn.
+            if (!task.isInHotArea() && (tasks.isEmpty() || tasks.getLast().getPlayerId() != task.getPlayerId())) {
+                firstTasks.add(task);
+            }
+            tasks.add(task);
+            if (firstTasks.size() == REQUESTS_PER_PREFETCH) {
+                admitTasks(session, tasks, firstTasks);
+            }
         }
+        admitTasks(session, tasks, firstTasks);
     }
 
     @Override
@@ -67,20 +77,11 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
         replyPacer.requestRun();
     }
 
-    private void admitRequests(Session session, List<PlayerRequest> requests, long nowNanos) {
-        var tasks = new ArrayList<PlayerTask>(requests.size());
-        for (PlayerRequest request : requests) {
-            if (request instanceof PlayerRequest.Edit edit) {
-                var task = new ActionTask(session, edit, this, nowNanos);
-                if (!task.tryRedirect()) {
-                    tasks.add(task);
-                }
-            } else {
-                tasks.add(new ConnectionTask(session, request, this));
-            }
-        }
-        session.leases.prefetchLeases(tasks);
+    private static void admitTasks(Session session, List<PlayerTask> tasks, List<PlayerTask> firstTasks) {
+        session.leases.prefetchLeases(firstTasks);
         tasks.forEach(session.players::admitRequest);
+        firstTasks.clear();
+        tasks.clear();
     }
 
     private void flushReplies() {

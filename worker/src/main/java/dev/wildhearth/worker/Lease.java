@@ -12,8 +12,8 @@ import org.jspecify.annotations.Nullable;
 final class Lease {
     final ResourceId resourceId;
     final int partition;
-    /** Edits to resume when this lease is granted, loaded or released. */
-    final Set<PendingEdit> waiters = new LinkedHashSet<>(0);
+    /** Edits to resume when this lease is granted, loaded or released. Null for most leases, to save memory. */
+private @Nullable Set<PendingEdit> waiters;
 
     /** Null until granted. */
     @Nullable
@@ -58,7 +58,15 @@ final class Lease {
         this.partition = partition;
     }
 
-    boolean acceptsPins() {
+    Set<PendingEdit> getWaiters() {return waiters == null ? Set.of() : waiters;}
+
+void addWaiter(PendingEdit edit) {if (waiters == null) {waiters = new LinkedHashSet<>(2);} waiters.add(edit);}
+
+void removeWaiter(PendingEdit edit) {if (waiters != null) {waiters.remove(edit);}}
+
+void clearWaiters() {waiters = null;}
+
+boolean acceptsPins() {
         return token != null && !isSurrendered;
     }
 

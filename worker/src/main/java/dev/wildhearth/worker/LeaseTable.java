@@ -53,9 +53,10 @@ final class LeaseTable {
 
     /** Loads what {@code edits} use into the CPU cache. Each loop is short, so the misses of its iterations overlap. */
     void prefetchLeases(List<PlayerTask> edits) {
-        var resourceIds = new LongArrayList(4 * edits.size());
-        for (PlayerTask edit : edits) {
-            // A crowd's chunks are in the CPU cache already, and its edits stay undecoded until they are admitted.
+        for (PlayerTask edit : edits) {prefetchSum += edit.prefetchRequest();}
+var resourceIds = new LongArrayList(4 * edits.size());
+for (PlayerTask edit : edits) {
+// A crowd's chunks are in the CPU cache already.
             if (edit.isInHotArea()) {
                 continue;
             }

@@ -44,7 +44,10 @@ abstract class PendingEdit {
     abstract boolean tryExecute();
 
     /** The edit has its first turn. Under overload it may replace its work with a refusal. */
-    void shedIfOverloaded() {}
+    void onFirstTurn() {}
+
+/** The edit waits for a resource for the first time. */
+void onWaitStarted() {}
 
     /** The edit is about to wait. Returns true if it has found that it needs fewer resources. */
     boolean tryReduceResources() {

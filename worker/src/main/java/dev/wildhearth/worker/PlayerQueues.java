@@ -1,5 +1,7 @@
 package dev.wildhearth.worker;
 
+import java.util.ArrayList;
+import java.util.Iterator;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -7,11 +9,11 @@ import java.util.List;
 
 /**
  * Admits players' requests, and passes each player's to the scheduler one at a time. The others wait here without
- * pins, so a later edit never holds what an earlier one needs. Their leases are requested on arrival, so that their
- * handovers and reads overlap.
+ * pins, so a later edit never holds what an earlier one needs. While the first waits for a resource, their leases are
+ * requested too, so that the handovers and reads overlap.
  */
 final class PlayerQueues {
-    private static final int BACKLOG_PREFETCH_COUNT = 16;
+    private static final int BACKLOG_PREFETCH_COUNT = 32;
 
     /** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
     private final Long2ObjectMap<ArrayDeque<PlayerTask>> queuesByPlayer = new Long2ObjectOpenHashMap<>();
@@ -28,7 +30,7 @@ final class PlayerQueues {
 
     void admitRequest(PlayerTask task) {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(task.getPlayerId());
-        if (queue != null && tryMergeResend(queue, task)) {
+        if (queue == null ? task.tryRedirectToCrowd() : tryMergeResend(queue, task)) {
             return;
         }
         int limit = services.settings().maxQueuedRequests();
@@ -44,10 +46,7 @@ final class PlayerQueues {
         }
         queue.add(task);
         if (queue.size() > 1) {
-            // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
-            if (!task.isInHotArea()) {
-                scheduler.requestResources(task.getResources());
-            }
+            if (queue.getFirst().waitStartNanos != 0) {requestResources(task);}
             return;
         }
         deferredRequests.add(task);
@@ -75,7 +74,7 @@ final class PlayerQueues {
             queue.removeFirst();
             queuedCount--;
         }
-        if (!queue.isEmpty() && queue.getFirst().tryRedirectToOwner()) {
+        if (!queue.isEmpty() && (queue.getFirst().tryRedirectToOwner() || queue.getFirst().tryRedirectToCrowd())) {
             queue.stream().skip(1).forEach(PlayerTask::onAborted);
             queuedCount -= queue.size();
             queue.clear();
@@ -83,10 +82,30 @@ final class PlayerQueues {
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
         } else {
-            prefetchBacklog(queue);
+            
             queue.getFirst().onDequeued(predecessor);
             scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
         }
+    }
+
+    /** Loads the player's next requests and their resources into the CPU cache, which they left while queued. */
+    void prefetchBacklog(long playerId) {
+        ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
+        if (queue.size() == 1) {
+            return;
+        }
+        var tasks = new ArrayList<PlayerTask>(BACKLOG_PREFETCH_COUNT);
+        for (Iterator<PlayerTask> iterator = queue.iterator(); iterator.hasNext() && tasks.size() < BACKLOG_PREFETCH_COUNT; ) {
+            PlayerTask task = iterator.next();
+            task.isPrefetchedInBacklog = true;
+            tasks.add(task);
+        }
+        scheduler.getLeases().prefetchLeases(tasks);
+    }
+
+    /** Is called when the player's first request begins to wait for a resource. */
+    void requestBacklogResources(long playerId) {
+        queuesByPlayer.get(playerId).stream().skip(1).forEach(this::requestResources);
     }
 
     boolean isEmpty() {
@@ -112,13 +131,11 @@ final class PlayerQueues {
         return false;
     }
 
-    /** What was prefetched on arrival has left the CPU cache while the backlog waited. */
-    private void prefetchBacklog(ArrayDeque<PlayerTask> queue) {
-        if (queue.size() > 1 && !queue.getFirst().isPrefetchedInBacklog) {
-            List<PlayerTask> tasks =
-                    queue.stream().limit(BACKLOG_PREFETCH_COUNT).toList();
-            tasks.forEach(task -> task.isPrefetchedInBacklog = true);
-            scheduler.getLeases().prefetchLeases(tasks);
+    private void requestResources(PlayerTask task) {
+        // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
+        if (!task.hasRequestedResources && !task.isInHotArea() && task.findRemoteHotChunk() == null) {
+            scheduler.requestResources(task.getResources());
         }
+        task.hasRequestedResources = true;
     }
 }

@@ -23,6 +23,7 @@ abstract class PlayerTask extends PendingEdit {
     private GatewayConnection gateway;
     private @Nullable LongFunction<PlayerReply> replyFactory;
     boolean isPrefetchedInBacklog;
+boolean hasRequestedResources;
 
     PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
         this.session = session;
@@ -71,6 +72,42 @@ abstract class PlayerTask extends PendingEdit {
     /** Returns the request to the gateway if another worker owns its area, and reports whether it did. */
     boolean tryRedirectToOwner() {
         return false;
+    }
+
+    /** Returns a declared chunk of a crowd on another worker, to which this request should go. */
+    @Nullable ResourceId findRemoteHotChunk() {
+        return null;
+    }
+
+    /** Sends the request to the owner of a hot chunk, instead of taking that chunk from a crowd. */
+    boolean tryRedirectToCrowd() {
+        ResourceId chunkId = findRemoteHotChunk();
+        if (chunkId != null) {
+            sendRedirect(chunkId);
+        }
+        return chunkId != null;
+    }
+
+    void sendRedirect(ResourceId chunkId) {
+        session.services.metrics().redirects.increment();
+        sendReply(new PlayerReply.Redirect(requestId, chunkId));
+    }
+
+    /** Starts loading the request into the CPU cache. The caller must store the result, which has no meaning. */
+    long prefetchRequest() {
+        return 0;
+    }
+
+    @Override
+    void onFirstTurn() {
+        if (!isPrefetchedInBacklog) {
+            session.players.prefetchBacklog(playerId);
+        }
+    }
+
+    @Override
+    void onWaitStarted() {
+        session.players.requestBacklogResources(playerId);
     }
 
     @Override
