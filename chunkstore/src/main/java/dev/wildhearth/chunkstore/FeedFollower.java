@@ -85,7 +85,10 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     private final LongArrayList arrivedResourceIds = new LongArrayList();
     private final Pacer admissionPacer;
 
-    private long queuedBytes;
+    /** Of all partitions. While it is 0, a watermark need not load its partition's queue. */
+private int queuedEventCount;
+
+private long queuedBytes;
     private boolean isPaused;
 
     FeedFollower(
@@ -166,7 +169,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     public void onWatermark(int partition, long position) {
         admitArrivals();
         Cursor cursor = getCursor(partition);
-        if (cursor.events.isEmpty()) {
+        if (queuedEventCount == 0 || cursor.events.isEmpty()) {
             applier.advancePosition(cursor.partition, position);
             checkCatchUp(cursor);
         } else {
@@ -218,7 +221,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
 
     private void enqueueEvent(Cursor cursor, Event event) {
         cursor.events.add(event);
-        queuedBytes += event.estimateHeapBytes();
+        queuedEventCount++;queuedBytes += event.estimateHeapBytes();
         processEvents(cursor);
     }
 
@@ -245,7 +248,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         for (RecordApplier.Step step : event.steps) {
             cache.unpinEntry(step.entry());
         }
-        queuedBytes -= event.estimateHeapBytes();
+        queuedEventCount--;queuedBytes -= event.estimateHeapBytes();
     }
 
     private void checkCatchUp(Cursor cursor) {

@@ -43,7 +43,10 @@ final class Partition {
     /** The cache and the database together reflect exactly the log up to this position. */
     private long position;
 
-    private long waiterCount;
+    /** No waiter has a lower position. It spares each watermark two misses of the CPU cache. */
+private long minAwaitedPosition = Long.MAX_VALUE;
+
+private long waiterCount;
     private boolean isClosed;
 
     Partition(int index, PartitionHeader header, GenerationState generation) {
@@ -91,7 +94,7 @@ final class Partition {
 
     void advancePosition(long newPosition) {
         position = Math.max(position, newPosition);
-        runWaiters(position);
+        if (position >= minAwaitedPosition) {runWaiters(position);}
     }
 
     /** Runs {@code task}, possibly at once, when {@code minPosition} is applied or the copy is no longer served. */
@@ -100,7 +103,7 @@ final class Partition {
         if (minPosition <= position) {
             task.run();
         } else {
-            waiters.add(waiter);
+            waiters.add(waiter);minAwaitedPosition = Math.min(minAwaitedPosition, minPosition);
         }
         return waiter;
     }
@@ -112,7 +115,8 @@ final class Partition {
     void runWaiters(long maxPosition) {
         while (!waiters.isEmpty() && waiters.first().position() <= maxPosition) {
             waiters.removeFirst().task().run();
-        }
+}
+minAwaitedPosition = waiters.isEmpty() ? Long.MAX_VALUE : waiters.first().position();
     }
 
     void close() {

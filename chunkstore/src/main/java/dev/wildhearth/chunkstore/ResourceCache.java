@@ -47,9 +47,11 @@ final class ResourceCache {
     }
 
     void prefetchEntries(List<CacheEntry> cachedEntries) {
-        for (CacheEntry entry : cachedEntries) {
-            prefetchSum += entry.resource == null ? 0 : entry.resource.prefetchContents();
-        }
+        var resources = new ArrayList<Resource>(cachedEntries.size());
+for (CacheEntry entry : cachedEntries) {
+if (entry.resource != null) {resources.add(entry.resource);}
+}
+prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.SequencedMap;
 
 /** One store's feed connection: its cursors and its flow-control credit. */
@@ -20,7 +22,7 @@ final class FeedSubscriber {
     private final PartitionTable partitions;
 
     /** In the order in which the next message serves them. */
-    private final SequencedMap<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Int2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
 
     private long followCount;
 
@@ -67,7 +69,11 @@ final class FeedSubscriber {
     private void sendMessage() {
         List<Integer> truncatedPartitions = new ArrayList<>();
         Deque<Subscription> lagging = new ArrayDeque<>();
-        for (Subscription subscription : subscriptions.values()) {
+        boolean wasCaughtUp = !isLagging && sentFollowCount == followCount;
+for (IntIterator iterator = subscriptions.keySet().iterator(); iterator.hasNext(); ) {
+int partition = iterator.nextInt();
+if (wasCaughtUp && !partitions.mayHaveRecordsAfter(partition, sentPosition)) {continue;}
+Subscription subscription = subscriptions.get(partition);
             RecordPages records = getRecords(subscription);
             if (records.isTruncatedAfter(subscription.cursor())) {
                 truncatedPartitions.add(subscription.partition());
@@ -75,9 +81,9 @@ final class FeedSubscriber {
                 lagging.add(subscription);
             }
         }
-        truncatedPartitions.forEach(subscriptions::remove);
+        truncatedPartitions.forEach(partition -> subscriptions.remove((int) partition));
         List<FeedMessage.Slice> slices = readSlices(lagging);
-        lagging.reversed().forEach(subscription -> subscriptions.putFirst(subscription.partition(), subscription));
+        lagging.reversed().forEach(subscription -> subscriptions.putAndMoveToFirst(subscription.partition(), subscription));
         List<Integer> laggingPartitions =
                 lagging.stream().map(Subscription::partition).toList();
         sentPosition = partitions.getPosition();

@@ -33,7 +33,11 @@ final class PartitionTable {
     record Snapshot(long position, long budgetBytes, List<Partition.Snapshot> partitions) {}
 
     private final Partition[] partitions;
-    private final ByteWriter recordHeader = new ByteWriter();
+    
+/** Not replicated: an upper bound on each partition's last record, which the feed scans faster than the pages. */
+private final long[] maxRecordPositions;
+
+private final ByteWriter recordHeader = new ByteWriter();
     private long position;
     private long budgetBytes;
 
@@ -44,6 +48,7 @@ final class PartitionTable {
         position = world.getInitialCounter();
         var emptyPartition = new Partition.Snapshot(PartitionMap.Assignment.EMPTY, List.of(), position);
         partitions = new Partition[world.partitionCount()];
+maxRecordPositions = new long[partitions.length];
         Arrays.setAll(partitions, _ -> new Partition(emptyPartition));
     }
 
@@ -55,7 +60,9 @@ final class PartitionTable {
         return partitions[index];
     }
 
-    Stream<Partition> streamPartitions() {
+    boolean mayHaveRecordsAfter(int index, long afterPosition) {return maxRecordPositions[index] > afterPosition;}
+
+Stream<Partition> streamPartitions() {
         return Arrays.stream(partitions);
     }
 
@@ -91,7 +98,7 @@ final class PartitionTable {
         for (Submission.DeltaRange range : batch.partitions()) {
             recordHeader.clear();
             RecordCursor.writeBatchHeader(recordHeader, position, batch.wallClockMillis(), range.length());
-            appendRecord(partitions[range.partition()], encodedBatch, range.offset(), range.length());
+            appendRecord(range.partition(), encodedBatch, range.offset(), range.length());
         }
     }
 
@@ -99,8 +106,8 @@ final class PartitionTable {
         position++;
         recordHeader.clear();
         RecordCursor.writeMarker(recordHeader, position);
-        for (Partition partition : partitions) {
-            appendRecord(partition, NO_DELTAS, 0, 0);
+        for (int index = 0; index < partitions.length; index++) {
+appendRecord(index, NO_DELTAS, 0, 0);
         }
     }
 
@@ -179,6 +186,7 @@ final class PartitionTable {
 
     void restoreSnapshot(Snapshot snapshot, List<byte[]> recordParts) {
         position = snapshot.position();
+Arrays.fill(maxRecordPositions, position);
         budgetBytes = snapshot.budgetBytes();
         Arrays.setAll(partitions, index -> new Partition(snapshot.partitions().get(index)));
         for (byte[] part : recordParts) {
@@ -206,8 +214,9 @@ final class PartitionTable {
         return writer.toByteArray();
     }
 
-    private void appendRecord(Partition partition, byte[] source, int offset, int length) {
-        partition.getRecords().appendRecord(position, recordHeader, source, offset, length);
+    private void appendRecord(int index, byte[] source, int offset, int length) {
+maxRecordPositions[index] = position;
+partitions[index].getRecords().appendRecord(position, recordHeader, source, offset, length);
         retainedBytes += recordHeader.size() + (long) length;
     }
 

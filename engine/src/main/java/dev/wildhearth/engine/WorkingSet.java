@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import org.jspecify.annotations.Nullable;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation.Reversible;
@@ -32,7 +33,12 @@ final class WorkingSet {
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
     private final List<UndoEntry> undoLog = new ArrayList<>(4);
-    private long deltaBytes;
+    
+// The previous result of getResource, and whether its blocks were requested. Rules often repeat a lookup.
+private @Nullable Resource lastResource;
+private boolean hasLastBlocks;
+
+private long deltaBytes;
     private int accessCount;
     private boolean isIncomplete;
     private boolean isClosed;
@@ -45,12 +51,14 @@ final class WorkingSet {
 
     Resource getResource(ResourceId resourceId, boolean withBlocks) {
         countAccess();
-        resources.addResource(resourceId, withBlocks);
+        if (lastResource != null && lastResource.getId().equals(resourceId) && (hasLastBlocks || !withBlocks)) {return lastResource;}
+resources.addResource(resourceId, withBlocks);
         Resource resource = environment.findResource(resourceId);
         if (resource == null || (withBlocks && !((Chunk) resource).hasTerrain())) {
             isIncomplete = true;
             throw new RejectionException("a resource is not loaded; the rule will be restarted");
-        }
+}
+lastResource = resource; hasLastBlocks = withBlocks;
         return resource;
     }
 

@@ -1,5 +1,7 @@
 package dev.wildhearth.worker;
 
+import java.util.ArrayList;
+import dev.wildhearth.world.Resource;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.ResourceSet;
@@ -69,12 +71,11 @@ for (PlayerTask edit : edits) {
         for (int index = 0; index < foundLeases.length; index++) {
             foundLeases[index] = leases.get(resourceIds.getLong(index));
         }
-        for (Lease lease : foundLeases) {
-            prefetchSum += lease == null ? 0 : lease.prefetchFields();
-        }
-        for (Lease lease : foundLeases) {
-            prefetchSum += lease == null || lease.resource == null ? 0 : lease.resource.prefetchContents();
-        }
+        var resources = new ArrayList<Resource>(foundLeases.length);
+for (Lease lease : foundLeases) {
+if (lease != null && lease.resource != null) {prefetchSum += lease.prefetchFields(); resources.add(lease.resource);}
+}
+prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */

@@ -86,12 +86,28 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     }
 
     /**
-     * Starts loading this resource's first objects into the CPU cache. In a tight loop over many resources, the misses
-     * overlap. The result has no meaning, but the caller must store it, or the compiler removes the loads.
+     * Loads the first objects of {@code resources} into the CPU cache. Each loop follows one more reference, so its
+     * misses overlap. The result has no meaning, but the caller must store it, or the compiler removes the loads.
      */
-    public int prefetchContents() {
-        Container container = containers.getFirstValue();
-        return (int) id.value() + customData.prefetchFirstEntry() + (container == null ? 0 : container.prefetchSlots());
+    public static int prefetchContents(List<Resource> resources) {
+        int sum = 0;
+        for (Resource resource : resources) {
+            sum += (int) resource.version;
+        }
+        for (Resource resource : resources) {
+            sum += (int) resource.id.value() + resource.containers.size() + resource.customData.size();
+        }
+        for (Resource resource : resources) {
+            sum += resource.containers.prefetchArrays() + resource.customData.prefetchArray();
+        }
+        for (Resource resource : resources) {
+            sum += resource.customData.prefetchFirstEntry();
+        }
+        for (Resource resource : resources) {
+            Container container = resource.containers.getFirstValue();
+            sum += container == null ? 0 : container.prefetchSlots();
+        }
+        return sum;
     }
 
     /** Applies the next committed change. */

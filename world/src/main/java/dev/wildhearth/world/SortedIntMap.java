@@ -19,8 +19,12 @@ final class SortedIntMap<V> {
         return getValueAt(Arrays.binarySearch(keys, 0, size, key));
     }
 
-    @Nullable
-    V getFirstValue() {
+    int size() {return size;}
+
+int prefetchArrays() {return keys.length + values.length;}
+
+@Nullable
+V getFirstValue() {
         return size == 0 ? null : getValueAt(0);
     }
 

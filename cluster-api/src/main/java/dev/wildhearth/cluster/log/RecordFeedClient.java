@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.log;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.EventLoop;
@@ -8,6 +9,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import java.time.Duration;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -58,7 +60,7 @@ public final class RecordFeedClient implements RecordFeed {
     private final ProgressReporter reporter;
     private final FailoverConnection<FeedRequest, FeedMessage> feed;
     private final EventLoop.Timer checkTimer;
-    private final Map<Integer, Subscription> subscriptions = new LinkedHashMap<>();
+    private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
     /** The followers that this store has left since it last had a current replica. */
     private final Set<NodeId> laggingFollowers = new HashSet<>();
 
