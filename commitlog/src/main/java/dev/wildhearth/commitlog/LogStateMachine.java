@@ -84,8 +84,10 @@ final class LogStateMachine implements StateMachine {
         return partitions;
     }
 
-    @Override
-    public void apply(byte[] command) {
+    @Override public boolean isServedByFollowers() {return true;}
+
+@Override
+public void apply(byte[] command) {
         if (new ByteReader(command).readInt() == Submission.FORMAT_TAG) {
             applySubmission(command);
             return;

@@ -47,7 +47,7 @@ final class Leader {
 
     private final RaftContext raft;
     private final RaftCore core;
-    private final Consumer<String> stepDown;
+    private final boolean sendsCommitNotices;private final Consumer<String> stepDown;
     private final ProposalQueue proposals;
     private final Pacer appendPacer;
     private final Pacer heartbeatPacer;
@@ -73,10 +73,10 @@ final class Leader {
     private boolean isClosed;
 
     /** {@code stepDown} receives a reason, and must {@link #close} this leader. */
-    Leader(RaftContext raft, Consumer<String> stepDown) {
+    Leader(RaftContext raft, boolean sendsCommitNotices, Consumer<String> stepDown) {
         this.raft = raft;
         this.core = raft.core();
-        this.stepDown = stepDown;
+        this.sendsCommitNotices = sendsCommitNotices;this.stepDown = stepDown;
         proposals = new ProposalQueue(raft.node());
         firstIndex = core.getLastIndex() + 1;
         Duration batchInterval = raft.settings().batchInterval();
@@ -173,7 +173,7 @@ final class Leader {
             ack.rejoin().ifPresent(rejoin -> appendRejoin(peer, rejoin, ack.commitIndex()));
             advanceConfirmedRound();
         } else {
-            commitNoticePacer.requestRun();
+            requestCommitNotices();
         }
         chooseSuccessor();
     }
@@ -234,7 +234,7 @@ final class Leader {
         }
         proposals.recordCommit(commitIndex);
         core.commitEntries(commitIndex);
-        commitNoticePacer.requestRun();
+        requestCommitNotices();
         if (sliceBytes >= APPLY_SLICE_BYTES) {
             isSliceScheduled = true;
             raft.node().loop().schedule(Duration.ZERO, guardAction(this::applyNextSlice));
@@ -242,11 +242,11 @@ final class Leader {
     }
 
     /** Waiting commands are appended within one batch interval, and that request carries the commit index. */
-    private void sendCommitNotices() {
-        if (!proposals.hasWaitingCommands() || !canAppend()) {
-            followers.values().forEach(FollowerProgress::sendCommitIndex);
-        }
-    }
+    private boolean needsCommitNotices() {return sendsCommitNotices && !(proposals.hasWaitingCommands() && canAppend());}
+
+private void requestCommitNotices() {if (needsCommitNotices()) {commitNoticePacer.requestRun();}}
+
+private void sendCommitNotices() {if (needsCommitNotices()) {followers.values().forEach(FollowerProgress::sendCommitIndex);}}
 
     private void sendHeartbeats() {
         sentRound++;

@@ -181,7 +181,7 @@ public final class RaftReplica implements Replica {
 
     private void startLeading() {
         LOGGER.info("Elected leader: node={} term={}", context.nodeId(), core.getTerm());
-        leader = new Leader(raft, reason -> becomeFollower(core.getTerm(), reason));
+        leader = new Leader(raft, stateMachine.isServedByFollowers(), reason -> becomeFollower(core.getTerm(), reason));
         leader.start();
     }
 
