@@ -75,13 +75,7 @@ final class FenceTable {
 
     /** Returns each guard's row or {@link LongTable#NO_ROW}. Rows are valid until an entry is added or evicted. */
     long[] findRows(Submission.Guards guards) {
-        long[] keys = guards.resourceIds();
-        entries.prefetchRows(keys);
-        long[] rows = new long[keys.length];
-        for (int index = 0; index < keys.length; index++) {
-            rows[index] = entries.findRow(keys[index]);
-        }
-        return rows;
+        return entries.findRows(guards.resourceIds());
     }
 
     GuardPolicy.Verdict checkGuard(long row, Submission.Guards guards, int index) {
