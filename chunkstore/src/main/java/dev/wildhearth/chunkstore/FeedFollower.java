@@ -86,9 +86,9 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     private final Pacer admissionPacer;
 
     /** Of all partitions. While it is 0, a watermark need not load its partition's queue. */
-private int queuedEventCount;
+    private int queuedEventCount;
 
-private long queuedBytes;
+    private long queuedBytes;
     private boolean isPaused;
 
     FeedFollower(
@@ -221,7 +221,8 @@ private long queuedBytes;
 
     private void enqueueEvent(Cursor cursor, Event event) {
         cursor.events.add(event);
-        queuedEventCount++;queuedBytes += event.estimateHeapBytes();
+        queuedEventCount++;
+        queuedBytes += event.estimateHeapBytes();
         processEvents(cursor);
     }
 
@@ -248,7 +249,8 @@ private long queuedBytes;
         for (RecordApplier.Step step : event.steps) {
             cache.unpinEntry(step.entry());
         }
-        queuedEventCount--;queuedBytes -= event.estimateHeapBytes();
+        queuedEventCount--;
+        queuedBytes -= event.estimateHeapBytes();
     }
 
     private void checkCatchUp(Cursor cursor) {

@@ -44,9 +44,9 @@ final class Partition {
     private long position;
 
     /** No waiter has a lower position. It spares each watermark two misses of the CPU cache. */
-private long minAwaitedPosition = Long.MAX_VALUE;
+    private long minAwaitedPosition = Long.MAX_VALUE;
 
-private long waiterCount;
+    private long waiterCount;
     private boolean isClosed;
 
     Partition(int index, PartitionHeader header, GenerationState generation) {
@@ -94,7 +94,9 @@ private long waiterCount;
 
     void advancePosition(long newPosition) {
         position = Math.max(position, newPosition);
-        if (position >= minAwaitedPosition) {runWaiters(position);}
+        if (position >= minAwaitedPosition) {
+            runWaiters(position);
+        }
     }
 
     /** Runs {@code task}, possibly at once, when {@code minPosition} is applied or the copy is no longer served. */
@@ -103,7 +105,8 @@ private long waiterCount;
         if (minPosition <= position) {
             task.run();
         } else {
-            waiters.add(waiter);minAwaitedPosition = Math.min(minAwaitedPosition, minPosition);
+            waiters.add(waiter);
+            minAwaitedPosition = Math.min(minAwaitedPosition, minPosition);
         }
         return waiter;
     }
@@ -115,8 +118,9 @@ private long waiterCount;
     void runWaiters(long maxPosition) {
         while (!waiters.isEmpty() && waiters.first().position() <= maxPosition) {
             waiters.removeFirst().task().run();
-}
-minAwaitedPosition = waiters.isEmpty() ? Long.MAX_VALUE : waiters.first().position();
+        }
+        minAwaitedPosition =
+                waiters.isEmpty() ? Long.MAX_VALUE : waiters.first().position();
     }
 
     void close() {

@@ -48,10 +48,12 @@ final class ResourceCache {
 
     void prefetchEntries(List<CacheEntry> cachedEntries) {
         var resources = new ArrayList<Resource>(cachedEntries.size());
-for (CacheEntry entry : cachedEntries) {
-if (entry.resource != null) {resources.add(entry.resource);}
-}
-prefetchSum += Resource.prefetchContents(resources);
+        for (CacheEntry entry : cachedEntries) {
+            if (entry.resource != null) {
+                resources.add(entry.resource);
+            }
+        }
+        prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the pinned entry of a resource in an open partition, which may have nothing loaded. */

@@ -1,10 +1,8 @@
 package dev.wildhearth.codec;
 
-import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
-import java.util.HashMap;
-import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes an implementation of a sealed interface as its {@link Tag} and then its components. */
@@ -12,16 +10,16 @@ final class UnionCodec implements Codec<Object> {
     private record Variant(Class<?> type, int tag, Codec<Object> codec) {}
 
     private final Class<?> type;
-    
-/** Searched linearly, which for a few variants is faster than hashing. */
-private final Variant[] variants;
+
+    /** Searched linearly, which for a few variants is faster than hashing. */
+    private final Variant[] variants;
 
     private final @Nullable Variant[] variantsByTag;
 
     UnionCodec(Class<?> type) {
         this.type = type;
         variants = streamVariants(type).toArray(Variant[]::new);
-int maxTag = Stream.of(variants).mapToInt(Variant::tag).max().orElseThrow();
+        int maxTag = Stream.of(variants).mapToInt(Variant::tag).max().orElseThrow();
         variantsByTag = new Variant[maxTag + 1];
         for (Variant variant : variants) {
             if (variantsByTag[variant.tag()] != null) {
@@ -34,9 +32,11 @@ int maxTag = Stream.of(variants).mapToInt(Variant::tag).max().orElseThrow();
     @Override
     public void write(ByteWriter writer, Object value) {
         int index = 0;
-while (variants[index].type() != value.getClass()) {index++;}
-writer.writeInt(variants[index].tag());
-variants[index].codec().write(writer, value);
+        while (variants[index].type() != value.getClass()) {
+            index++;
+        }
+        writer.writeInt(variants[index].tag());
+        variants[index].codec().write(writer, value);
     }
 
     @Override

@@ -3,14 +3,12 @@ package dev.wildhearth.commitlog;
 import dev.wildhearth.cluster.log.FeedMessage;
 import dev.wildhearth.cluster.log.FeedRequest;
 import dev.wildhearth.runtime.Connection;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntIterator;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.LinkedHashMap;
 import java.util.List;
-import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntIterator;
-import java.util.SequencedMap;
 
 /** One store's feed connection: its cursors and its flow-control credit. */
 final class FeedSubscriber {
@@ -70,10 +68,12 @@ final class FeedSubscriber {
         List<Integer> truncatedPartitions = new ArrayList<>();
         Deque<Subscription> lagging = new ArrayDeque<>();
         boolean wasCaughtUp = !isLagging && sentFollowCount == followCount;
-for (IntIterator iterator = subscriptions.keySet().iterator(); iterator.hasNext(); ) {
-int partition = iterator.nextInt();
-if (wasCaughtUp && !partitions.mayHaveRecordsAfter(partition, sentPosition)) {continue;}
-Subscription subscription = subscriptions.get(partition);
+        for (IntIterator iterator = subscriptions.keySet().iterator(); iterator.hasNext(); ) {
+            int partition = iterator.nextInt();
+            if (wasCaughtUp && !partitions.mayHaveRecordsAfter(partition, sentPosition)) {
+                continue;
+            }
+            Subscription subscription = subscriptions.get(partition);
             RecordPages records = getRecords(subscription);
             if (records.isTruncatedAfter(subscription.cursor())) {
                 truncatedPartitions.add(subscription.partition());
@@ -83,7 +83,8 @@ Subscription subscription = subscriptions.get(partition);
         }
         truncatedPartitions.forEach(partition -> subscriptions.remove((int) partition));
         List<FeedMessage.Slice> slices = readSlices(lagging);
-        lagging.reversed().forEach(subscription -> subscriptions.putAndMoveToFirst(subscription.partition(), subscription));
+        lagging.reversed()
+                .forEach(subscription -> subscriptions.putAndMoveToFirst(subscription.partition(), subscription));
         List<Integer> laggingPartitions =
                 lagging.stream().map(Subscription::partition).toList();
         sentPosition = partitions.getPosition();

@@ -84,10 +84,13 @@ final class LogStateMachine implements StateMachine {
         return partitions;
     }
 
-    @Override public boolean isServedByFollowers() {return true;}
+    @Override
+    public boolean isServedByFollowers() {
+        return true;
+    }
 
-@Override
-public void apply(byte[] command) {
+    @Override
+    public void apply(byte[] command) {
         if (new ByteReader(command).readInt() == Submission.FORMAT_TAG) {
             applySubmission(command);
             return;

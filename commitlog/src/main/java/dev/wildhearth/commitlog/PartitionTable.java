@@ -33,11 +33,11 @@ final class PartitionTable {
     record Snapshot(long position, long budgetBytes, List<Partition.Snapshot> partitions) {}
 
     private final Partition[] partitions;
-    
-/** Not replicated: an upper bound on each partition's last record, which the feed scans faster than the pages. */
-private final long[] maxRecordPositions;
 
-private final ByteWriter recordHeader = new ByteWriter();
+    /** Not replicated: an upper bound on each partition's last record, which the feed scans faster than the pages. */
+    private final long[] maxRecordPositions;
+
+    private final ByteWriter recordHeader = new ByteWriter();
     private long position;
     private long budgetBytes;
 
@@ -48,7 +48,7 @@ private final ByteWriter recordHeader = new ByteWriter();
         position = world.getInitialCounter();
         var emptyPartition = new Partition.Snapshot(PartitionMap.Assignment.EMPTY, List.of(), position);
         partitions = new Partition[world.partitionCount()];
-maxRecordPositions = new long[partitions.length];
+        maxRecordPositions = new long[partitions.length];
         Arrays.setAll(partitions, _ -> new Partition(emptyPartition));
     }
 
@@ -60,9 +60,11 @@ maxRecordPositions = new long[partitions.length];
         return partitions[index];
     }
 
-    boolean mayHaveRecordsAfter(int index, long afterPosition) {return maxRecordPositions[index] > afterPosition;}
+    boolean mayHaveRecordsAfter(int index, long afterPosition) {
+        return maxRecordPositions[index] > afterPosition;
+    }
 
-Stream<Partition> streamPartitions() {
+    Stream<Partition> streamPartitions() {
         return Arrays.stream(partitions);
     }
 
@@ -107,7 +109,7 @@ Stream<Partition> streamPartitions() {
         recordHeader.clear();
         RecordCursor.writeMarker(recordHeader, position);
         for (int index = 0; index < partitions.length; index++) {
-appendRecord(index, NO_DELTAS, 0, 0);
+            appendRecord(index, NO_DELTAS, 0, 0);
         }
     }
 
@@ -186,7 +188,7 @@ appendRecord(index, NO_DELTAS, 0, 0);
 
     void restoreSnapshot(Snapshot snapshot, List<byte[]> recordParts) {
         position = snapshot.position();
-Arrays.fill(maxRecordPositions, position);
+        Arrays.fill(maxRecordPositions, position);
         budgetBytes = snapshot.budgetBytes();
         Arrays.setAll(partitions, index -> new Partition(snapshot.partitions().get(index)));
         for (byte[] part : recordParts) {
@@ -215,8 +217,8 @@ Arrays.fill(maxRecordPositions, position);
     }
 
     private void appendRecord(int index, byte[] source, int offset, int length) {
-maxRecordPositions[index] = position;
-partitions[index].getRecords().appendRecord(position, recordHeader, source, offset, length);
+        maxRecordPositions[index] = position;
+        partitions[index].getRecords().appendRecord(position, recordHeader, source, offset, length);
         retainedBytes += recordHeader.size() + (long) length;
     }
 

@@ -27,7 +27,7 @@ public final class LongTable {
     private static final int TARGET_PART_BYTES = 1 << 20;
 
     private static final int PREFETCH_COUNT = 32;
-private static final long EMPTY_TAG = 0;
+    private static final long EMPTY_TAG = 0;
     private static final long[] EMPTY_BUCKET = new long[0];
 
     /** Longs per slot: the tag, then the columns. */
@@ -89,22 +89,26 @@ private static final long EMPTY_TAG = 0;
     }
 
     /** Loads the home slots of {@code keys} into the CPU cache. No branch depends on a load, so the misses overlap. */
-    public void prefetchRows(long[] keys) {prefetchRows(keys, 0, keys.length);}
+    public void prefetchRows(long[] keys) {
+        prefetchRows(keys, 0, keys.length);
+    }
 
-/** Returns {@link #findRow} of each key. The keys are prefetched in groups whose pages fit the first-level TLB. */
-public long[] findRows(long[] keys) {
-long[] rows = new long[keys.length];
-for (int index = 0; index < keys.length; index++) {
-if (index % PREFETCH_COUNT == 0) {prefetchRows(keys, index, Math.min(keys.length, index + PREFETCH_COUNT));}
-rows[index] = findRow(keys[index]);
-}
-return rows;
-}
+    /** Returns {@link #findRow} of each key. The keys are prefetched in groups whose pages fit the first-level TLB. */
+    public long[] findRows(long[] keys) {
+        long[] rows = new long[keys.length];
+        for (int index = 0; index < keys.length; index++) {
+            if (index % PREFETCH_COUNT == 0) {
+                prefetchRows(keys, index, Math.min(keys.length, index + PREFETCH_COUNT));
+            }
+            rows[index] = findRow(keys[index]);
+        }
+        return rows;
+    }
 
-private void prefetchRows(long[] keys, int startIndex, int endIndex) {
-long sum = 0;
-for (int index = startIndex; index < endIndex; index++) {
-long key = keys[index];
+    private void prefetchRows(long[] keys, int startIndex, int endIndex) {
+        long sum = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            long key = keys[index];
             int bucketIndex = getBucketIndex(key);
             long[] slots = buckets[bucketIndex];
             if (slots.length > 0) {

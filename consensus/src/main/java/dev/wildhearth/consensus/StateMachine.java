@@ -8,8 +8,10 @@ public interface StateMachine {
     /** Applies the next committed command. After a restart, the commands since the last snapshot are applied again. */
     void apply(byte[] command);
 
-/** Returns whether followers serve the state. If not, they learn of a commit only with the next entries or heartbeat. */
-default boolean isServedByFollowers() {return false;}
+    /** Returns whether followers serve the state. If not, they learn of a commit only with the next entries or heartbeat. */
+    default boolean isServedByFollowers() {
+        return false;
+    }
 
     /**
      * Captures the current state without work proportional to its size. Each supplier encodes one immutable part of at

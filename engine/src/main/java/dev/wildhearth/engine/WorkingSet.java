@@ -1,6 +1,5 @@
 package dev.wildhearth.engine;
 
-import org.jspecify.annotations.Nullable;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation.Reversible;
@@ -12,6 +11,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The resources and changes of one run of a rule. Every mutation passes through here, is applied directly to the cached
@@ -33,12 +33,12 @@ final class WorkingSet {
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
     private final List<UndoEntry> undoLog = new ArrayList<>(4);
-    
-// The previous result of getResource, and whether its blocks were requested. Rules often repeat a lookup.
-private @Nullable Resource lastResource;
-private boolean hasLastBlocks;
 
-private long deltaBytes;
+    // The previous result of getResource, and whether its blocks were requested. Rules often repeat a lookup.
+    private @Nullable Resource lastResource;
+    private boolean hasLastBlocks;
+
+    private long deltaBytes;
     private int accessCount;
     private boolean isIncomplete;
     private boolean isClosed;
@@ -51,14 +51,17 @@ private long deltaBytes;
 
     Resource getResource(ResourceId resourceId, boolean withBlocks) {
         countAccess();
-        if (lastResource != null && lastResource.getId().equals(resourceId) && (hasLastBlocks || !withBlocks)) {return lastResource;}
-resources.addResource(resourceId, withBlocks);
+        if (lastResource != null && lastResource.getId().equals(resourceId) && (hasLastBlocks || !withBlocks)) {
+            return lastResource;
+        }
+        resources.addResource(resourceId, withBlocks);
         Resource resource = environment.findResource(resourceId);
         if (resource == null || (withBlocks && !((Chunk) resource).hasTerrain())) {
             isIncomplete = true;
             throw new RejectionException("a resource is not loaded; the rule will be restarted");
-}
-lastResource = resource; hasLastBlocks = withBlocks;
+        }
+        lastResource = resource;
+        hasLastBlocks = withBlocks;
         return resource;
     }
 

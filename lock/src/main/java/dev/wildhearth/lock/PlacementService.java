@@ -86,7 +86,7 @@ final class PlacementService implements LockState.Observer {
     public void onRevocationRequested(ResourceId resourceId) {
         if (resourceId.isChunk()) {
             planner.recordHandover();
-revocationRates.addCount(AreaId.ofChunk(resourceId), 1, 0, context.getMonotonicNanos());
+            revocationRates.addCount(AreaId.ofChunk(resourceId), 1, 0, context.getMonotonicNanos());
         }
     }
 

@@ -26,7 +26,8 @@ class PlacementTest {
         assertThat(getTownOwners(cluster.placement)).hasSizeGreaterThan(1);
         var report = new LoadReport(
                 500,
-                200, 0,
+                200,
+                0,
                 TOWN.stream().map(area -> new LoadReport.AreaLoad(area, 50)).toList(),
                 TOWN.stream()
                         .skip(1)

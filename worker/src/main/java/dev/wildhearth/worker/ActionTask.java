@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
 final class ActionTask extends PlayerTask {
     private static final Outcome EXPIRED = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
     private static final Outcome SHED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
-private static final int CACHE_LINE_BYTES = 64;
-private static final int MAX_PREFETCH_BYTES = 512;
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCH_BYTES = 512;
 
     private final PlayerRequest.Edit request;
     private final long arrivalNanos;
@@ -45,12 +45,15 @@ private static final int MAX_PREFETCH_BYTES = 512;
     }
 
     @Override
-    @Nullable ResourceId findRemoteHotChunk() {
+    @Nullable
+    ResourceId findRemoteHotChunk() {
         if (isInHotArea || request.isRedirected()) {
             return null;
         }
         ResourceSet resources = getResources();
-        for (int index = 0; index < resources.size() && resources.getResourceId(index).isChunk(); index++) {
+        for (int index = 0;
+                index < resources.size() && resources.getResourceId(index).isChunk();
+                index++) {
             AreaId areaId = AreaId.ofChunk(resources.getResourceId(index));
             if (session.services.placement().isHot(areaId) && isRemote(areaId)) {
                 return resources.getResourceId(index);
@@ -113,7 +116,7 @@ private static final int MAX_PREFETCH_BYTES = 512;
 
     @Override
     void onFirstTurn() {
-super.onFirstTurn();
+        super.onFirstTurn();
         if (expiration == null
                 && !isDuplicate
                 && session.largeEdits.isOverloaded()

@@ -116,7 +116,7 @@ final class EditScheduler implements LeaseTable.Listener {
             return;
         }
         boolean isFirstWait = waitingEdits.add(edit);
-if (isFirstWait) {
+        if (isFirstWait) {
             edit.lastProgressNanos = services.loop().getMonotonicNanos();
             if (edit.waitStartNanos == 0) {
                 edit.waitStartNanos = edit.lastProgressNanos;
@@ -126,7 +126,9 @@ if (isFirstWait) {
         }
         edit.awaitedLease = pinResources(edit);
         edit.awaitedLease.addWaiter(edit);
-if (isFirstWait) {edit.onWaitStarted();}
+        if (isFirstWait) {
+            edit.onWaitStarted();
+        }
     }
 
     private boolean areResourcesUsable(ResourceSet resources) {

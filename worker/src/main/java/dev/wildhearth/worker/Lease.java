@@ -13,7 +13,7 @@ final class Lease {
     final ResourceId resourceId;
     final int partition;
     /** Edits to resume when this lease is granted, loaded or released. Null for most leases, to save memory. */
-private @Nullable Set<PendingEdit> waiters;
+    private @Nullable Set<PendingEdit> waiters;
 
     /** Null until granted. */
     @Nullable
@@ -58,15 +58,28 @@ private @Nullable Set<PendingEdit> waiters;
         this.partition = partition;
     }
 
-    Set<PendingEdit> getWaiters() {return waiters == null ? Set.of() : waiters;}
+    Set<PendingEdit> getWaiters() {
+        return waiters == null ? Set.of() : waiters;
+    }
 
-void addWaiter(PendingEdit edit) {if (waiters == null) {waiters = new LinkedHashSet<>(2);} waiters.add(edit);}
+    void addWaiter(PendingEdit edit) {
+        if (waiters == null) {
+            waiters = new LinkedHashSet<>(2);
+        }
+        waiters.add(edit);
+    }
 
-void removeWaiter(PendingEdit edit) {if (waiters != null) {waiters.remove(edit);}}
+    void removeWaiter(PendingEdit edit) {
+        if (waiters != null) {
+            waiters.remove(edit);
+        }
+    }
 
-void clearWaiters() {waiters = null;}
+    void clearWaiters() {
+        waiters = null;
+    }
 
-boolean acceptsPins() {
+    boolean acceptsPins() {
         return token != null && !isSurrendered;
     }
 

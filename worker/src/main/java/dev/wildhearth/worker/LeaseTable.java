@@ -1,15 +1,15 @@
 package dev.wildhearth.worker;
 
-import java.util.ArrayList;
-import dev.wildhearth.world.Resource;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,10 +55,12 @@ final class LeaseTable {
 
     /** Loads what {@code edits} use into the CPU cache. Each loop is short, so the misses of its iterations overlap. */
     void prefetchLeases(List<PlayerTask> edits) {
-        for (PlayerTask edit : edits) {prefetchSum += edit.prefetchRequest();}
-var resourceIds = new LongArrayList(4 * edits.size());
-for (PlayerTask edit : edits) {
-// A crowd's chunks are in the CPU cache already.
+        for (PlayerTask edit : edits) {
+            prefetchSum += edit.prefetchRequest();
+        }
+        var resourceIds = new LongArrayList(4 * edits.size());
+        for (PlayerTask edit : edits) {
+            // A crowd's chunks are in the CPU cache already.
             if (edit.isInHotArea()) {
                 continue;
             }
@@ -72,10 +74,13 @@ for (PlayerTask edit : edits) {
             foundLeases[index] = leases.get(resourceIds.getLong(index));
         }
         var resources = new ArrayList<Resource>(foundLeases.length);
-for (Lease lease : foundLeases) {
-if (lease != null && lease.resource != null) {prefetchSum += lease.prefetchFields(); resources.add(lease.resource);}
-}
-prefetchSum += Resource.prefetchContents(resources);
+        for (Lease lease : foundLeases) {
+            if (lease != null && lease.resource != null) {
+                prefetchSum += lease.prefetchFields();
+                resources.add(lease.resource);
+            }
+        }
+        prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */

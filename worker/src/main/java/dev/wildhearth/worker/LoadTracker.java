@@ -33,7 +33,7 @@ final class LoadTracker {
     private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
     private final Object2IntOpenHashMap<AreaPair> editCountsByPair = new Object2IntOpenHashMap<>();
     private int editCount;
-private int distantAreaCount;
+    private int distantAreaCount;
 
     /** Returns the cost of an edit, as a number of small edits. */
     static int computeCost(int mutationCount) {
@@ -52,8 +52,9 @@ private int distantAreaCount;
             AreaId area = AreaId.ofChunk(resources.getResourceId(index));
             if (!area.equals(anchorArea) && !area.equals(previousArea)) {
                 recordLink(new AreaPair(anchorArea.mortonCode(), area.mortonCode()));
-distantAreaCount += area.isAdjacentTo(anchorArea) ? 0 : 1;}
-previousArea = area;
+                distantAreaCount += area.isAdjacentTo(anchorArea) ? 0 : 1;
+            }
+            previousArea = area;
         }
     }
 
@@ -73,7 +74,7 @@ previousArea = area;
         editCountsByArea.clear();
         editCountsByPair.clear();
         editCount = 0;
-distantAreaCount = 0;
+        distantAreaCount = 0;
         return report;
     }
 

@@ -46,8 +46,8 @@ abstract class PendingEdit {
     /** The edit has its first turn. Under overload it may replace its work with a refusal. */
     void onFirstTurn() {}
 
-/** The edit waits for a resource for the first time. */
-void onWaitStarted() {}
+    /** The edit waits for a resource for the first time. */
+    void onWaitStarted() {}
 
     /** The edit is about to wait. Returns true if it has found that it needs fewer resources. */
     boolean tryReduceResources() {

@@ -1,11 +1,10 @@
 package dev.wildhearth.worker;
 
-import java.util.ArrayList;
-import java.util.Iterator;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
-import java.util.List;
+import java.util.ArrayList;
+import java.util.Iterator;
 
 /**
  * Admits players' requests, and passes each player's to the scheduler one at a time. The others wait here without
@@ -46,7 +45,9 @@ final class PlayerQueues {
         }
         queue.add(task);
         if (queue.size() > 1) {
-            if (queue.getFirst().waitStartNanos != 0) {requestResources(task);}
+            if (queue.getFirst().waitStartNanos != 0) {
+                requestResources(task);
+            }
             return;
         }
         deferredRequests.add(task);
@@ -74,7 +75,8 @@ final class PlayerQueues {
             queue.removeFirst();
             queuedCount--;
         }
-        if (!queue.isEmpty() && (queue.getFirst().tryRedirectToOwner() || queue.getFirst().tryRedirectToCrowd())) {
+        if (!queue.isEmpty()
+                && (queue.getFirst().tryRedirectToOwner() || queue.getFirst().tryRedirectToCrowd())) {
             queue.stream().skip(1).forEach(PlayerTask::onAborted);
             queuedCount -= queue.size();
             queue.clear();
@@ -82,7 +84,7 @@ final class PlayerQueues {
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
         } else {
-            
+
             queue.getFirst().onDequeued(predecessor);
             scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
         }
@@ -95,7 +97,8 @@ final class PlayerQueues {
             return;
         }
         var tasks = new ArrayList<PlayerTask>(BACKLOG_PREFETCH_COUNT);
-        for (Iterator<PlayerTask> iterator = queue.iterator(); iterator.hasNext() && tasks.size() < BACKLOG_PREFETCH_COUNT; ) {
+        for (Iterator<PlayerTask> iterator = queue.iterator();
+                iterator.hasNext() && tasks.size() < BACKLOG_PREFETCH_COUNT; ) {
             PlayerTask task = iterator.next();
             task.isPrefetchedInBacklog = true;
             tasks.add(task);

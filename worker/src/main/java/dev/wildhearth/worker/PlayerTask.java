@@ -23,7 +23,7 @@ abstract class PlayerTask extends PendingEdit {
     private GatewayConnection gateway;
     private @Nullable LongFunction<PlayerReply> replyFactory;
     boolean isPrefetchedInBacklog;
-boolean hasRequestedResources;
+    boolean hasRequestedResources;
 
     PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
         this.session = session;
@@ -75,7 +75,8 @@ boolean hasRequestedResources;
     }
 
     /** Returns a declared chunk of a crowd on another worker, to which this request should go. */
-    @Nullable ResourceId findRemoteHotChunk() {
+    @Nullable
+    ResourceId findRemoteHotChunk() {
         return null;
     }
 

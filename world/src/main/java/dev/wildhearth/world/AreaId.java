@@ -12,13 +12,14 @@ public record AreaId(long mortonCode) {
     }
 
     /** Returns whether the areas share an edge or a corner. */
-public boolean isAdjacentTo(AreaId other) {
-ResourceId chunk = getFirstChunk();
-ResourceId otherChunk = other.getFirstChunk();
-return Math.abs(chunk.getChunkX() - otherChunk.getChunkX()) <= SIDE_CHUNKS && Math.abs(chunk.getChunkZ() - otherChunk.getChunkZ()) <= SIDE_CHUNKS;
-}
+    public boolean isAdjacentTo(AreaId other) {
+        ResourceId chunk = getFirstChunk();
+        ResourceId otherChunk = other.getFirstChunk();
+        return Math.abs(chunk.getChunkX() - otherChunk.getChunkX()) <= SIDE_CHUNKS
+                && Math.abs(chunk.getChunkZ() - otherChunk.getChunkZ()) <= SIDE_CHUNKS;
+    }
 
-/** Returns the chunk with the lowest coordinates and id. An area's chunks are consecutive in lock order. */
+    /** Returns the chunk with the lowest coordinates and id. An area's chunks are consecutive in lock order. */
     public ResourceId getFirstChunk() {
         return new ResourceId(mortonCode << CHUNK_BITS);
     }

@@ -82,14 +82,20 @@ final class CustomDataTable {
         return writer.getBuffer();
     }
 
-    int size() {return size;}
+    int size() {
+        return size;
+    }
 
-int prefetchArray() {return entries.length;}
+    int prefetchArray() {
+        return entries.length;
+    }
 
-int prefetchFirstEntry() {
-if (size == 0) {return 0;}
-byte[] entry = entries[0];
-return entry[entry.length / 3] + entry[2 * entry.length / 3] + entry[entry.length - 1];
+    int prefetchFirstEntry() {
+        if (size == 0) {
+            return 0;
+        }
+        byte[] entry = entries[0];
+        return entry[entry.length / 3] + entry[2 * entry.length / 3] + entry[entry.length - 1];
     }
 
     /** Returns a result like that of {@link Arrays#binarySearch(int[], int)}. */

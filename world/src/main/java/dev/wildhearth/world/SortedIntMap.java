@@ -19,12 +19,16 @@ final class SortedIntMap<V> {
         return getValueAt(Arrays.binarySearch(keys, 0, size, key));
     }
 
-    int size() {return size;}
+    int size() {
+        return size;
+    }
 
-int prefetchArrays() {return keys.length + values.length;}
+    int prefetchArrays() {
+        return keys.length + values.length;
+    }
 
-@Nullable
-V getFirstValue() {
+    @Nullable
+    V getFirstValue() {
         return size == 0 ? null : getValueAt(0);
     }
 

@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.log;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.EventLoop;
@@ -8,15 +7,14 @@ import dev.wildhearth.runtime.FailoverConnection;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import java.time.Duration;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;

@@ -11,7 +11,8 @@ import java.util.List;
  * @param areas edits by the area of their anchor chunk; may omit nearly idle areas
  * @param links edits that used chunks of two areas, whether or not both are on this worker
  */
-public record LoadReport(int periodMillis, int editCount, int distantAreaCount, List<AreaLoad> areas, List<AreaLink> links) {
+public record LoadReport(
+        int periodMillis, int editCount, int distantAreaCount, List<AreaLoad> areas, List<AreaLink> links) {
     /** Edits anchored in one area. */
     public record AreaLoad(AreaId areaId, int editCount) {}
 

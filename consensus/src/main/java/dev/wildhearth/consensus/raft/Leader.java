@@ -47,7 +47,8 @@ final class Leader {
 
     private final RaftContext raft;
     private final RaftCore core;
-    private final boolean sendsCommitNotices;private final Consumer<String> stepDown;
+    private final boolean sendsCommitNotices;
+    private final Consumer<String> stepDown;
     private final ProposalQueue proposals;
     private final Pacer appendPacer;
     private final Pacer heartbeatPacer;
@@ -76,7 +77,8 @@ final class Leader {
     Leader(RaftContext raft, boolean sendsCommitNotices, Consumer<String> stepDown) {
         this.raft = raft;
         this.core = raft.core();
-        this.sendsCommitNotices = sendsCommitNotices;this.stepDown = stepDown;
+        this.sendsCommitNotices = sendsCommitNotices;
+        this.stepDown = stepDown;
         proposals = new ProposalQueue(raft.node());
         firstIndex = core.getLastIndex() + 1;
         Duration batchInterval = raft.settings().batchInterval();
@@ -242,11 +244,21 @@ final class Leader {
     }
 
     /** Waiting commands are appended within one batch interval, and that request carries the commit index. */
-    private boolean needsCommitNotices() {return sendsCommitNotices && !(proposals.hasWaitingCommands() && canAppend());}
+    private boolean needsCommitNotices() {
+        return sendsCommitNotices && !(proposals.hasWaitingCommands() && canAppend());
+    }
 
-private void requestCommitNotices() {if (needsCommitNotices()) {commitNoticePacer.requestRun();}}
+    private void requestCommitNotices() {
+        if (needsCommitNotices()) {
+            commitNoticePacer.requestRun();
+        }
+    }
 
-private void sendCommitNotices() {if (needsCommitNotices()) {followers.values().forEach(FollowerProgress::sendCommitIndex);}}
+    private void sendCommitNotices() {
+        if (needsCommitNotices()) {
+            followers.values().forEach(FollowerProgress::sendCommitIndex);
+        }
+    }
 
     private void sendHeartbeats() {
         sentRound++;

@@ -17,17 +17,17 @@ public final class PlacementPlanner {
     private static final long WARM_UP_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** A hot area has at least this fraction of all edits, so that a uniformly busy world has none. */
-private static final double MIN_HOT_AREA_FRACTION = 0.001;
+    private static final double MIN_HOT_AREA_FRACTION = 0.001;
 
-private final PlacementSettings settings;
+    private final PlacementSettings settings;
     private final LoadStatistics statistics;
     private final GroupTable groups;
     private final GroupPartitioner partitioner;
     private final WorkerBalancer balancer;
     private final WorkerConsolidator consolidator;
-private final Duration splitDelay;
+    private final Duration splitDelay;
     private final long startNanos;
-private double hotAreaRate;
+    private double hotAreaRate;
 
     /** Starts from the committed {@code overrides}, and undoes none before it has observed their load. */
     public PlacementPlanner(PlacementSettings settings, List<AreaOverride> overrides, long nowNanos) {
@@ -38,25 +38,26 @@ private double hotAreaRate;
         groups = new GroupTable(overrides, nowNanos);
         partitioner = new GroupPartitioner(groups, statistics, settings.maxGroupEditsPerSecond());
         balancer = new WorkerBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
-consolidator = new WorkerConsolidator(statistics, settings);
-hotAreaRate = settings.hotAreaEditsPerSecond();
+        consolidator = new WorkerConsolidator(statistics, settings);
+        hotAreaRate = settings.hotAreaEditsPerSecond();
     }
 
     public void recordLoad(NodeId worker, LoadReport report, long nowNanos) {
         statistics.workerRates().addCount(worker, report.editCount(), report.periodMillis(), nowNanos);
         for (LoadReport.AreaLoad load : report.areas()) {
             statistics.areaRates().addCount(load.areaId(), load.editCount(), report.periodMillis(), nowNanos);
-            if (statistics.areaRates().getRate(load.areaId(), nowNanos) >= hotAreaRate
-                    && !groups.isFull()) {
+            if (statistics.areaRates().getRate(load.areaId(), nowNanos) >= hotAreaRate && !groups.isFull()) {
                 groups.setHot(load.areaId(), true);
             }
         }
         report.links().forEach(link -> partitioner.recordLink(link, report.periodMillis(), nowNanos));
-consolidator.recordLoad(worker, report, nowNanos);
-}
+        consolidator.recordLoad(worker, report, nowNanos);
+    }
 
-/** Counts a request for a chunk that another worker holds. */
-public void recordHandover() {consolidator.recordHandover();}
+    /** Counts a request for a chunk that another worker holds. */
+    public void recordHandover() {
+        consolidator.recordHandover();
+    }
 
     /** Returns the next change, which the caller must propose before any later one. */
     public PlacementChange planChange(SlotTable slots, long nowNanos) {
@@ -66,9 +67,11 @@ public void recordHandover() {consolidator.recordHandover();}
         statistics.workerRates().removeIdleKeys(nowNanos);
         statistics.areaRates().removeIdleKeys(nowNanos);
         statistics.linkRates().removeIdleKeys(nowNanos);
-        hotAreaRate = Math.max(settings.hotAreaEditsPerSecond(), MIN_HOT_AREA_FRACTION * statistics.workerRates().sumRates(slots.getLiveWorkers(), nowNanos));
-consolidator.updateHandoverRate(nowNanos);
-partitioner.mergeGroups(nowNanos);
+        hotAreaRate = Math.max(
+                settings.hotAreaEditsPerSecond(),
+                MIN_HOT_AREA_FRACTION * statistics.workerRates().sumRates(slots.getLiveWorkers(), nowNanos));
+        consolidator.updateHandoverRate(nowNanos);
+        partitioner.mergeGroups(nowNanos);
         if (nowNanos - startNanos >= splitDelay.toNanos()) {
             partitioner.splitGroups(nowNanos);
         }
@@ -77,7 +80,8 @@ partitioner.mergeGroups(nowNanos);
             return groups.takeChange(List.of());
         }
         clearHotFlags(nowNanos);
-        return groups.takeChange(consolidator.planShares(slots, nowNanos).orElseGet(() -> balancer.balanceWorkers(slots, nowNanos)));
+        return groups.takeChange(
+                consolidator.planShares(slots, nowNanos).orElseGet(() -> balancer.balanceWorkers(slots, nowNanos)));
     }
 
     /** Returns the share with which a new session starts. */

@@ -1,7 +1,7 @@
 package dev.wildhearth.lock.planner;
 
-import java.util.Collection;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -63,9 +63,15 @@ public final class RateTable<K> {
         return rate == null ? 0 : rate.getValue(nowNanos);
     }
 
-    double sumRates(Collection<K> keys, long nowNanos) {double sum = 0; for (K key : keys) {sum += getRate(key, nowNanos);} return sum;}
+    double sumRates(Collection<K> keys, long nowNanos) {
+        double sum = 0;
+        for (K key : keys) {
+            sum += getRate(key, nowNanos);
+        }
+        return sum;
+    }
 
-/** Returns the number of events since {@code key} was last idle. */
+    /** Returns the number of events since {@code key} was last idle. */
     long getTotalCount(K key) {
         Rate rate = rates.get(key);
         return rate == null ? 0 : rate.totalCount;

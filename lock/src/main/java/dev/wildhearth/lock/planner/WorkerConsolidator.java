@@ -1,15 +1,15 @@
 package dev.wildhearth.lock.planner;
 
+import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.WorkerSession;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
-import java.time.Duration;
 import java.util.List;
-import dev.wildhearth.cluster.placement.LoadReport;
-import dev.wildhearth.runtime.NodeId;
 import java.util.Optional;
-import dev.wildhearth.cluster.placement.SlotTable;
-import dev.wildhearth.cluster.placement.WorkerSession;
 
 /**
  * Gives all hashed areas to one worker while edits need so many handovers that this worker then has no more work than
@@ -65,7 +65,8 @@ final class WorkerConsolidator {
         WorkerSession target = Collections.max(
                 slots.getLiveSessions(),
                 Comparator.comparingInt(WorkerSession::share)
-                        .thenComparingDouble(session -> -statistics.workerRates().getRate(session.worker(), nowNanos)));
+                        .thenComparingDouble(
+                                session -> -statistics.workerRates().getRate(session.worker(), nowNanos)));
         var shares = new ArrayList<PlacementChange.Share>();
         for (WorkerSession session : slots.getLiveSessions()) {
             int share = session.equals(target) ? WorkerSession.FULL_SHARE : 0;
@@ -86,6 +87,8 @@ final class WorkerConsolidator {
         // In a balanced placement, a distant chunk of another worker moves to the edit and back.
         double predictedRate = 2 * distantAreaRates.sumRates(workers, nowNanos) * otherWorkerCount / workers.size();
         double breakEvenRate = editRate * otherWorkerCount / HANDOVER_COST;
-        return isConsolidated ? predictedRate >= EXIT_FRACTION * breakEvenRate : Math.min(predictedRate, handoverRate) >= breakEvenRate;
+        return isConsolidated
+                ? predictedRate >= EXIT_FRACTION * breakEvenRate
+                : Math.min(predictedRate, handoverRate) >= breakEvenRate;
     }
 }

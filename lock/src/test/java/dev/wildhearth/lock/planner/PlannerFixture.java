@@ -24,10 +24,10 @@ final class PlannerFixture {
     final Map<AreaPair, Double> linkRates = new LinkedHashMap<>();
     final Map<AreaId, AreaOverride> overrides = new LinkedHashMap<>();
     final Map<SessionId, WorkerSession> sessions = new LinkedHashMap<>();
-double distantAreasPerEdit;
+    double distantAreasPerEdit;
 
-/** The fraction of distant chunks that their owners use too. */
-double contendedFraction = 1;
+    /** The fraction of distant chunks that their owners use too. */
+    double contendedFraction = 1;
 
     private final PlacementPlanner planner = new PlacementPlanner(PlacementSettings.DEFAULTS, List.of(), 0);
     private final RandomGenerator random = new SplittableRandom(1);
@@ -129,19 +129,22 @@ double contendedFraction = 1;
                 .filter(link -> link.editCount() > 0)
                 .collect(Collectors.groupingBy(link -> getOwner(link.anchorArea())));
         Map<NodeId, Double> workerRates = getWorkerRates();
-double totalRate = workerRates.values().stream().mapToDouble(Double::doubleValue).sum();
-for (NodeId worker : slots.getLiveWorkers()) {
+        double totalRate =
+                workerRates.values().stream().mapToDouble(Double::doubleValue).sum();
+        for (NodeId worker : slots.getLiveWorkers()) {
             List<LoadReport.AreaLoad> workerLoads = loads.getOrDefault(worker, List.of());
             int editCount = workerLoads.stream()
                     .mapToInt(LoadReport.AreaLoad::editCount)
                     .sum();
             int distantAreaCount = (int) (distantAreasPerEdit * editCount);
-// A distant chunk of another worker moves here and back.
-double remoteFraction = 1 - workerRates.getOrDefault(worker, 0.0) / totalRate;
-IntStream.range(0, (int) (2 * remoteFraction * distantAreaCount * contendedFraction)).forEach(_ -> planner.recordHandover());
-planner.recordLoad(
+            // A distant chunk of another worker moves here and back.
+            double remoteFraction = 1 - workerRates.getOrDefault(worker, 0.0) / totalRate;
+            IntStream.range(0, (int) (2 * remoteFraction * distantAreaCount * contendedFraction))
+                    .forEach(_ -> planner.recordHandover());
+            planner.recordLoad(
                     worker,
-                    new LoadReport(500, editCount, distantAreaCount, workerLoads, links.getOrDefault(worker, List.of())),
+                    new LoadReport(
+                            500, editCount, distantAreaCount, workerLoads, links.getOrDefault(worker, List.of())),
                     nowNanos);
         }
     }

@@ -1,10 +1,11 @@
 package dev.wildhearth.lock.planner;
 
-import java.util.Collections;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.wildhearth.runtime.NodeId;
+import java.util.Collections;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -22,7 +23,8 @@ class WorkerConsolidatorTest {
         fixture.distantAreasPerEdit = 0.1;
         fixture.runSeconds(40);
         assertThat(fixture.getWorkerRates()).hasSize(4);
-        assertThat(Collections.max(fixture.getWorkerRates().values())).isLessThan(2 * Collections.min(fixture.getWorkerRates().values()));
+        assertThat(Collections.max(fixture.getWorkerRates().values()))
+                .isLessThan(2 * Collections.min(fixture.getWorkerRates().values()));
     }
 
     @ParameterizedTest
