@@ -75,11 +75,11 @@ final class CommitPipeline {
      */
     void addEdit(PendingEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
         ResourceSet resources = edit.getResources();
-        long nowNanos = services.loop().getMonotonicNanos();
-        for (int index = 0; index < resources.size(); index++) {
+        if (openBatch.edits.isEmpty()) {openBatch.openNanos = services.loop().getMonotonicNanos();}
+for (int index = 0; index < resources.size(); index++) {
             Lease lease = requireNonNull(leases.findLease(resources.getResourceId(index)));
             openBatch.addGuard(lease);
-            leases.getCache().recordUse(lease, resources.needsBlocks(index), nowNanos);
+            leases.getCache().recordUse(lease, resources.needsBlocks(index), openBatch.openNanos);
         }
         for (ResourceChange change : changes) {
             Resource resource = change.resource();
@@ -118,7 +118,7 @@ final class CommitPipeline {
         uncommittedBytes -= batch.getSizeBytes();
         services.metrics().commitLatency.recordNanos(services.loop().getMonotonicNanos() - batch.closeNanos);
         for (Lease lease : batch.leases) {
-            if (lease.hasTerrain()) {
+            if (lease.needsTerrain) {
                 // The batch may have set blocks, which a later read of evicted terrain must include.
                 lease.minReadPosition = position;
             }
@@ -129,7 +129,8 @@ final class CommitPipeline {
         }
         for (PendingEdit edit : batch.edits) {
             edit.onCommitted(position);
-        }
+}
+services.metrics().publishEditCounts();
         if (!openBatch.edits.isEmpty()) {
             closePacer.requestRun();
         }

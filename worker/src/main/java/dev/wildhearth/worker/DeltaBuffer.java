@@ -38,9 +38,9 @@ final class DeltaBuffer {
         var groups = new ArrayList<Batch.PartitionDeltas>();
         byte[][] deltasByPartition = new byte[byteCounts.length][];
         int offset = encodings.size();
-        while (!partitions.isEmpty()) {
-            int partition = partitions.popInt();
-            int length = lengths.popInt();
+        for (int index = partitions.size() - 1; index >= 0; index--) {
+int partition = partitions.getInt(index);
+int length = lengths.getInt(index);
             if (deltasByPartition[partition] == null) {
                 deltasByPartition[partition] = new byte[byteCounts[partition]];
                 groups.add(new Batch.PartitionDeltas(partition, deltasByPartition[partition]));
@@ -50,7 +50,7 @@ final class DeltaBuffer {
             System.arraycopy(
                     encodings.getBuffer(), offset, deltasByPartition[partition], byteCounts[partition], length);
         }
-        encodings.clear();
+        encodings.clear();partitions.clear();lengths.clear();
         return groups;
     }
 }

@@ -99,9 +99,9 @@ final class Lease {
 
     /** See {@link Resource#prefetchContents}. */
     long prefetchFields() {
-        return token == null || resource == null || recency == null
+        return token == null || recency == null
                 ? 0
-                : resourceId.value() + token.value() + resource.getVersion() + recency.lastUseNanos;
+                : resourceId.value() + token.value() + recency.lastUseNanos;
     }
 
     boolean isBusy() {

@@ -76,11 +76,12 @@ final class LeaseTable {
         var resources = new ArrayList<Resource>(foundLeases.length);
         for (Lease lease : foundLeases) {
             if (lease != null && lease.resource != null) {
-                prefetchSum += lease.prefetchFields();
+                
                 resources.add(lease.resource);
             }
         }
-        prefetchSum += Resource.prefetchContents(resources);
+        for (Lease lease : foundLeases) {prefetchSum += lease == null ? 0 : lease.prefetchFields();}
+prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */

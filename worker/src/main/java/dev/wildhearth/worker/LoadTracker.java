@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import java.util.List;
 import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.AreaId;
@@ -17,21 +18,16 @@ final class LoadTracker {
 
     private static final int MUTATIONS_PER_EDIT_COST = 32;
 
-    /** Morton codes. The default hash code of a record would collide for most pairs of a compact region. */
-    private record AreaPair(long anchorArea, long otherArea) {
-        @Override
-        public boolean equals(Object other) {
-            return other instanceof AreaPair pair && anchorArea == pair.anchorArea && otherArea == pair.otherArea;
-        }
-
-        @Override
-        public int hashCode() {
-            return Long.hashCode(HashCommon.mix(anchorArea) + otherArea);
+    private record AreaPair(AreaId anchorArea, AreaId otherArea) {
+        /** A collision only adds the edits of one link to another. */
+        long computeKey() {
+            return HashCommon.murmurHash3(anchorArea.mortonCode()) + otherArea.mortonCode();
         }
     }
 
     private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
-    private final Object2IntOpenHashMap<AreaPair> editCountsByPair = new Object2IntOpenHashMap<>();
+    private final List<AreaPair> pairs = new ArrayList<>();
+private final Long2IntOpenHashMap editCountsByPair = new Long2IntOpenHashMap();
     private int editCount;
     private int distantAreaCount;
 
@@ -51,7 +47,7 @@ final class LoadTracker {
                 index++) {
             AreaId area = AreaId.ofChunk(resources.getResourceId(index));
             if (!area.equals(anchorArea) && !area.equals(previousArea)) {
-                recordLink(new AreaPair(anchorArea.mortonCode(), area.mortonCode()));
+                recordLink(new AreaPair(anchorArea, area));
                 distantAreaCount += area.isAdjacentTo(anchorArea) ? 0 : 1;
             }
             previousArea = area;
@@ -65,22 +61,18 @@ final class LoadTracker {
                 (mortonCode, count) -> areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count)));
         var links = new ArrayList<LoadReport.AreaLink>();
         int minEditCount = editCountsByPair.size() < MAX_LINK_COUNT ? 1 : 2;
-        editCountsByPair.forEach((pair, count) -> {
-            if (count >= minEditCount) {
-                links.add(new LoadReport.AreaLink(new AreaId(pair.anchorArea()), new AreaId(pair.otherArea()), count));
-            }
-        });
+        for (AreaPair pair : pairs) {int count = editCountsByPair.get(pair.computeKey());
+if (count >= minEditCount) {links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count));}}
         var report = new LoadReport((int) period.toMillis(), editCount, distantAreaCount, areas, links);
         editCountsByArea.clear();
-        editCountsByPair.clear();
+        editCountsByPair.clear();pairs.clear();
         editCount = 0;
         distantAreaCount = 0;
         return report;
     }
 
     private void recordLink(AreaPair pair) {
-        if (editCountsByPair.size() < MAX_LINK_COUNT || editCountsByPair.containsKey(pair)) {
-            editCountsByPair.addTo(pair, 1);
-        }
+        long key = pair.computeKey();
+if ((pairs.size() < MAX_LINK_COUNT || editCountsByPair.containsKey(key)) && editCountsByPair.addTo(key, 1) == 0) {pairs.add(pair);}
     }
 }

@@ -21,7 +21,8 @@ final class PendingBatch {
     final List<PendingEdit> edits = new ArrayList<>();
     final List<Lease> leases = new ArrayList<>();
 
-    long closeNanos;
+    long openNanos;
+long closeNanos;
 
     /** Present from the close until the submission. */
     List<Batch.PartitionDeltas> deltas = List.of();

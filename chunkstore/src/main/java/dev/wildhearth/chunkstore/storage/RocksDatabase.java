@@ -27,6 +27,7 @@ import org.rocksdb.WriteOptions;
 
 /** One open RocksDB instance. A key is the table (1 byte), partition (2) and row key (8), in big-endian order. */
 final class RocksDatabase implements AutoCloseable {
+    private static final long ROW_OVERHEAD_BYTES = 24;
     private static final int PREFIX_BYTES = 3;
     private static final byte[] ABSENT = new byte[0];
 
@@ -87,7 +88,9 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     void writeChanges(List<RowChange> changes) throws RocksDBException {
-        try (var batch = new WriteBatch();
+        // Growing the batch would copy it repeatedly into newly mapped memory.
+long byteCount = changes.stream().mapToLong(change -> ROW_OVERHEAD_BYTES + (change instanceof RowChange.Put put ? put.value().length : 0)).sum();
+try (var batch = new WriteBatch(Math.clamp(byteCount, 0, Integer.MAX_VALUE));
                 var writeOptions = new WriteOptions().setSync(true)) {
             for (RowChange change : changes) {
                 switch (change) {

@@ -7,12 +7,17 @@ import java.util.stream.IntStream;
 
 /** Draws the edits of {@code town} or {@code spread}: 75% change one chunk, and 25% two to four. Not thread-safe. */
 public final class EditGenerator {
-    /** Cumulative weights of a Zipf distribution with exponent 1. */
+    /** Consecutive edits of one player in {@code spread}. They share an area, so both systems get the same number. */
+public static final int EDITS_PER_TURN = 16;
+
+/** Cumulative weights of a Zipf distribution with exponent 1. */
     private static final double[] TOWN_WEIGHTS = computeTownWeights();
 
     private final Workload workload;
     private final int playerCount;
     private final RandomGenerator random;
+private long editCount;
+private int currentPlayerIndex;
 
     public EditGenerator(Workload workload, int playerCount, RandomGenerator random) {
         this.workload = workload;
@@ -20,9 +25,10 @@ public final class EditGenerator {
         this.random = random;
     }
 
-    /** Draws an edit of a random player. */
-    public ChunkEdit generateEdit() {
-        return generateEdit(random.nextInt(playerCount));
+    /** Draws the next edit of a random player, who makes {@link #EDITS_PER_TURN} in a row. */
+public ChunkEdit generateEdit() {
+if (editCount++ % EDITS_PER_TURN == 0) {currentPlayerIndex = random.nextInt(playerCount);}
+return generateEdit(currentPlayerIndex);
     }
 
     /** In {@code spread}, the first chunk is in the player's share of the world, and the others are anywhere. */

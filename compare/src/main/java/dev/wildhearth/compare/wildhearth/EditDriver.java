@@ -1,5 +1,6 @@
 package dev.wildhearth.compare.wildhearth;
 
+import dev.wildhearth.compare.load.EditGenerator;
 import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.client.netty.ClientRuntime;
@@ -68,14 +69,11 @@ public final class EditDriver implements LoadDriver {
                         createLevel(128, 64),
                         createLevel(256, 64),
                         createLevel(2048, 1),
-                        createLevel(512, 1))
+                        createLevel(4096, 1))
                 : Stream.of(
-                        createLevel(512, 16),
-                        createLevel(384, 16),
-                        createLevel(256, 16),
-                        createLevel(192, 16),
+                        createLevel(512, EditGenerator.EDITS_PER_TURN),createLevel(768, EditGenerator.EDITS_PER_TURN),createLevel(1024, EditGenerator.EDITS_PER_TURN),createLevel(256, EditGenerator.EDITS_PER_TURN),
                         createLevel(2048, 1),
-                        createLevel(1024, 1));
+                        createLevel(4096, 1));
         return levels.distinct().toList();
     }
 
