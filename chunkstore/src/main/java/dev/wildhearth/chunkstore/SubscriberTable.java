@@ -19,7 +19,9 @@ final class SubscriberTable {
     }
 
     ViewSender[] getSubscribers(int partition, long key) {
-        return subscriptionCount == 0 ? NO_SUBSCRIBERS : subscribers.get(partition).getOrDefault(key, NO_SUBSCRIBERS);
+        return subscriptionCount == 0
+                ? NO_SUBSCRIBERS
+                : subscribers.get(partition).getOrDefault(key, NO_SUBSCRIBERS);
     }
 
     void addSubscriber(int partition, long key, ViewSender sender) {

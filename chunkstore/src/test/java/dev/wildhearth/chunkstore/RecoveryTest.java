@@ -69,6 +69,26 @@ class RecoveryTest {
     }
 
     @Test
+    void flushesEarlyOnlyWhenRecordsOutweighTheChangedRows() {
+        store.settings = new ChunkStoreSettings(
+                64 << 20, 32 << 20, Duration.ofMinutes(1), 8, 64 << 20, Duration.ofHours(1), 1 << 20, 2);
+        store.restartOn(store.rows);
+        store.waitUntilServing();
+        ResourceId chunkId = ResourceId.ofChunk(0, 0);
+        int partition = StoreCluster.WORLD.getPartition(chunkId);
+        var mutation = new Mutation.SetCustomData("key", new byte[200_000]);
+
+        cluster.log.commitEdit(chunkId, mutation);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(store.feed.flushedPositions.get(partition)).isZero();
+
+        cluster.log.commitEdit(chunkId, mutation);
+        long position = cluster.log.commitEdit(chunkId, mutation);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        assertThat(store.feed.flushedPositions.get(partition)).isEqualTo(position);
+    }
+
+    @Test
     void fullDiskSuspendsFlushReportsAndFeedAndLosesNothing() {
         cluster.commitRandomEdits(100);
         cluster.flushAndTruncateLog();

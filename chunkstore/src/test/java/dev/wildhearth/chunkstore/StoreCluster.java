@@ -60,6 +60,7 @@ final class StoreCluster {
         MutablePartitionView view;
         ModelLog.Feed feed;
         ChunkStoreServer server;
+        ChunkStoreSettings settings = SETTINGS;
 
         void restartOn(RowStore newRows) {
             node.crash();
@@ -70,7 +71,7 @@ final class StoreCluster {
                 server = new ChunkStoreServer(
                         context,
                         WORLD,
-                        SETTINGS,
+                        settings,
                         rows,
                         view,
                         listener -> feed = log.new Feed(context.loop(), listener));

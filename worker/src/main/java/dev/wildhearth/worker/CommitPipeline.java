@@ -75,8 +75,10 @@ final class CommitPipeline {
      */
     void addEdit(PendingEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
         ResourceSet resources = edit.getResources();
-        if (openBatch.edits.isEmpty()) {openBatch.openNanos = services.loop().getMonotonicNanos();}
-for (int index = 0; index < resources.size(); index++) {
+        if (openBatch.edits.isEmpty()) {
+            openBatch.openNanos = services.loop().getMonotonicNanos();
+        }
+        for (int index = 0; index < resources.size(); index++) {
             Lease lease = requireNonNull(leases.findLease(resources.getResourceId(index)));
             openBatch.addGuard(lease);
             leases.getCache().recordUse(lease, resources.needsBlocks(index), openBatch.openNanos);
@@ -129,8 +131,8 @@ for (int index = 0; index < resources.size(); index++) {
         }
         for (PendingEdit edit : batch.edits) {
             edit.onCommitted(position);
-}
-services.metrics().publishEditCounts();
+        }
+        services.metrics().publishEditCounts();
         if (!openBatch.edits.isEmpty()) {
             closePacer.requestRun();
         }

@@ -39,8 +39,8 @@ final class DeltaBuffer {
         byte[][] deltasByPartition = new byte[byteCounts.length][];
         int offset = encodings.size();
         for (int index = partitions.size() - 1; index >= 0; index--) {
-int partition = partitions.getInt(index);
-int length = lengths.getInt(index);
+            int partition = partitions.getInt(index);
+            int length = lengths.getInt(index);
             if (deltasByPartition[partition] == null) {
                 deltasByPartition[partition] = new byte[byteCounts[partition]];
                 groups.add(new Batch.PartitionDeltas(partition, deltasByPartition[partition]));
@@ -50,7 +50,9 @@ int length = lengths.getInt(index);
             System.arraycopy(
                     encodings.getBuffer(), offset, deltasByPartition[partition], byteCounts[partition], length);
         }
-        encodings.clear();partitions.clear();lengths.clear();
+        encodings.clear();
+        partitions.clear();
+        lengths.clear();
         return groups;
     }
 }

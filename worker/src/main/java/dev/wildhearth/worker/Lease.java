@@ -99,9 +99,7 @@ final class Lease {
 
     /** See {@link Resource#prefetchContents}. */
     long prefetchFields() {
-        return token == null || recency == null
-                ? 0
-                : resourceId.value() + token.value() + recency.lastUseNanos;
+        return token == null || recency == null ? 0 : resourceId.value() + token.value() + recency.lastUseNanos;
     }
 
     boolean isBusy() {

@@ -76,12 +76,14 @@ final class LeaseTable {
         var resources = new ArrayList<Resource>(foundLeases.length);
         for (Lease lease : foundLeases) {
             if (lease != null && lease.resource != null) {
-                
+
                 resources.add(lease.resource);
             }
         }
-        for (Lease lease : foundLeases) {prefetchSum += lease == null ? 0 : lease.prefetchFields();}
-prefetchSum += Resource.prefetchContents(resources);
+        for (Lease lease : foundLeases) {
+            prefetchSum += lease == null ? 0 : lease.prefetchFields();
+        }
+        prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */

@@ -1,15 +1,14 @@
 package dev.wildhearth.worker;
 
-import java.util.List;
 import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.List;
 
 /** Counts edits by area, and by pair of areas, for the placement planner. Player records never link areas. */
 final class LoadTracker {
@@ -27,7 +26,7 @@ final class LoadTracker {
 
     private final Long2IntOpenHashMap editCountsByArea = new Long2IntOpenHashMap();
     private final List<AreaPair> pairs = new ArrayList<>();
-private final Long2IntOpenHashMap editCountsByPair = new Long2IntOpenHashMap();
+    private final Long2IntOpenHashMap editCountsByPair = new Long2IntOpenHashMap();
     private int editCount;
     private int distantAreaCount;
 
@@ -61,11 +60,16 @@ private final Long2IntOpenHashMap editCountsByPair = new Long2IntOpenHashMap();
                 (mortonCode, count) -> areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count)));
         var links = new ArrayList<LoadReport.AreaLink>();
         int minEditCount = editCountsByPair.size() < MAX_LINK_COUNT ? 1 : 2;
-        for (AreaPair pair : pairs) {int count = editCountsByPair.get(pair.computeKey());
-if (count >= minEditCount) {links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count));}}
+        for (AreaPair pair : pairs) {
+            int count = editCountsByPair.get(pair.computeKey());
+            if (count >= minEditCount) {
+                links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count));
+            }
+        }
         var report = new LoadReport((int) period.toMillis(), editCount, distantAreaCount, areas, links);
         editCountsByArea.clear();
-        editCountsByPair.clear();pairs.clear();
+        editCountsByPair.clear();
+        pairs.clear();
         editCount = 0;
         distantAreaCount = 0;
         return report;
@@ -73,6 +77,9 @@ if (count >= minEditCount) {links.add(new LoadReport.AreaLink(pair.anchorArea(),
 
     private void recordLink(AreaPair pair) {
         long key = pair.computeKey();
-if ((pairs.size() < MAX_LINK_COUNT || editCountsByPair.containsKey(key)) && editCountsByPair.addTo(key, 1) == 0) {pairs.add(pair);}
+        if ((pairs.size() < MAX_LINK_COUNT || editCountsByPair.containsKey(key))
+                && editCountsByPair.addTo(key, 1) == 0) {
+            pairs.add(pair);
+        }
     }
 }

@@ -22,7 +22,7 @@ final class PendingBatch {
     final List<Lease> leases = new ArrayList<>();
 
     long openNanos;
-long closeNanos;
+    long closeNanos;
 
     /** Present from the close until the submission. */
     List<Batch.PartitionDeltas> deltas = List.of();

@@ -40,7 +40,7 @@ final class WorkerMetrics {
     private final Metrics metrics;
     private final Map<Outcome.Status, Metrics.Counter> editsByStatus = new EnumMap<>(Outcome.Status.class);
     private final Map<String, MachineMetrics> machinesByLabel = new HashMap<>();
-private int unpublishedSavedCount;
+    private int unpublishedSavedCount;
 
     WorkerMetrics(Metrics metrics) {
         this.metrics = metrics;
@@ -70,14 +70,18 @@ private int unpublishedSavedCount;
     }
 
     void countEdit(Outcome outcome) {
-        if (outcome.status() == Outcome.Status.SAVED) {unpublishedSavedCount++;} else {requireNonNull(editsByStatus.get(outcome.status())).increment();}
-}
+        if (outcome.status() == Outcome.Status.SAVED) {
+            unpublishedSavedCount++;
+        } else {
+            requireNonNull(editsByStatus.get(outcome.status())).increment();
+        }
+    }
 
-/** Is called once for each batch, because an update of a counter is an atomic instruction. */
-void publishEditCounts() {
-requireNonNull(editsByStatus.get(Outcome.Status.SAVED)).add(unpublishedSavedCount);
-unpublishedSavedCount = 0;
-}
+    /** Is called once for each batch, because an update of a counter is an atomic instruction. */
+    void publishEditCounts() {
+        requireNonNull(editsByStatus.get(Outcome.Status.SAVED)).add(unpublishedSavedCount);
+        unpublishedSavedCount = 0;
+    }
 
     MachineMetrics getMachineMetrics(String label) {
         boolean isTracked = machinesByLabel.size() < MAX_MACHINE_LABEL_COUNT || machinesByLabel.containsKey(label);

@@ -89,8 +89,11 @@ final class RocksDatabase implements AutoCloseable {
 
     void writeChanges(List<RowChange> changes) throws RocksDBException {
         // Growing the batch would copy it repeatedly into newly mapped memory.
-long byteCount = changes.stream().mapToLong(change -> ROW_OVERHEAD_BYTES + (change instanceof RowChange.Put put ? put.value().length : 0)).sum();
-try (var batch = new WriteBatch(Math.clamp(byteCount, 0, Integer.MAX_VALUE));
+        long byteCount = changes.stream()
+                .mapToLong(
+                        change -> ROW_OVERHEAD_BYTES + (change instanceof RowChange.Put put ? put.value().length : 0))
+                .sum();
+        try (var batch = new WriteBatch(Math.clamp(byteCount, 0, Integer.MAX_VALUE));
                 var writeOptions = new WriteOptions().setSync(true)) {
             for (RowChange change : changes) {
                 switch (change) {

@@ -1,7 +1,5 @@
 package dev.wildhearth.cluster.log;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.FailoverConnection;
 import dev.wildhearth.runtime.NodeContext;
@@ -13,23 +11,15 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Follows partitions at one replica, preferably a follower, and leaves a replica that is silent or behind. */
 public final class RecordFeedClient implements RecordFeed {
     private static final int WINDOW_BYTES = 4 << 20;
     private static final Duration SILENCE_TIMEOUT = Duration.ofMillis(300);
-    private static final Duration CHECK_PERIOD = Duration.ofMillis(100);
-    private static final int MAX_LAGGING_CHECK_COUNT = 2;
-    private static final int MAX_STALLED_CHECK_COUNT = 5;
-
-    /** A store stays at the leader for this long, so that moving to a follower does not prolong a failover. */
-    private static final int MAX_LEADER_CHECK_COUNT = 50;
 
     private static final class Subscription {
         final int partition;
@@ -56,34 +46,28 @@ public final class RecordFeedClient implements RecordFeed {
     private final NodeContext context;
     private final Listener listener;
     private final ProgressReporter reporter;
+    private final FeedReplicaSelector selector;
     private final FailoverConnection<FeedRequest, FeedMessage> feed;
     private final EventLoop.Timer checkTimer;
     private final Int2ObjectMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
-    /** The followers that this store has left since it last had a current replica. */
-    private final Set<NodeId> laggingFollowers = new HashSet<>();
 
     private boolean isPaused;
     private long highestReplicaPosition = -1;
-    private long previousLeaderPosition;
-    private int leaderCheckCount;
 
     // State of the current connection.
     private @Nullable NodeId replica;
     private OptionalLong replicaPosition = OptionalLong.empty();
     private long followCount;
     private long ungrantedBytes;
-    private int laggingCheckCount;
-
-    /** Checks since {@code replicaPosition} last changed. */
-    private int stalledCheckCount;
 
     public RecordFeedClient(NodeContext context, Listener listener) {
         this.context = context;
         this.listener = listener;
         reporter = new ProgressReporter(context);
+        selector = new FeedReplicaSelector(context.nodeId().index());
         feed = new FailoverConnection<>(
                 context, LogProtocols.FEED, this::listReplicas, SILENCE_TIMEOUT, new FeedHandler());
-        checkTimer = context.loop().scheduleRepeating(CHECK_PERIOD, this::checkReplica);
+        checkTimer = context.loop().scheduleRepeating(FeedReplicaSelector.CHECK_PERIOD, this::checkReplica);
     }
 
     @Override
@@ -156,46 +140,18 @@ public final class RecordFeedClient implements RecordFeed {
 
     /** A follower that is partitioned from the leader, or has a slow disk, still sends heartbeats. */
     private void checkReplica() {
-        boolean isLagging = replicaPosition.isPresent() && replicaPosition.getAsLong() < previousLeaderPosition;
-        previousLeaderPosition = reporter.getLeaderPosition();
-        stalledCheckCount++;
-        laggingCheckCount = isLagging ? laggingCheckCount + 1 : 0;
-        boolean isFedByLeader =
-                reporter.findLeader().filter(leader -> leader.equals(replica)).isPresent();
-        leaderCheckCount = isFedByLeader ? leaderCheckCount + 1 : 0;
-        if (replicaPosition.isPresent() && !isLagging) {
-            laggingFollowers.clear();
-        }
-        if (leaderCheckCount >= MAX_LEADER_CHECK_COUNT) {
-            leaderCheckCount = 0;
-            selectFollower(Set.of()).ifPresent(follower -> feed.switchPeer(Optional.of(follower)));
-        } else if (!isFedByLeader && laggingCheckCount >= MAX_LAGGING_CHECK_COUNT) {
-            laggingFollowers.add(requireNonNull(replica));
-            Optional<NodeId> target = selectFollower(laggingFollowers).or(this::selectFallback);
-            if (!target.equals(Optional.of(replica))) {
-                feed.switchPeer(target);
+        if (replica != null && replicaPosition.isPresent()) {
+            NodeId target = selector.selectReplica(
+                    replica,
+                    replicaPosition.getAsLong(),
+                    reporter.findLeader().orElse(replica),
+                    reporter.listResponsiveFollowers());
+            if (!target.equals(replica)) {
+                replicaPosition = OptionalLong.empty();
+                feed.switchPeer(Optional.of(target));
             }
         }
-    }
-
-    /**
-     * Some follower has every committed record. If all of them answer and lag, the feed is overloaded, and moving it to
-     * the leader would slow commits as well.
-     */
-    private Optional<NodeId> selectFallback() {
-        boolean isOverloaded = stalledCheckCount < MAX_STALLED_CHECK_COUNT
-                && reporter.listResponsiveFollowers().size()
-                        == context.topology().getNodes(Role.COMMITLOG).size() - 1;
-        return isOverloaded ? selectFollower(Set.of()) : reporter.findLeader();
-    }
-
-    /** Spreads the stores evenly over the followers, which spares the leader's link. */
-    private Optional<NodeId> selectFollower(Set<NodeId> excludedFollowers) {
-        List<NodeId> followers = new ArrayList<>(reporter.listResponsiveFollowers());
-        followers.removeAll(excludedFollowers);
-        return followers.isEmpty()
-                ? Optional.empty()
-                : Optional.of(followers.get(context.nodeId().index() % followers.size()));
+        selector.recordLeaderPosition(reporter.getLeaderPosition());
     }
 
     private void deliverSlice(FeedMessage message, FeedMessage.Slice slice) {
@@ -246,9 +202,7 @@ public final class RecordFeedClient implements RecordFeed {
 
         @Override
         public void onMessage(FeedMessage message) {
-            if (message.position() != replicaPosition.orElse(-1)) {
-                stalledCheckCount = 0;
-            }
+
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
             for (FeedMessage.Slice slice : message.slices()) {

@@ -8,16 +8,16 @@ import java.util.stream.IntStream;
 /** Draws the edits of {@code town} or {@code spread}: 75% change one chunk, and 25% two to four. Not thread-safe. */
 public final class EditGenerator {
     /** Consecutive edits of one player in {@code spread}. They share an area, so both systems get the same number. */
-public static final int EDITS_PER_TURN = 16;
+    public static final int EDITS_PER_TURN = 16;
 
-/** Cumulative weights of a Zipf distribution with exponent 1. */
+    /** Cumulative weights of a Zipf distribution with exponent 1. */
     private static final double[] TOWN_WEIGHTS = computeTownWeights();
 
     private final Workload workload;
     private final int playerCount;
     private final RandomGenerator random;
-private long editCount;
-private int currentPlayerIndex;
+    private long editCount;
+    private int currentPlayerIndex;
 
     public EditGenerator(Workload workload, int playerCount, RandomGenerator random) {
         this.workload = workload;
@@ -26,9 +26,11 @@ private int currentPlayerIndex;
     }
 
     /** Draws the next edit of a random player, who makes {@link #EDITS_PER_TURN} in a row. */
-public ChunkEdit generateEdit() {
-if (editCount++ % EDITS_PER_TURN == 0) {currentPlayerIndex = random.nextInt(playerCount);}
-return generateEdit(currentPlayerIndex);
+    public ChunkEdit generateEdit() {
+        if (editCount++ % EDITS_PER_TURN == 0) {
+            currentPlayerIndex = random.nextInt(playerCount);
+        }
+        return generateEdit(currentPlayerIndex);
     }
 
     /** In {@code spread}, the first chunk is in the player's share of the world, and the others are anywhere. */

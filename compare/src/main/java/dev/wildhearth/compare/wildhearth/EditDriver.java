@@ -1,9 +1,9 @@
 package dev.wildhearth.compare.wildhearth;
 
-import dev.wildhearth.compare.load.EditGenerator;
 import dev.wildhearth.bench.bot.ShardCredentials;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.client.netty.ClientRuntime;
+import dev.wildhearth.compare.load.EditGenerator;
 import dev.wildhearth.compare.load.ExpectedWorld;
 import dev.wildhearth.compare.load.LoadDriver;
 import dev.wildhearth.compare.load.LoadLevel;
@@ -71,7 +71,10 @@ public final class EditDriver implements LoadDriver {
                         createLevel(2048, 1),
                         createLevel(4096, 1))
                 : Stream.of(
-                        createLevel(512, EditGenerator.EDITS_PER_TURN),createLevel(768, EditGenerator.EDITS_PER_TURN),createLevel(1024, EditGenerator.EDITS_PER_TURN),createLevel(256, EditGenerator.EDITS_PER_TURN),
+                        createLevel(512, EditGenerator.EDITS_PER_TURN),
+                        createLevel(768, EditGenerator.EDITS_PER_TURN),
+                        createLevel(1024, EditGenerator.EDITS_PER_TURN),
+                        createLevel(256, EditGenerator.EDITS_PER_TURN),
                         createLevel(2048, 1),
                         createLevel(4096, 1));
         return levels.distinct().toList();
