@@ -77,10 +77,12 @@ class RecoveryTest {
         ResourceId chunkId = ResourceId.ofChunk(0, 0);
         int partition = StoreCluster.WORLD.getPartition(chunkId);
         var mutation = new Mutation.SetCustomData("key", new byte[200_000]);
+        long creationPosition = cluster.log.commitEdit(chunkId, mutation);
+        cluster.simulation.runFor(Duration.ofSeconds(1));
 
         cluster.log.commitEdit(chunkId, mutation);
         cluster.simulation.runFor(Duration.ofSeconds(1));
-        assertThat(store.feed.flushedPositions.get(partition)).isZero();
+        assertThat(store.feed.flushedPositions.get(partition)).isEqualTo(creationPosition);
 
         cluster.log.commitEdit(chunkId, mutation);
         long position = cluster.log.commitEdit(chunkId, mutation);

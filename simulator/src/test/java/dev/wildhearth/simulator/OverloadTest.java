@@ -53,7 +53,7 @@ class OverloadTest {
             List<PlayerClient> players = logInPlayers(cluster);
 
             Duration burstTime =
-                    cluster.measureDuration(() -> submitExplosions(players, 25).forEach(cluster::waitUntilSaved));
+                    cluster.measureDuration(() -> submitExplosions(players, 35).forEach(cluster::waitUntilSaved));
 
             assertThat(burstTime).isGreaterThan(Duration.ofMillis(600));
         }

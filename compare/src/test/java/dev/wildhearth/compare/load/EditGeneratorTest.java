@@ -42,12 +42,15 @@ class EditGeneratorTest {
 
     @Test
     void selectsSpreadChunksUniformly() {
-        Map<Integer, Long> countsByTenth = generateEdits(Workload.SPREAD).stream()
+        var generator = new EditGenerator(Workload.SPREAD, PLAYER_COUNT, new SplittableRandom(1));
+        Map<Integer, Long> countsByTenth = Stream.generate(generator::generateEdit)
+                .limit((long) EDIT_COUNT * EditGenerator.EDITS_PER_TURN)
                 .collect(Collectors.groupingBy(edit -> edit.chunkIndexes()[0] / 20_000, Collectors.counting()));
 
         assertThat(countsByTenth.values())
                 .hasSize(10)
-                .allSatisfy(count -> assertThat(count).isBetween(9500L, 10_500L));
+                .allSatisfy(count ->
+                        assertThat(count / EditGenerator.EDITS_PER_TURN).isBetween(9500L, 10_500L));
     }
 
     private static List<ChunkEdit> generateEdits(Workload workload) {
