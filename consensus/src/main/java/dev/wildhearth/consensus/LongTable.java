@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table for replicated state, from any {@code long} key to a row of {@code long} columns.
@@ -15,6 +16,7 @@ import java.util.function.Supplier;
  * <p>Rows are spread over a fixed number of buckets. Each bucket is an open-addressing array that resizes on its own,
  * so no operation rehashes the whole table, and is copied on its first write after a snapshot, so a snapshot costs one
  * reference per bucket. Iteration order and snapshot bytes depend only on the contents, never on the insertion history.
+ * A restored bucket is decoded on its first use, so a restore does no work per row either.
  *
  * <p>A row handle is valid until the next {@link #insertRow}, {@link #removeRow} or {@link #restoreSnapshot}. Its value
  * differs between replicas, so it must not be stored in replicated state.
@@ -43,6 +45,9 @@ public final class LongTable {
     /** Whether a snapshot may reference the bucket's array, which is then immutable. */
     private final boolean[] isShared;
 
+    /** The snapshot bytes of each bucket that is not decoded yet. Its array is empty meanwhile. */
+    private final @Nullable ByteBuffer[] encodedBuckets;
+
     private int rowCount;
 
     /** Keeps the compiler from removing the loads of {@link #prefetchRows}. */
@@ -62,6 +67,7 @@ public final class LongTable {
         rowCounts = new int[bucketCount];
         slotMasks = new int[bucketCount];
         isShared = new boolean[bucketCount];
+        encodedBuckets = new ByteBuffer[bucketCount];
         Arrays.fill(buckets, EMPTY_BUCKET);
     }
 
@@ -80,7 +86,7 @@ public final class LongTable {
     /** Returns the handle of the row with {@code key}, or {@link #NO_ROW}. */
     public long findRow(long key) {
         int bucketIndex = getBucketIndex(key);
-        long[] slots = buckets[bucketIndex];
+        long[] slots = getBucket(bucketIndex);
         if (slots.length == 0) {
             return NO_ROW;
         }
@@ -167,12 +173,13 @@ public final class LongTable {
 
     /** Returns a copy of a bucket's keys in ascending order, so the table may change while the caller iterates. */
     public long[] getKeys(int bucketIndex) {
-        return getSortedKeys(bucketIndex, buckets[bucketIndex]);
+        return getSortedKeys(bucketIndex, getBucket(bucketIndex));
     }
 
     /** Captures the contents as in {@link StateMachine#takeSnapshot}. An empty table has no parts. */
     public List<Supplier<byte[]>> takeSnapshot() {
         long[][] capturedBuckets = buckets.clone();
+        @Nullable ByteBuffer[] capturedEncodings = encodedBuckets.clone();
         Arrays.fill(isShared, true);
         List<Supplier<byte[]>> parts = new ArrayList<>();
         int bucketIndex = 0;
@@ -184,31 +191,81 @@ public final class LongTable {
             }
             int partBytes = byteCount;
             if (partBytes > 0) {
-                parts.add(() -> encodePart(capturedBuckets, startIndex, partBytes));
+                parts.add(() -> encodePart(capturedBuckets, capturedEncodings, startIndex, partBytes));
             }
         }
         return parts;
     }
 
-    /** Replaces the contents with the {@code parts} of a snapshot of a table that has the same column count. */
+    /** Replaces the contents with the {@code parts} of a snapshot of a table with the same column and bucket counts. */
     public void restoreSnapshot(List<byte[]> parts) {
         Arrays.fill(buckets, EMPTY_BUCKET);
+        Arrays.fill(encodedBuckets, null);
         Arrays.fill(rowCounts, 0);
         rowCount = 0;
+        int rowBytes = slotLength * Long.BYTES;
         for (byte[] part : parts) {
             ByteBuffer input = ByteBuffer.wrap(part);
             while (input.hasRemaining()) {
-                long row = insertRow(input.getLong());
-                for (int columnIndex = 0; columnIndex < slotLength - 1; columnIndex++) {
-                    setValue(row, columnIndex, input.getLong());
-                }
+                int bucketIndex = getBucketIndex(input.getLong(input.position()));
+                int bucketRowCount = countLeadingRows(input, rowBytes, bucketIndex);
+                encodedBuckets[bucketIndex] = input.slice(input.position(), bucketRowCount * rowBytes);
+                input.position(input.position() + bucketRowCount * rowBytes);
+                rowCounts[bucketIndex] = bucketRowCount;
+                rowCount += bucketRowCount;
             }
         }
     }
 
-    private byte[] encodePart(long[][] capturedBuckets, int startIndex, int partBytes) {
+    /** A part holds whole buckets in ascending order, so a binary search finds the end of one. */
+    private int countLeadingRows(ByteBuffer input, int rowBytes, int bucketIndex) {
+        int minCount = 1;
+        int maxCount = input.remaining() / rowBytes;
+        while (minCount < maxCount) {
+            int rowIndex = (minCount + maxCount) >>> 1;
+            if (getBucketIndex(input.getLong(input.position() + rowIndex * rowBytes)) == bucketIndex) {
+                minCount = rowIndex + 1;
+            } else {
+                maxCount = rowIndex;
+            }
+        }
+        return minCount;
+    }
+
+    private long[] getBucket(int bucketIndex) {
+        ByteBuffer encoding = buckets[bucketIndex].length == 0 ? encodedBuckets[bucketIndex] : null;
+        if (encoding != null) {
+            encodedBuckets[bucketIndex] = null;
+            decodeBucket(bucketIndex, encoding.duplicate());
+        }
+        return buckets[bucketIndex];
+    }
+
+    private void decodeBucket(int bucketIndex, ByteBuffer input) {
+        resizeBucket(bucketIndex, Math.max(MIN_SLOT_COUNT, HashCommon.arraySize(rowCounts[bucketIndex], 0.75f)));
+        long[] slots = buckets[bucketIndex];
+        while (input.hasRemaining()) {
+            long key = input.getLong();
+            if (getBucketIndex(key) != bucketIndex) {
+                throw new IllegalStateException(
+                        "snapshot has another bucket count: key=%d bucketCount=%d".formatted(key, buckets.length));
+            }
+            int offset = findSlotOffset(slots, toTag(key));
+            slots[offset] = toTag(key);
+            for (int index = 1; index < slotLength; index++) {
+                slots[offset + index] = input.getLong();
+            }
+        }
+    }
+
+    private byte[] encodePart(
+            long[][] capturedBuckets, @Nullable ByteBuffer[] capturedEncodings, int startIndex, int partBytes) {
         ByteBuffer output = ByteBuffer.allocate(partBytes);
         for (int bucketIndex = startIndex; output.hasRemaining(); bucketIndex++) {
+            ByteBuffer encoding = capturedEncodings[bucketIndex];
+            if (encoding != null) {
+                output.put(encoding.duplicate());
+            }
             long[] slots = capturedBuckets[bucketIndex];
             for (long key : getSortedKeys(bucketIndex, slots)) {
                 int offset = findSlotOffset(slots, toTag(key));

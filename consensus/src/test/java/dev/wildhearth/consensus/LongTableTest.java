@@ -31,6 +31,23 @@ class LongTableTest {
         assertThat(encodeParts(restoredTable.takeSnapshot())).containsExactlyElementsOf(encodeParts(parts));
     }
 
+    @Property(tries = 50, seed = "2")
+    void snapshotsRestoredTableWhoseBucketsArePartlyDecoded(@ForAll long seed) {
+        var random = new SplittableRandom(seed);
+        var table = new LongTable(2, 16);
+        var expectedValues = new TreeMap<Long, Long>();
+        applyRandomWrites(random, table, expectedValues);
+
+        table.restoreSnapshot(encodeParts(table.takeSnapshot()));
+        table.setValue(table.insertRow(seed), 1, 1);
+        expectedValues.put(seed, 1L);
+        var parts = table.takeSnapshot();
+        applyRandomWrites(random, table, new TreeMap<>(expectedValues));
+        table.restoreSnapshot(encodeParts(parts));
+
+        assertThat(readValues(table)).isEqualTo(expectedValues);
+    }
+
     @Test
     void splitsLargeTableIntoPartsThatRestoreTheSameIterationOrder() {
         var table = new LongTable(3, 1024);
