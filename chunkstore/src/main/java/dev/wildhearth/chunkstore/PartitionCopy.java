@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 
 /**
  * One attempt to replace a partition's rows by a peer's snapshot, trying each peer once. The header is deleted first and
@@ -19,8 +20,8 @@ final class PartitionCopy {
     private static final List<Table> TABLES =
             List.of(Table.STATE, Table.CUSTOM_DATA, Table.EDITED_TERRAIN, Table.MACHINES, Table.AUDIT);
 
-    final int index;
-
+    private final int index;
+    private final LongFunction<Duration> throttle;
     private final StoreContext context;
     private final PeerClient client;
     private final Consumer<Optional<Partition>> callback;
@@ -30,8 +31,17 @@ final class PartitionCopy {
 
     private boolean isCancelled;
 
-    /** {@code callback} receives the durable copy, or nothing if every peer failed. */
-    PartitionCopy(StoreContext context, PeerClient client, int index, Consumer<Optional<Partition>> callback) {
+    /**
+     * {@code throttle} maps a page's byte count to the delay before the next page. {@code callback} receives the durable
+     * copy, or nothing if every peer failed.
+     */
+    PartitionCopy(
+            StoreContext context,
+            PeerClient client,
+            int index,
+            LongFunction<Duration> throttle,
+            Consumer<Optional<Partition>> callback) {
+        this.throttle = throttle;
         this.context = context;
         this.client = client;
         this.index = index;
@@ -82,12 +92,10 @@ final class PartitionCopy {
                 .<RowChange>map(row -> new RowChange.Put(table, index, row.key(), row.value()))
                 .toList();
         long byteCount = page.stream().mapToLong(row -> row.value().length).sum();
-        Duration throttleDelay =
-                Duration.ofSeconds(byteCount).dividedBy(context.settings().copyBytesPerSecond());
         context.storage()
                 .submitCommand(
                         rows -> rows.writeChanges(changes),
-                        () -> context.getLoop().schedule(throttleDelay, nextStep));
+                        () -> context.getLoop().schedule(throttle.apply(byteCount), nextStep));
     }
 
     private void finishCopy(PeerProtocol.CopyStarted source) {

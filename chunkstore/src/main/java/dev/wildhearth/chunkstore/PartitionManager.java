@@ -1,15 +1,19 @@
 package dev.wildhearth.chunkstore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,6 +25,9 @@ import org.slf4j.LoggerFactory;
 final class PartitionManager implements PartitionTable.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionManager.class);
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(100);
+
+    /** A small partition's copy consists of round trips and syncs, which several copies overlap. */
+    private static final int MAX_ACTIVE_COPIES = 8;
 
     private final StoreContext context;
     private final FeedFollower follower;
@@ -34,7 +41,11 @@ final class PartitionManager implements PartitionTable.Listener {
     /** The partitions whose leftover rows are being deleted before a replay. */
     private final BitSet clearingPartitions = new BitSet();
 
-    private @Nullable PartitionCopy activeCopy;
+    private final Map<Integer, PartitionCopy> activeCopies = new TreeMap<>();
+
+    /** The time at which the pages copied so far are within the rate limit. */
+    private long throttleEndNanos;
+
     private int lastCopyIndex = -1;
     private boolean isStopped;
 
@@ -91,7 +102,8 @@ final class PartitionManager implements PartitionTable.Listener {
     }
 
     private void discardPartitions() {
-        cancelCopy();
+        activeCopies.values().forEach(PartitionCopy::cancel);
+        activeCopies.clear();
         List.copyOf(context.partitions().getAll()).forEach(context.partitions()::closePartition);
         replayedPartitions.clear();
         clearingPartitions.clear();
@@ -102,15 +114,16 @@ final class PartitionManager implements PartitionTable.Listener {
         if (isStopped) {
             return;
         }
-        if (activeCopy != null && !isAssigned(activeCopy.index)) {
-            int index = activeCopy.index;
-            cancelCopy();
-            context.storage().submitCommand(rows -> deleteIncompleteCopy(rows, index), () -> {});
+        for (int index : List.copyOf(activeCopies.keySet())) {
+            if (!isAssigned(index)) {
+                requireNonNull(activeCopies.remove(index)).cancel();
+                context.storage().submitCommand(rows -> deleteIncompleteCopy(rows, index), () -> {});
+            }
         }
         int partitionCount = context.world().partitionCount();
         // Starting after the last attempt keeps a partition that has no source from blocking the others.
         int firstIndex = lastCopyIndex + 1;
-        int copyIndex = -1;
+        var missingPartitions = new IntArrayList();
         for (int offset = 0; offset < partitionCount; offset++) {
             int index = (firstIndex + offset) % partitionCount;
             Partition partition = context.partitions().findOpen(index);
@@ -122,16 +135,33 @@ final class PartitionManager implements PartitionTable.Listener {
                 follower.reportLost(index);
                 if (context.world().generation() == 0 && !replayedPartitions.get(index)) {
                     startReplay(index);
-                } else if (copyIndex < 0) {
-                    copyIndex = index;
+                } else if (!activeCopies.containsKey(index)) {
+                    missingPartitions.add(index);
                 }
             }
         }
-        if (activeCopy == null && copyIndex >= 0) {
-            lastCopyIndex = copyIndex;
-            activeCopy = new PartitionCopy(context, client, copyIndex, this::finishCopy);
-            activeCopy.start();
-        }
+        missingPartitions
+                .intStream()
+                .limit(MAX_ACTIVE_COPIES - activeCopies.size())
+                .forEach(this::startCopy);
+    }
+
+    private void startCopy(int index) {
+        lastCopyIndex = index;
+        var copy =
+                new PartitionCopy(context, client, index, this::reserveCopyBytes, result -> finishCopy(index, result));
+        activeCopies.put(index, copy);
+        copy.start();
+    }
+
+    /** Returns the delay that keeps all copies together within the rate limit. */
+    private Duration reserveCopyBytes(long byteCount) {
+        long nowNanos = context.getLoop().getMonotonicNanos();
+        throttleEndNanos = Math.max(throttleEndNanos, nowNanos)
+                + Duration.ofSeconds(byteCount)
+                        .dividedBy(context.settings().copyBytesPerSecond())
+                        .toNanos();
+        return Duration.ofNanos(throttleEndNanos - nowNanos);
     }
 
     private void startReplay(int index) {
@@ -148,8 +178,8 @@ final class PartitionManager implements PartitionTable.Listener {
         });
     }
 
-    private void finishCopy(Optional<Partition> copy) {
-        activeCopy = null;
+    private void finishCopy(int index, Optional<Partition> copy) {
+        activeCopies.remove(index);
         if (copy.isEmpty()) {
             reconcilePacer.requestRun();
             return;
@@ -160,13 +190,6 @@ final class PartitionManager implements PartitionTable.Listener {
                 copy.get().getPosition());
         openPartition(copy.get());
         reconcilePartitions();
-    }
-
-    private void cancelCopy() {
-        if (activeCopy != null) {
-            activeCopy.cancel();
-            activeCopy = null;
-        }
     }
 
     private void fetchPlan(Partition partition, NodeId peer) {
