@@ -19,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,13 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(200).toNanos();
     private static final long REFUSAL_BACKOFF_NANOS = Duration.ofMillis(50).toNanos();
     private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
+
+    /** A newly connected store may have cold caches and uncompiled code, so it gets its partitions over this time. */
+    private static final long SLOW_START_NANOS = Duration.ofSeconds(30).toNanos();
+
+    /** The slow start begins after this time, in which a restarted store catches up with the log. */
+    private static final long SLOW_START_DELAY_NANOS = Duration.ofSeconds(8).toNanos();
+
     private static final int LATENCY_SMOOTHING_DIVISOR = 64;
     private static final int HEDGE_LATENCY_MULTIPLIER = 3;
 
@@ -117,8 +125,14 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     private void sendToNextStore(PendingCall pending, long nowNanos) {
-        Store store = links.findStore(
-                pending.partition, copy -> copy.suspectedUntilNanos <= nowNanos && pending.canSendTo(copy));
+        long latestOpenNanos =
+                nowNanos - SLOW_START_DELAY_NANOS - SLOW_START_NANOS * pending.partition / world.partitionCount();
+        Predicate<Store> isEligible = copy -> copy.suspectedUntilNanos <= nowNanos && pending.canSendTo(copy);
+        Store store =
+                links.findStore(pending.partition, copy -> copy.openNanos <= latestOpenNanos && isEligible.test(copy));
+        if (store == null) {
+            store = links.findStore(pending.partition, isEligible);
+        }
         if (store == null) {
             store = links.findStore(pending.partition, pending::canSendTo);
         }
@@ -197,10 +211,12 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private static final class Store {
         final Connection<ReadProtocol.Request> connection;
         final List<Call> unsentCalls = new ArrayList<>();
+        final long openNanos;
         long lastReplyNanos;
         long suspectedUntilNanos;
 
-        Store(Connection<ReadProtocol.Request> connection) {
+        Store(Connection<ReadProtocol.Request> connection, long openNanos) {
+            this.openNanos = openNanos;
             this.connection = connection;
         }
     }
@@ -234,7 +250,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             if (areaWatch != null) {
                 connection.send(new ReadProtocol.WatchAreas());
             }
-            return new Store(connection);
+            return new Store(connection, loop.getMonotonicNanos());
         }
 
         @Override
