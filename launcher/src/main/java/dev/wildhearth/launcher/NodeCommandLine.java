@@ -49,7 +49,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         List<String> command = createServerPrefix(settings.cpuList());
         long heapMib = computeHeapMib(nodeId);
         command.add("-Xmx" + heapMib + "m");
-        command.addAll(getCollectorOptions());
+        command.addAll(getCollectorOptions(settings.collector()));
         if (System.getProperty("os.name").equals("Linux")) {
             command.addAll(PRIORITY_OPTIONS);
         }
@@ -67,6 +67,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         }
         if (settings.reserveHeaps()) {
             command.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
+        }
+        if (overrides.stream().noneMatch(option -> option.matches("-(Xshare|XX:AOT|XX:SharedArchiveFile).*"))) {
+            command.addAll(ClassArchive.prepareOptions(directory, settings, nodeId));
         }
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
@@ -124,8 +127,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         };
     }
 
-    private List<String> getCollectorOptions() {
-        return switch (settings.collector()) {
+    static List<String> getCollectorOptions(JvmSettings.Collector collector) {
+        return switch (collector) {
             case G1 -> List.of("-XX:+UseG1GC", "-XX:MaxGCPauseMillis=10");
             case ZGC -> List.of("-XX:+UseZGC");
             case SHENANDOAH -> JavaCommand.SHENANDOAH_OPTIONS;

@@ -85,7 +85,11 @@ final class NodeProcesses {
     }
 
     void killNodes(Collection<NodeId> nodeIds) {
-        findProcesses(nodeIds).forEach(ProcessHandle::destroyForcibly);
+        // A node's only child is the writer of the class archive.
+        findProcesses(nodeIds).stream()
+                .flatMap(node -> Stream.concat(Stream.of(node), node.children()))
+                .toList()
+                .forEach(ProcessHandle::destroyForcibly);
         Polling.waitUntil(
                 () -> findProcesses(nodeIds).isEmpty(),
                 STOP_TIMEOUT,

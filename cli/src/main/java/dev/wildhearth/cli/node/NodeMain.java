@@ -2,6 +2,7 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
+import dev.wildhearth.launcher.ClassArchive;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
@@ -70,6 +71,7 @@ public final class NodeMain {
         if (flags.contains("--pin-event-loops")) {
             LoopPinner.startPinning();
         }
+        ClassArchive.scheduleWrite(settings.jvm());
         if (flags.contains("--stop-on-eof")) {
             System.in.transferTo(OutputStream.nullOutputStream());
         } else {

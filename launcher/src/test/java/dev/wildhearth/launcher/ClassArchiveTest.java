@@ -1,0 +1,44 @@
+package dev.wildhearth.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.slf4j.Logger;
+
+class ClassArchiveTest {
+    @Test
+    void writesUsableArchiveFromOverlappingAndIncompleteLists(@TempDir Path directory) throws Exception {
+        String classPath = Path.of(Logger.class
+                        .getProtectionDomain()
+                        .getCodeSource()
+                        .getLocation()
+                        .toURI())
+                .toString();
+        Path archive = directory.resolve("current.jsa");
+        Path outdatedArchive = Files.createFile(directory.resolve("outdated.jsa"));
+        Files.writeString(
+                directory.resolve("lock-0.list"), "java/lang/Object id: 0\norg/slf4j/Logger id: 1\norg/slf4j/MDC i");
+        Files.writeString(
+                directory.resolve("worker-0.list"),
+                "java/lang/Object id: 0\norg/slf4j/Marker id: 1\nShop id: 2 super: 0 source: shop.jar\n");
+
+        ClassArchive.writeIfMissing(archive, JvmSettings.DEFAULTS, classPath);
+
+        List<String> command = NodeCommandLine.createServerPrefix("");
+        command.addAll(List.of(
+                "-Xmx64m",
+                "-Xshare:on",
+                "-XX:SharedArchiveFile=" + archive,
+                "-XX:+PrintSharedArchiveAndExit",
+                "-cp",
+                classPath));
+        Process reader = new ProcessBuilder(command).redirectErrorStream(true).start();
+        assertThat(reader.inputReader().readAllAsString())
+                .contains("org.slf4j.Logger", "org.slf4j.Marker", "archive is valid");
+        assertThat(outdatedArchive).doesNotExist();
+    }
+}
