@@ -98,9 +98,8 @@ class FailoverTest {
         assertNoSessionEnded(cluster);
     }
 
-    /** The election outlasts a worker's wait at the first follower, which may be the one that wins it. */
     @RepeatedTest(20)
-    void followsRedirectToFollowerThatWasSilentDuringElection(RepetitionInfo repetition) {
+    void renewsSoonAfterSlowElection(RepetitionInfo repetition) {
         int seed = repetition.getCurrentRepetition();
         var cluster = new LockCluster(seed, 3, 1);
         cluster.runMillis(2000);

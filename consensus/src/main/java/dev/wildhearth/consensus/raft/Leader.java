@@ -29,8 +29,8 @@ final class Leader {
     private record Confirmation(long round, Runnable callback) {}
 
     /**
-     * A new leader, whose followers may still be replaying their logs, steps down after this many ticks in which no quorum
-     * answered a heartbeat. After its first commit, the limit is one election timeout.
+     * A leader whose followers may still be replaying their logs steps down after this many ticks in which no quorum
+     * answered a heartbeat. Once a majority has rejoined, the limit is one election timeout.
      */
     static final int QUORUM_TIMEOUT_TICKS = 3 * RaftContext.TICKS_PER_TIMEOUT;
 
@@ -141,7 +141,7 @@ final class Leader {
     void handleTick() {
         long backlogBytes =
                 Math.max(proposals.getUncommittedBytes(), raft.store().getPendingBytes());
-        int timeoutTicks = core.getCommitIndex() < firstIndex ? QUORUM_TIMEOUT_TICKS : RaftContext.TICKS_PER_TIMEOUT;
+        int timeoutTicks = hasHealthyMajority() ? RaftContext.TICKS_PER_TIMEOUT : QUORUM_TIMEOUT_TICKS;
         if (++unconfirmedTickCount > timeoutTicks) {
             // Followers that still receive from this replica then start the election without a timeout of their own.
             raft.peers().updateConnections(List.of());
@@ -178,6 +178,10 @@ final class Leader {
             requestCommitNotices();
         }
         chooseSuccessor();
+    }
+
+    private boolean hasHealthyMajority() {
+        return followers.values().stream().filter(FollowerProgress::isHealthy).count() >= voters.size() / 2;
     }
 
     private boolean canAppend() {
