@@ -77,6 +77,7 @@ final class AdminService {
 
     private Response generateTerrain(GenerationPlan plan) {
         GenerationProgress progress = GenerationProgress.ZERO;
+        generation.requestFullSpeed();
         for (int index = 0; index < context.world().partitionCount(); index++) {
             Partition partition = context.partitions().findServed(index);
             if (partition != null) {

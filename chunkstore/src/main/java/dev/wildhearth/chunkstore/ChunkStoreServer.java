@@ -87,7 +87,7 @@ public final class ChunkStoreServer implements Server {
         if (isStopping) {
             return State.STOPPING;
         }
-        return context.isAssignmentKnown() && manager.countUnservedPartitions() == 0 ? State.SERVING : State.RECOVERING;
+        return context.isAssignmentKnown() && context.countUnservedPartitions() == 0 ? State.SERVING : State.RECOVERING;
     }
 
     @Override
@@ -130,7 +130,7 @@ public final class ChunkStoreServer implements Server {
                 "store_unserved_partitions",
                 "Assigned partitions that are not served; all until the assignment is known",
                 context.isAssignmentKnown()
-                        ? manager.countUnservedPartitions()
+                        ? context.countUnservedPartitions()
                         : context.world().partitionCount());
         setGauge(
                 "store_distinct_chunks_read_estimate",

@@ -20,11 +20,15 @@ final class GenerationScheduler {
 
     private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
+    /** Without a request, generation follows a repair while players are online, and uses one of this many threads. */
+    private static final int BACKGROUND_THREAD_DIVISOR = 16;
+
     private final StoreContext context;
     private final ChunkGenerator generator;
     private final BlockingExecutor executor;
     private final Set<Partition> activePartitions = new HashSet<>();
     private boolean isDiskFull;
+    private boolean isRequested;
 
     GenerationScheduler(StoreContext context) {
         this.context = context;
@@ -52,6 +56,11 @@ final class GenerationScheduler {
                         this::startBatches);
     }
 
+    /** Uses all threads from now on, because an administrator waits for the result. */
+    void requestFullSpeed() {
+        isRequested = true;
+    }
+
     boolean isDiskFull() {
         return isDiskFull;
     }
@@ -65,9 +74,20 @@ final class GenerationScheduler {
         startBatches();
     }
 
+    /** A repair's copies come first, since they share the writing thread with generated batches. */
+    private int computeBatchLimit() {
+        if (isRequested) {
+            return context.settings().threadCount();
+        }
+        return context.countUnservedPartitions() > 0
+                ? 0
+                : Math.ceilDiv(context.settings().threadCount(), BACKGROUND_THREAD_DIVISOR);
+    }
+
     private void startBatches() {
+        int batchLimit = computeBatchLimit();
         for (Partition partition : context.partitions().getAll()) {
-            if (isDiskFull || activePartitions.size() >= context.settings().threadCount()) {
+            if (isDiskFull || activePartitions.size() >= batchLimit) {
                 return;
             }
             GenerationState state = partition.generation;

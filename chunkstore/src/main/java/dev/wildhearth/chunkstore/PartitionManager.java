@@ -68,16 +68,6 @@ final class PartitionManager implements PartitionTable.Listener {
         follower.followPartition(partition);
     }
 
-    int countUnservedPartitions() {
-        int unservedCount = 0;
-        for (int index = 0; index < context.world().partitionCount(); index++) {
-            if (context.partitions().findServed(index) == null && isAssigned(index)) {
-                unservedCount++;
-            }
-        }
-        return unservedCount;
-    }
-
     /** Stops serving, so that clients move to other copies at once. The stored copies stay valid. */
     void stop() {
         isStopped = true;

@@ -33,6 +33,16 @@ record StoreContext(
                 || partitionView.getJoiningStores(partition).contains(store);
     }
 
+    int countUnservedPartitions() {
+        int unservedCount = 0;
+        for (int index = 0; index < world.partitionCount(); index++) {
+            if (partitions.findServed(index) == null && isAssigned(index, node.nodeId())) {
+                unservedCount++;
+            }
+        }
+        return unservedCount;
+    }
+
     /** Returns the other stores that serve {@code partition}. */
     List<NodeId> getPeers(int partition) {
         return partitionView.getServingStores(partition).stream()

@@ -66,6 +66,19 @@ class ReadTest {
     }
 
     @Test
+    void returnsReadsToRestartedStoreGradually() {
+        cluster.simulation.runFor(Duration.ofSeconds(40));
+        preferredStore.restartOn(preferredStore.rows);
+
+        long earlyCount = countPreferredReadsAfter(Duration.ofSeconds(5));
+        long intermediateCount = countPreferredReadsAfter(Duration.ofSeconds(15));
+        long finalCount = countPreferredReadsAfter(Duration.ofSeconds(20));
+
+        assertThat(earlyCount).isZero();
+        assertThat(intermediateCount).isStrictlyBetween(0L, finalCount);
+    }
+
+    @Test
     void answersBurstWithinCacheLimit() {
         var reads = IntStream.rangeClosed(1, 2000)
                 .mapToObj(id -> cluster.readLatest(ResourceId.ofPlayer(id)))
@@ -92,6 +105,13 @@ class ReadTest {
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(listings).containsExactly(List.of(new MachineIndex.Entry(CHUNK_ID, 9, schedule)), List.of());
+    }
+
+    private long countPreferredReadsAfter(Duration delay) {
+        cluster.simulation.runFor(delay);
+        long initialCount = preferredStore.getMetric("store_reads_total");
+        IntStream.rangeClosed(1, 50).forEach(id -> cluster.awaitResult(cluster.readLatest(ResourceId.ofPlayer(id))));
+        return preferredStore.getMetric("store_reads_total") - initialCount;
     }
 
     private void assertFailover(Runnable fault) {
