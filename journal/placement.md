@@ -42,3 +42,4 @@ converges slowly because of the limit of 512 merges per plan; the busiest links 
   averaged instead of summed, and a town edited through eight workers never became hot. It now decays by elapsed time.
 - The 64-area limit at first yielded only to links of 200 edits/s. Among dense homes every group is full, and two of five
   arriving crowds were still split after 2 s. A link of 10 edits/s now displaces the least busy areas.
+  [untuned-workloads.md](untuned-workloads.md) replaced that limit.

@@ -20,6 +20,7 @@ regions:
   entire_world: {center: [0.5, 0.5], size_chunks: [96, 96]}
   town: {center: [0.5, 0.5], size_chunks: [6, 5], containers: {count: 240, initial_items: 10000}}
   homes: {instance_count: 80, center: uniform, size_chunks: [4, 4], containers: {count: 12, initial_items: 5000}}
+  outskirts: {center: [0.15, 0.5], size_chunks: [24, 80]}
   farmland: {center: [0.5, 0.5], size_chunks: [80, 80]}
 groups:
   town:
@@ -47,6 +48,13 @@ groups:
       - {type: container_transfer, weight: 22}
       - {type: trade, weight: 2, target: {group: builders}}
       - {type: explosion, weight: 1, chunk_count: {distribution: uniform, min: 2, max: 4}, blocks_per_chunk: 40}
+  distant:
+    player_count: 100
+    placement: {region: outskirts}
+    movement: {model: random_waypoint, speed_chunks_per_s: 0.12}
+    view_radius_chunks: 6
+    arrivals: {process: poisson, edits_per_s: 2}
+    actions: [{type: block_edit}]
   explorers:
     player_count: 40
     placement: {region: entire_world}
@@ -71,5 +79,5 @@ pass_criteria:
   invariants: all
   limits:
     - {metric: saved_rate_ratio, min: 1, phases: [overload], groups: [town], reference_phase: normal}
-    - {metric: ack_p99_ms, max: 100, phases: [overload], groups: [builders]}
+    - {metric: ack_p99_ms, max: 100, phases: [overload], groups: [builders, distant], per: [group]}
     - {metric: ack_p99_ms, max: 200, phases: [recovered], groups: [town]}

@@ -15,6 +15,11 @@ final class BlockCompactor {
     /** Compaction recompresses sections on the event loop, so it handles one chunk per interval. */
     private static final Duration INTERVAL = Duration.ofMillis(5);
 
+    /** A compaction of more changes recompresses more sections, so it takes up several intervals. */
+    private static final long CHANGES_PER_INTERVAL = 512;
+
+    private static final int MAX_INTERVAL_COUNT = 6;
+
     /** A chunk that finds the queue full is considered again at its next change. */
     private static final int MAX_QUEUED_CHUNKS = 1024;
 
@@ -64,6 +69,8 @@ final class BlockCompactor {
     }
 
     private void compactChunk(CacheEntry entry, Chunk chunk) {
+        pacer.setMinInterval(INTERVAL.multipliedBy(
+                Math.clamp(chunk.getBlockChangeCount() / CHANGES_PER_INTERVAL, 1, MAX_INTERVAL_COUNT)));
         checkpointer.prepareChange(entry);
         chunk.setTerrain(Terrain.wrap(requireNonNull(entry.terrain)));
         chunk.compactBlocks();

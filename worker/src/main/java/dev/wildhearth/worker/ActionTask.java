@@ -51,12 +51,10 @@ final class ActionTask extends PlayerTask {
             return null;
         }
         ResourceSet resources = getResources();
-        for (int index = 0;
-                index < resources.size() && resources.getResourceId(index).isChunk();
-                index++) {
-            AreaId areaId = AreaId.ofChunk(resources.getResourceId(index));
-            if (session.services.placement().isHot(areaId) && isRemote(areaId)) {
-                return resources.getResourceId(index);
+        for (int index = 0; index < resources.size(); index++) {
+            ResourceId chunkId = findHotChunk(resources.getResourceId(index));
+            if (chunkId != null && isRemote(AreaId.ofChunk(chunkId))) {
+                return chunkId;
             }
         }
         return null;
@@ -92,6 +90,12 @@ final class ActionTask extends PlayerTask {
             return isInHotArea ? Priority.LARGE_CROWD : Priority.LARGE;
         }
         return isInHotArea ? Priority.CROWD : Priority.PLAYER;
+    }
+
+    @Override
+    Priority getResumptionPriority() {
+        // Hundreds of large edits can wait for one lease, and must not then run ahead of all small ones.
+        return getPriority().isLarge() ? Priority.LARGE : Priority.RESUMED;
     }
 
     @Override
@@ -195,6 +199,14 @@ final class ActionTask extends PlayerTask {
         return session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
     }
 
+    /** Returns the resource itself if it is a hot chunk, or the chunk of a player whose record is contended. */
+    private @Nullable ResourceId findHotChunk(ResourceId resourceId) {
+        if (resourceId.isChunk()) {
+            return session.services.placement().isHot(AreaId.ofChunk(resourceId)) ? resourceId : null;
+        }
+        return isOtherPlayer(resourceId) ? session.contendedPlayers.findChunk(resourceId, arrivalNanos) : null;
+    }
+
     private boolean isRemote(AreaId areaId) {
         Services services = session.services;
         return !services.placement().findOwner(areaId).orElse(services.nodeId()).equals(services.nodeId());
@@ -220,6 +232,7 @@ final class ActionTask extends PlayerTask {
             case ExecutionResult.Applied applied -> {
                 mutationCount = applied.countMutations();
                 session.largeEdits.onEditApplied(request.actionId(), mutationCount);
+                recordOtherPlayers();
                 commitOutcome(player, applied.changes(), Outcome.SAVED);
             }
             case ExecutionResult.Rejected(String reason) ->
@@ -231,10 +244,26 @@ final class ActionTask extends PlayerTask {
         return true;
     }
 
+    private boolean isOtherPlayer(ResourceId resourceId) {
+        return !resourceId.isChunk() && resourceId.getPlayerId() != getPlayerId();
+    }
+
+    private void recordOtherPlayers() {
+        ResourceSet resources = getResources();
+        for (int index = 0; index < resources.size(); index++) {
+            if (isOtherPlayer(resources.getResourceId(index))) {
+                session.recordOtherPlayer(request.anchorChunk(), resources.getResourceId(index));
+            }
+        }
+    }
+
     private void commitOutcome(PlayerRecord player, List<ResourceChange> changes, Outcome outcome) {
         ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(request.sequenceNumber(), outcome));
         BlockPosition playerPosition = request.actor().position();
         if (!playerPosition.equals(player.getPosition().orElse(null))) {
+            player.getPosition()
+                    .ifPresent(previous -> session.load.recordPlayerUse(
+                            request.anchorChunk(), previous.getChunkId(), session.services.placement()));
             ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(playerPosition));
         }
         int lockWaitMicros =

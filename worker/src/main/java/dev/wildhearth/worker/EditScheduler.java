@@ -86,7 +86,7 @@ final class EditScheduler implements LeaseTable.Listener {
     public void onLeaseChanged(Lease lease) {
         for (PendingEdit edit : lease.getWaiters()) {
             edit.awaitedLease = null;
-            runQueue.addEdit(edit, PendingEdit.Priority.RESUMED);
+            runQueue.addEdit(edit, edit.getResumptionPriority());
         }
         lease.clearWaiters();
     }
@@ -212,7 +212,7 @@ final class EditScheduler implements LeaseTable.Listener {
 
     private void restartEdit(PendingEdit edit, int keptPinCount) {
         unpinFrom(edit, keptPinCount);
-        runQueue.addEdit(edit, PendingEdit.Priority.RESUMED);
+        runQueue.addEdit(edit, edit.getResumptionPriority());
     }
 
     private boolean expireIfOverdue(PendingEdit edit, long nowNanos) {

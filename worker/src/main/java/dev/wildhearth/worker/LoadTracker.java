@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
@@ -10,12 +11,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Counts edits by area, and by pair of areas, for the placement planner. Player records never link areas. */
+/** Counts edits by area, and by pair of areas, for the placement planner. */
 final class LoadTracker {
     /** Far edits can link a different pair each, and such links are of no use to the planner. */
     private static final int MAX_LINK_COUNT = 4096;
 
     private static final int MUTATIONS_PER_EDIT_COST = 32;
+    private static final int RESOURCES_PER_EDIT_COST = 8;
 
     private record AreaPair(AreaId anchorArea, AreaId otherArea) {
         /** A collision only adds the edits of one link to another. */
@@ -35,11 +37,12 @@ final class LoadTracker {
         return 1 + mutationCount / MUTATIONS_PER_EDIT_COST;
     }
 
-    /** Only the worker's total is weighted by cost, so that one large edit does not make its area hot. */
+    /** Only the worker's total is weighted by mutations, so that one large edit does not make its area hot. */
     void recordEdit(ResourceId anchorChunk, ResourceSet resources, int mutationCount) {
         AreaId anchorArea = AreaId.ofChunk(anchorChunk);
-        editCount += computeCost(mutationCount);
-        editCountsByArea.addTo(anchorArea.mortonCode(), 1);
+        int resourceCost = resources.size() / RESOURCES_PER_EDIT_COST;
+        editCount += computeCost(mutationCount) + resourceCost;
+        editCountsByArea.addTo(anchorArea.mortonCode(), 1 + resourceCost);
         AreaId previousArea = anchorArea;
         for (int index = 0;
                 index < resources.size() && resources.getResourceId(index).isChunk();
@@ -50,6 +53,20 @@ final class LoadTracker {
                 distantAreaCount += area.isAdjacentTo(anchorArea) ? 0 : 1;
             }
             previousArea = area;
+        }
+    }
+
+    /**
+     * Records an edit's use of a player record that was last used at {@code playerChunk}. This links only a hot area
+     * and its neighbors, which keeps a crowd together when it trades or walks.
+     */
+    void recordPlayerUse(ResourceId anchorChunk, ResourceId playerChunk, PlacementView placement) {
+        AreaId anchorArea = AreaId.ofChunk(anchorChunk);
+        AreaId playerArea = AreaId.ofChunk(playerChunk);
+        if (!anchorArea.equals(playerArea)
+                && anchorArea.isAdjacentTo(playerArea)
+                && (placement.isHot(anchorArea) || placement.isHot(playerArea))) {
+            recordLink(new AreaPair(anchorArea, playerArea));
         }
     }
 

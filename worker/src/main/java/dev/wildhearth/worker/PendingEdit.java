@@ -40,6 +40,11 @@ abstract class PendingEdit {
 
     abstract ResourceSet getResources();
 
+    /** Returns the class in which the edit continues after a wait. */
+    Priority getResumptionPriority() {
+        return Priority.RESUMED;
+    }
+
     /** Runs with all resources usable. Returns false, with nothing changed, if the resource set has changed. */
     abstract boolean tryExecute();
 

@@ -1,9 +1,12 @@
 package dev.wildhearth.worker;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import org.jspecify.annotations.Nullable;
@@ -18,6 +21,7 @@ final class Session implements Environment {
     final CommitPipeline pipeline;
     final PlayerQueues players;
     final LoadTracker load = new LoadTracker();
+    final ContendedPlayers contendedPlayers = new ContendedPlayers();
     final LargeEditLimiter largeEdits = new LargeEditLimiter();
 
     private final SessionId sessionId;
@@ -41,6 +45,18 @@ final class Session implements Environment {
                     result instanceof ExecutionResult.Applied applied ? applied.countMutations() : 0);
         }
         return result;
+    }
+
+    /** Notes the position and contention of a player whose record another player's edit has just used. */
+    void recordOtherPlayer(ResourceId anchorChunk, ResourceId recordId) {
+        Lease lease = requireNonNull(leases.findLease(recordId));
+        ((PlayerRecord) requireNonNull(lease.resource)).getPosition().ifPresent(position -> {
+            load.recordPlayerUse(anchorChunk, position.getChunkId(), services.placement());
+            if (lease.isSurrendered) {
+                contendedPlayers.addPlayer(
+                        recordId, position.getChunkId(), services.loop().getMonotonicNanos());
+            }
+        });
     }
 
     void abortEdits() {

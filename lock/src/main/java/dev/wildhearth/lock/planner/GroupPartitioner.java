@@ -6,22 +6,24 @@ import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Merges groups that edits link, and splits those whose links are idle or whose load is over the cap. */
 final class GroupPartitioner {
-    private static final int MAX_GROUP_AREAS = 64;
+    private static final int MAX_GROUP_AREAS = 1024;
+    private static final int MAX_CLUSTER_AREAS = 64;
     private static final int MAX_MERGES_PER_PLAN = 512;
-    private static final int MAX_REVIEWS_PER_PLAN = 128;
+    private static final int MAX_REVIEWED_AREAS_PER_PLAN = 512;
     private static final int MAX_SPLITS_PER_PLAN = 16;
     private static final int MAX_CANDIDATE_LINKS = 50_000;
 
-    /** A link moves a group only if it carries this fraction of that group's edits. */
+    /** The links between two groups move one only if they carry this fraction of its edits. */
     private static final double MIN_LINK_FRACTION = 0.005;
 
     private static final int MIN_DISTANT_LINK_EDITS = 5;
@@ -33,8 +35,8 @@ final class GroupPartitioner {
     /** Above this rate, lease handovers could not carry a link's edits, so the load cap does not cut it. */
     private static final double INSEPARABLE_LINK_EDITS_PER_SECOND = 200;
 
-    /** Above this rate, a link displaces less busy areas from a group that has {@link #MAX_GROUP_AREAS}. */
-    private static final double BUSY_LINK_EDITS_PER_SECOND = 10;
+    /** From this weight, a link between groups that are too large to merge moves some of their areas. */
+    private static final double HEAVY_LINK_WEIGHT = 10;
 
     private static final double SPLIT_LOAD_FACTOR = 1.25;
 
@@ -44,6 +46,12 @@ final class GroupPartitioner {
 
     /** Links between different groups that were reported since the last plan. */
     private final Set<AreaPair> candidateLinks = new LinkedHashSet<>();
+
+    /** Caches the rates of groups during one round of merges. */
+    private final Map<AreaGroup, Double> groupRates = new HashMap<>();
+
+    /** During one round of merges, the rate of the links between two groups, by the first area of each. */
+    private final Map<AreaPair, Double> boundaryRates = new HashMap<>();
 
     GroupPartitioner(GroupTable groups, LoadStatistics statistics, int maxGroupEditsPerSecond) {
         this.groups = groups;
@@ -55,7 +63,9 @@ final class GroupPartitioner {
         AreaPair pair = AreaPair.of(link.anchorArea(), link.otherArea());
 
         statistics.linkRates().addCount(pair, link.editCount(), periodMillis, nowNanos);
-        if (!isWithinGroup(pair) && isRecurring(pair, nowNanos) && candidateLinks.size() < MAX_CANDIDATE_LINKS) {
+        if (isWithinGroup(pair)) {
+            groups.addLink(pair);
+        } else if (isRecurring(pair, nowNanos) && candidateLinks.size() < MAX_CANDIDATE_LINKS) {
             candidateLinks.add(pair);
         }
     }
@@ -68,16 +78,19 @@ final class GroupPartitioner {
                 break;
             }
             if (!isWithinGroup(link) && tryMerge(link, nowNanos)) {
+                groups.addLink(link);
                 mergeCount++;
             }
         }
         candidateLinks.clear();
+        groupRates.clear();
+        boundaryRates.clear();
     }
 
     /** Reviews the next groups. The busiest component of a split group keeps its worker. */
     void splitGroups(long nowNanos) {
         int splitCount = 0;
-        for (AreaGroup group : groups.takeGroupsToReview(MAX_REVIEWS_PER_PLAN)) {
+        for (AreaGroup group : groups.takeGroupsToReview(MAX_REVIEWED_AREAS_PER_PLAN)) {
             List<List<AreaId>> components = findComponents(group.areas, nowNanos);
             for (int index = 1; index < components.size() && splitCount < MAX_SPLITS_PER_PLAN; index++) {
                 groups.removeIfRedundant(groups.createGroup(components.get(index)));
@@ -107,51 +120,74 @@ final class GroupPartitioner {
     }
 
     private boolean isWithinGroup(AreaPair link) {
-        return groups.getGroupAreas(link.first()).contains(link.second());
+        Optional<AreaGroup> group = groups.findGroup(link.first());
+        return group.isPresent() && group.equals(groups.findGroup(link.second()));
     }
 
     /** Moves the less busy side of {@code link} to the busier one, unless a limit forbids that. */
     private boolean tryMerge(AreaPair link, long nowNanos) {
-        List<AreaId> firstAreas = groups.getGroupAreas(link.first());
-        List<AreaId> secondAreas = groups.getGroupAreas(link.second());
-
-        double firstRate = statistics.sumAreaRates(firstAreas, nowNanos);
-        double secondRate = statistics.sumAreaRates(secondAreas, nowNanos);
-        if (statistics.linkRates().getRate(link, nowNanos) < MIN_LINK_FRACTION * Math.min(firstRate, secondRate)
-                || (firstRate + secondRate > maxGroupEditsPerSecond && !isInseparable(link, nowNanos))) {
+        Component first = getGroupComponent(link.first(), nowNanos);
+        Component second = getGroupComponent(link.second(), nowNanos);
+        if (first.rate + second.rate > maxGroupEditsPerSecond
+                || first.areas.size() + second.areas.size() > MAX_GROUP_AREAS) {
+            double weight = statistics.computeLinkWeight(link, nowNanos);
+            if (weight < HEAVY_LINK_WEIGHT) {
+                return false;
+            }
+            first = findCluster(link.first(), weight / 2, nowNanos);
+            second = findCluster(link.second(), weight / 2, nowNanos);
+            if ((first.rate >= second.rate ? second : first).areas.size() > MAX_CLUSTER_AREAS
+                    || (first.rate + second.rate > maxGroupEditsPerSecond && !isInseparable(link, nowNanos))) {
+                return false;
+            }
+        }
+        Component moved = first.rate >= second.rate ? second : first;
+        double boundaryRate = boundaryRates.merge(
+                AreaPair.of(first.areas.getFirst(), second.areas.getFirst()),
+                statistics.linkRates().getRate(link, nowNanos),
+                Double::sum);
+        if (boundaryRate < MIN_LINK_FRACTION * moved.rate) {
             return false;
         }
-        if (firstAreas.size() + secondAreas.size() > MAX_GROUP_AREAS) {
-            return tryMergeBusiestAreas(link, nowNanos);
-        }
-        if (firstRate >= secondRate) {
-            groups.moveAreas(secondAreas, groups.getOrCreateGroup(link.first()));
-        } else {
-            groups.moveAreas(firstAreas, groups.getOrCreateGroup(link.second()));
-        }
+        AreaGroup target = groups.getOrCreateGroup(first.rate >= second.rate ? link.first() : link.second());
+        groups.findGroup(moved.areas.getFirst())
+                .ifPresent(source -> groupRates.computeIfPresent(source, (_, rate) -> rate - moved.rate));
+        groupRates.computeIfPresent(target, (_, rate) -> rate + moved.rate);
+        groups.moveAreas(moved.areas, target);
         return true;
     }
 
+    private Component getGroupComponent(AreaId area, long nowNanos) {
+        return groups.findGroup(area)
+                .map(group -> new Component(
+                        group.areas,
+                        groupRates.computeIfAbsent(group, _ -> statistics.sumAreaRates(group.areas, nowNanos))))
+                .orElseGet(() -> createComponent(List.of(area), nowNanos));
+    }
+
+    private Component createComponent(List<AreaId> areas, long nowNanos) {
+        return new Component(new ArrayList<>(areas), statistics.sumAreaRates(areas, nowNanos));
+    }
+
     /**
-     * Joins a busy link whose groups have too many areas for one, as when a crowd enters a dense settlement. The
-     * least busy areas are left out.
+     * Returns the areas of its group that links of at least {@code minWeight} connect to {@code start}, such as a crowd
+     * in a dense settlement. The search stops beyond {@link #MAX_CLUSTER_AREAS}.
      */
-    private boolean tryMergeBusiestAreas(AreaPair link, long nowNanos) {
-        if (statistics.linkRates().getRate(link, nowNanos) < BUSY_LINK_EDITS_PER_SECOND) {
-            return false;
+    private Component findCluster(AreaId start, double minWeight, long nowNanos) {
+        var areas = new ArrayList<>(List.of(start));
+        for (int index = 0; index < areas.size() && areas.size() <= MAX_CLUSTER_AREAS; index++) {
+            for (AreaPair link : getActiveLinks(areas.get(index))) {
+                AreaId other = link.first().equals(areas.get(index)) ? link.second() : link.first();
+                if (!areas.contains(other) && statistics.computeLinkWeight(link, nowNanos) >= minWeight) {
+                    areas.add(other);
+                }
+            }
         }
-        List<AreaId> areas = Stream.of(link.first(), link.second())
-                .flatMap(area -> groups.getGroupAreas(area).stream())
-                .sorted(Comparator.comparingDouble(
-                        area -> -statistics.areaRates().getRate(area, nowNanos)))
-                .toList();
-        List<AreaId> busiestAreas = areas.subList(0, MAX_GROUP_AREAS);
-        if (!busiestAreas.contains(link.first()) || !busiestAreas.contains(link.second())) {
-            return false;
-        }
-        groups.moveAreas(busiestAreas.subList(1, MAX_GROUP_AREAS), groups.getOrCreateGroup(areas.getFirst()));
-        groups.removeIfRedundant(groups.createGroup(areas.subList(MAX_GROUP_AREAS, areas.size())));
-        return true;
+        return createComponent(areas, nowNanos);
+    }
+
+    private Set<AreaPair> getActiveLinks(AreaId area) {
+        return groups.retainLinks(area, link -> statistics.linkRates().containsKey(link) && isWithinGroup(link));
     }
 
     private boolean isInseparable(AreaPair link, long nowNanos) {
@@ -160,31 +196,40 @@ final class GroupPartitioner {
 
     /** Kruskal's algorithm with a load cap. Returns the components in descending order of load. */
     private List<List<AreaId>> findComponents(List<AreaId> areas, long nowNanos) {
-        Map<AreaId, List<AreaId>> componentsByArea = new LinkedHashMap<>();
-        var links = new ArrayList<AreaPair>();
+        Map<AreaId, Component> componentsByArea = new LinkedHashMap<>();
+        var links = new LinkedHashSet<AreaPair>();
         for (AreaId area : areas) {
-            componentsByArea.keySet().stream()
-                    .map(otherArea -> AreaPair.of(area, otherArea))
-                    .filter(statistics.linkRates()::containsKey)
-                    .forEach(links::add);
-            componentsByArea.put(area, List.of(area));
+            links.addAll(getActiveLinks(area));
+            componentsByArea.put(area, createComponent(List.of(area), nowNanos));
         }
         double maxRate = maxGroupEditsPerSecond * SPLIT_LOAD_FACTOR;
         boolean isWithinCap = statistics.sumAreaRates(areas, nowNanos) <= maxRate;
-        for (AreaPair link : statistics.sortLinks(links, nowNanos)) {
-            List<AreaId> union = new ArrayList<>(requireNonNull(componentsByArea.get(link.first())));
-            if (!union.contains(link.second())) {
-                union.addAll(requireNonNull(componentsByArea.get(link.second())));
-                if (isWithinCap
-                        || isInseparable(link, nowNanos)
-                        || statistics.sumAreaRates(union, nowNanos) <= maxRate) {
-                    union.forEach(area -> componentsByArea.put(area, union));
-                }
+        for (AreaPair link : isWithinCap ? links : statistics.sortLinks(links, nowNanos)) {
+            Component first = requireNonNull(componentsByArea.get(link.first()));
+            Component second = requireNonNull(componentsByArea.get(link.second()));
+            if (!first.equals(second) && (first.rate + second.rate <= maxRate || isInseparable(link, nowNanos))) {
+                Component larger = first.areas.size() >= second.areas.size() ? first : second;
+                Component smaller = larger.equals(first) ? second : first;
+                larger.areas.addAll(smaller.areas);
+                larger.rate += smaller.rate;
+                smaller.areas.forEach(area -> componentsByArea.put(area, larger));
             }
         }
         return componentsByArea.values().stream()
                 .distinct()
-                .sorted(Comparator.comparingDouble(component -> -statistics.sumAreaRates(component, nowNanos)))
+                .sorted(Comparator.comparingDouble(component -> -component.rate))
+                .map(component -> component.areas)
                 .toList();
+    }
+
+    /** Linked areas, and the sum of their rates. */
+    private static final class Component {
+        final List<AreaId> areas;
+        double rate;
+
+        Component(List<AreaId> areas, double rate) {
+            this.areas = areas;
+            this.rate = rate;
+        }
     }
 }

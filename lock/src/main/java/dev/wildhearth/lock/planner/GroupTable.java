@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * The planner's copy of the overrides, indexed by group. It runs ahead of the replicated table, which is correct because
@@ -23,6 +25,9 @@ final class GroupTable {
     private static final int MAX_OVERRIDE_COUNT = 200_000;
 
     private final Map<AreaId, AreaGroup> groupsByArea = new HashMap<>();
+
+    /** Has keys only for areas that are in a group. */
+    private final Map<AreaId, Set<AreaPair>> linksByArea = new HashMap<>();
 
     /** In the order of their next review. */
     private final SequencedMap<Long, AreaGroup> groupsById = new LinkedHashMap<>();
@@ -49,10 +54,20 @@ final class GroupTable {
         return Optional.ofNullable(groupsByArea.get(area));
     }
 
-    /** Returns the areas that share a group with {@code area}, including itself. */
-    List<AreaId> getGroupAreas(AreaId area) {
-        AreaGroup group = groupsByArea.get(area);
-        return group == null ? List.of(area) : group.areas;
+    /** Indexes a link between two areas of one group. */
+    void addLink(AreaPair link) {
+        linksByArea.computeIfAbsent(link.first(), _ -> new LinkedHashSet<>()).add(link);
+        linksByArea.computeIfAbsent(link.second(), _ -> new LinkedHashSet<>()).add(link);
+    }
+
+    /** Returns the indexed links of {@code area} that satisfy {@code isActive}, and removes the others. */
+    Set<AreaPair> retainLinks(AreaId area, Predicate<AreaPair> isActive) {
+        Set<AreaPair> links = linksByArea.get(area);
+        if (links == null) {
+            return Set.of();
+        }
+        links.removeIf(isActive.negate());
+        return links;
     }
 
     /** Returns the group of {@code area}. A new group keeps the area's owner. */
@@ -79,6 +94,7 @@ final class GroupTable {
     /** Removes a group that has no effect beyond keeping one cold area in a slot. */
     void removeIfRedundant(AreaGroup group) {
         if (group.areas.size() == 1 && group.assignedWorker.isEmpty() && !hotAreas.contains(group.areas.getFirst())) {
+            linksByArea.remove(group.areas.getFirst());
             removeArea(group.areas.getFirst());
         }
     }
@@ -114,9 +130,15 @@ final class GroupTable {
         return groupsByArea.size() >= MAX_OVERRIDE_COUNT;
     }
 
-    /** Returns the next {@code limit} groups in round-robin order. */
-    List<AreaGroup> takeGroupsToReview(int limit) {
-        List<AreaGroup> groups = groupsById.values().stream().limit(limit).toList();
+    /** Returns the next groups in round-robin order, until they have {@code areaLimit} areas. */
+    List<AreaGroup> takeGroupsToReview(int areaLimit) {
+        var groups = new ArrayList<AreaGroup>();
+        Iterator<AreaGroup> iterator = groupsById.values().iterator();
+        for (int areaCount = 0;
+                areaCount < areaLimit && iterator.hasNext();
+                areaCount += groups.getLast().areas.size()) {
+            groups.add(iterator.next());
+        }
         groups.forEach(group -> groupsById.putLast(group.id, group));
         return groups;
     }

@@ -9,6 +9,8 @@ import java.util.Map;
 
 /** Recent edit rates from load reports. A new leader starts without any. */
 record LoadStatistics(RateTable<NodeId> workerRates, RateTable<AreaId> areaRates, RateTable<AreaPair> linkRates) {
+    private static final double HANDOVER_SECONDS = 0.01;
+
     LoadStatistics(Duration retention) {
         this(new RateTable<>(retention), new RateTable<>(retention), new RateTable<>(retention));
     }
@@ -17,10 +19,17 @@ record LoadStatistics(RateTable<NodeId> workerRates, RateTable<AreaId> areaRates
         return areaRates.sumRates(areas, nowNanos);
     }
 
-    /** Returns {@code links} in descending order of rate. */
+    /** Returns the edits per second that cutting {@code link} delays: its own, and those that arrive during a handover. */
+    double computeLinkWeight(AreaPair link, long nowNanos) {
+        double areaRate =
+                Math.max(areaRates.getRate(link.first(), nowNanos), areaRates.getRate(link.second(), nowNanos));
+        return linkRates.getRate(link, nowNanos) * (1 + areaRate * HANDOVER_SECONDS);
+    }
+
+    /** Returns {@code links} in descending order of weight. */
     List<AreaPair> sortLinks(Collection<AreaPair> links, long nowNanos) {
         return links.stream()
-                .map(link -> Map.entry(link, -linkRates.getRate(link, nowNanos)))
+                .map(link -> Map.entry(link, -computeLinkWeight(link, nowNanos)))
                 .sorted(Map.Entry.comparingByValue())
                 .map(Map.Entry::getKey)
                 .toList();

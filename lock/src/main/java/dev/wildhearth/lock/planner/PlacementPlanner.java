@@ -6,8 +6,11 @@ import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Turns load reports into placement changes. It runs on the leader, does no I/O, and takes time as a parameter. */
 public final class PlacementPlanner {
@@ -19,6 +22,9 @@ public final class PlacementPlanner {
     /** A hot area has at least this fraction of all edits, so that a uniformly busy world has none. */
     private static final double MIN_HOT_AREA_FRACTION = 0.001;
 
+    /** A group with this fraction of a busy worker's load keeps its worker, or it would overload each one in turn. */
+    private static final double BUSY_GROUP_FRACTION = 0.5;
+
     private final PlacementSettings settings;
     private final LoadStatistics statistics;
     private final GroupTable groups;
@@ -28,6 +34,9 @@ public final class PlacementPlanner {
     private final Duration splitDelay;
     private final long startNanos;
     private double hotAreaRate;
+
+    /** Areas of the groups that were reported as busy since the last plan. */
+    private final Set<AreaId> busyGroupAreas = new LinkedHashSet<>();
 
     /** Starts from the committed {@code overrides}, and undoes none before it has observed their load. */
     public PlacementPlanner(PlacementSettings settings, List<AreaOverride> overrides, long nowNanos) {
@@ -52,6 +61,9 @@ public final class PlacementPlanner {
         }
         report.links().forEach(link -> partitioner.recordLink(link, report.periodMillis(), nowNanos));
         consolidator.recordLoad(worker, report, nowNanos);
+        if (!consolidator.isConsolidated()) {
+            recordBusyGroups(report);
+        }
     }
 
     /** Counts a request for a chunk that another worker holds. */
@@ -99,13 +111,26 @@ public final class PlacementPlanner {
                 .or(() -> slots.findOwner(SlotTable.getSlot(area)));
     }
 
-    /** Assigns each hot group to its current owner, also after a failover, until it has been cold for the split delay. */
+    private void recordBusyGroups(LoadReport report) {
+        double minEditCount = BUSY_GROUP_FRACTION * settings.busyWorkerEditsPerSecond() * report.periodMillis() / 1000;
+        var editCounts = new HashMap<AreaGroup, Integer>();
+        for (LoadReport.AreaLoad load : report.areas()) {
+            Optional<AreaGroup> group = groups.findGroup(load.areaId());
+            if (group.isPresent() && editCounts.merge(group.get(), load.editCount(), Integer::sum) >= minEditCount) {
+                busyGroupAreas.add(load.areaId());
+            }
+        }
+    }
+
+    /** Assigns each hot or busy group to its owner, also after a failover, until it is cold for the split delay. */
     private void assignHotGroups(SlotTable slots, long nowNanos) {
-        for (AreaId area : groups.getHotAreas()) {
+        busyGroupAreas.addAll(groups.getHotAreas());
+        for (AreaId area : busyGroupAreas) {
             AreaGroup group = groups.getOrCreateGroup(area);
             group.lastHotNanos = nowNanos;
             groups.assignWorker(group, group.findOwner(slots));
         }
+        busyGroupAreas.clear();
         for (AreaGroup group : groups.getAssignedGroups()) {
             boolean isCold = nowNanos - group.lastHotNanos > splitDelay.toNanos();
             groups.assignWorker(group, isCold ? Optional.empty() : group.findOwner(slots));

@@ -43,6 +43,10 @@ final class WorkerConsolidator {
         distantAreaRates.addCount(worker, report.distantAreaCount(), report.periodMillis(), nowNanos);
     }
 
+    boolean isConsolidated() {
+        return isConsolidated;
+    }
+
     void recordHandover() {
         sampleHandoverCount++;
     }

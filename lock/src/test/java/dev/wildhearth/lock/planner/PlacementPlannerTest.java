@@ -55,6 +55,21 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void keepsWideNetworkOfMachinesOnOneWorker() {
+        for (int index = 0; index < 256; index++) {
+            fixture.addSite(6 + index % 16 * 8, 6 + index / 16 * 8, 30);
+        }
+        fixture.runSeconds(15);
+        Set<NodeId> owners = fixture.getWorkerRates().keySet();
+        assertThat(owners).hasSize(1);
+
+        for (int second = 0; second < 60; second++) {
+            fixture.runSeconds(1);
+            assertThat(fixture.getWorkerRates()).containsOnlyKeys(owners);
+        }
+    }
+
+    @Test
     void splitsGroupOnlyAfterSplitDelay() {
         List<AreaId> town = fixture.addSite(6, 6, 3200);
         fixture.runSeconds(40);
