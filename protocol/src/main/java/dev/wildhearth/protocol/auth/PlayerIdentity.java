@@ -10,6 +10,7 @@ public record PlayerIdentity(long playerId, List<String> permissions) {
         if (playerId < 1 || playerId > MAX_PLAYER_ID) {
             throw new IllegalArgumentException("playerId must be from 1 to 2^62-1: playerId=" + playerId);
         }
-        permissions = List.copyOf(permissions);
+        // Every move and edit reads these. Shared strings stay in the processor's cache.
+        permissions = List.copyOf(permissions.stream().map(String::intern).toList());
     }
 }
