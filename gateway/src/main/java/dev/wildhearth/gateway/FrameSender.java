@@ -72,25 +72,26 @@ final class FrameSender {
         }
         FrameBuilder frame = services.frameBuilder();
         long queuedBytes = connection.getQueuedBytes();
+        boolean hasReplies = replies != null;
         writeReplies(frame);
         if (viewer == null) {
-            sendFrame(frame);
+            sendFrame(frame, hasReplies);
             return;
         }
         viewer.writeChanges(frame, queuedBytes);
         if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) {
             presence.writeUpdate(frame);
         }
-        sendFrame(frame);
+        sendFrame(frame, hasReplies);
         viewer.writeSnapshots(frame, queuedBytes, nowNanos);
-        sendFrame(frame);
+        sendFrame(frame, false);
     }
 
     /** Sends the waiting replies and {@code disconnect} as the last frame. */
     void sendDisconnect(Disconnect disconnect) {
         startReply().setDisconnect(disconnect);
         writeReplies(services.frameBuilder());
-        sendFrame(services.frameBuilder());
+        sendFrame(services.frameBuilder(), true);
         services.metrics().countDisconnect(disconnect.getCode());
     }
 
@@ -107,7 +108,7 @@ final class FrameSender {
         }
     }
 
-    private void sendFrame(FrameBuilder frame) {
+    private void sendFrame(FrameBuilder frame, boolean hasReplies) {
         if (frame.getPosition() > cursorPosition) {
             cursorPosition = frame.getPosition();
             byte[] cursor = ViewCursor.encodePosition(cursorPosition, services.world());
@@ -116,7 +117,11 @@ final class FrameSender {
         if (frame.getSizeBytes() > 0) {
             services.metrics().egressBytes.add(frame.getSizeBytes());
             services.metrics().egressFrames.increment();
-            connection.send(frame.getBuffer(), frame.getSizeBytes());
+            if (hasReplies) {
+                connection.sendReply(frame.getBuffer(), frame.getSizeBytes());
+            } else {
+                connection.send(frame.getBuffer(), frame.getSizeBytes());
+            }
             frame.clear();
         }
     }

@@ -8,7 +8,12 @@ public interface PlayerConnection {
     /** Queues a copy of the first {@code length} bytes of {@code frame}, as one frame. */
     void send(byte[] frame, int length);
 
-    /** Returns whether the thread that writes this connection and others is behind, so that more frames delay replies. */
+    /** Like {@link #send}, but the frame may overtake those of other connections. */
+    default void sendReply(byte[] frame, int length) {
+        send(frame, length);
+    }
+
+    /** Returns whether the thread that writes this connection and others is behind. */
     default boolean isWriterSaturated() {
         return false;
     }

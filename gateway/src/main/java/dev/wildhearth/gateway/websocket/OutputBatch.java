@@ -12,6 +12,9 @@ final class OutputBatch {
     /** A batch is larger only if it has a single message. */
     static final int CAPACITY_BYTES = 128 << 10;
 
+    /** About a millisecond of work, which input and replies may have to wait for. */
+    private static final int MAX_WRITE_COUNT = 64;
+
     /** Encrypting and copying this much takes about as long as a small write. */
     private static final int BYTES_PER_WRITE = 16 << 10;
 
@@ -23,9 +26,9 @@ final class OutputBatch {
     private final ByteBuf buffer;
 
     /** Each socket write has an element in {@code connections}, and its end in the buffer in {@code endOffsets}. */
-    private final List<WebSocketConnection> connections = new ArrayList<>(64);
+    private final List<WebSocketConnection> connections = new ArrayList<>(MAX_WRITE_COUNT);
 
-    private final IntArrayList endOffsets = new IntArrayList(64);
+    private final IntArrayList endOffsets = new IntArrayList(MAX_WRITE_COUNT);
 
     OutputBatch(int firstPayloadBytes) {
         buffer = ByteBufAllocator.DEFAULT.directBuffer(Math.max(CAPACITY_BYTES, MAX_HEADER_BYTES + firstPayloadBytes));
@@ -37,7 +40,7 @@ final class OutputBatch {
     }
 
     boolean hasCapacity(int payloadBytes) {
-        return buffer.isWritable(MAX_HEADER_BYTES + payloadBytes);
+        return connections.size() < MAX_WRITE_COUNT && buffer.isWritable(MAX_HEADER_BYTES + payloadBytes);
     }
 
     /**

@@ -6,17 +6,17 @@ import io.netty.channel.ChannelFuture;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
-/** Passes input and output between one I/O thread and the gateway's event loop, in order and in batches. */
+/** Passes input and output between one I/O thread and the gateway's event loop, in batches. */
 final class ThreadBridge {
-    /** This many socket writes take a few milliseconds, which a reply that follows them has to wait. */
+    /** This many socket writes take a few milliseconds, so more would only wait in the queue. */
     private static final int SATURATION_COST = 256;
 
     private final io.netty.channel.EventLoop ioThread;
     private final EventLoop logicLoop;
+    private final OutputQueue outputQueue;
 
     /** The cost of the batches that the I/O thread has received and not finished. */
     private final AtomicInteger queuedCost = new AtomicInteger();
@@ -26,12 +26,15 @@ final class ThreadBridge {
 
     private List<Runnable> logicTasks = new ArrayList<>();
 
-    /** Confined to the event loop. */
-    private @Nullable OutputBatch openBatch;
+    /** Confined to the event loop, like {@code urgentBatch}. */
+    private @Nullable OutputBatch ordinaryBatch;
+
+    private @Nullable OutputBatch urgentBatch;
 
     ThreadBridge(io.netty.channel.EventLoop ioThread, EventLoop logicLoop) {
         this.ioThread = ioThread;
         this.logicLoop = logicLoop;
+        outputQueue = new OutputQueue(ioThread);
     }
 
     /** Moves {@code channel}, which no thread has registered, to the I/O thread. */
@@ -54,30 +57,45 @@ final class ThreadBridge {
         return queuedCost.get() >= SATURATION_COST;
     }
 
-    /** Queues a binary message, and returns its encoded size in bytes. Called on the event loop. */
-    int submitMessage(WebSocketConnection connection, byte[] payload, int length) {
-        if (openBatch != null && !openBatch.hasCapacity(length)) {
-            transferBatch();
+    /**
+     * Queues a binary message, and returns its encoded size in bytes. Called on the event loop.
+     *
+     * @param isUrgent lets it overtake other messages, so none of {@code connection} may be queued
+     */
+    int submitMessage(WebSocketConnection connection, byte[] payload, int length, boolean isUrgent) {
+        OutputBatch batch = isUrgent ? urgentBatch : ordinaryBatch;
+        if (batch == null || !batch.hasCapacity(length)) {
+            if (batch != null) {
+                transferBatches();
+            }
+            batch = new OutputBatch(length);
+            if (isUrgent) {
+                urgentBatch = batch;
+            } else {
+                ordinaryBatch = batch;
+            }
+            logicLoop.execute(this::transferBatches);
         }
-        if (openBatch == null) {
-            openBatch = new OutputBatch(length);
-            logicLoop.execute(this::transferBatch);
-        }
-        return openBatch.appendMessage(connection, payload, length);
+        return batch.appendMessage(connection, payload, length);
     }
 
     /** Runs {@code task} after the messages that are already queued. Called on the event loop. */
     void submitToIoThread(Runnable task) {
-        transferBatch();
-        executeOnIoThread(task);
+        transferBatches();
+        outputQueue.submitTask(task, false);
     }
 
-    private void transferBatch() {
-        OutputBatch batch = openBatch;
+    private void transferBatches() {
+        transferBatch(urgentBatch, true);
+        transferBatch(ordinaryBatch, false);
+        urgentBatch = null;
+        ordinaryBatch = null;
+    }
+
+    private void transferBatch(@Nullable OutputBatch batch, boolean isUrgent) {
         if (batch != null) {
-            openBatch = null;
             queuedCost.addAndGet(batch.estimateCost());
-            executeOnIoThread(() -> writeBatch(batch));
+            outputQueue.submitTask(() -> writeBatch(batch), isUrgent);
         }
     }
 
@@ -94,14 +112,6 @@ final class ThreadBridge {
             List<Runnable> tasks = logicTasks;
             logicTasks = new ArrayList<>();
             logicLoop.execute(() -> tasks.forEach(Runnable::run));
-        }
-    }
-
-    private void executeOnIoThread(Runnable task) {
-        try {
-            ioThread.execute(task);
-        } catch (RejectedExecutionException _) {
-            // The server has been closed, and with it the sockets that the task is for.
         }
     }
 }

@@ -73,7 +73,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
 
     @Override
     public void send(byte[] frame, int length) {
-        submittedBytes += bridge.submitMessage(this, frame, length);
+        submittedBytes += bridge.submitMessage(this, frame, length, false);
+    }
+
+    @Override
+    public void sendReply(byte[] frame, int length) {
+        submittedBytes += bridge.submitMessage(this, frame, length, submittedBytes == writtenBytes);
     }
 
     @Override
@@ -105,7 +110,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
             if (!guard.isClosing()) {
                 writer.writePlaintext(plaintext, ciphertext);
             }
-        } catch (IOException e) {
+        } catch (IOException | RuntimeException | OutOfMemoryError e) {
+            // Whatever the cause, the stream has a gap. The other connections of the batch must not get one.
+
             guard.closeAfterFailure(e);
         }
         writtenBytes = totalBytes;

@@ -269,7 +269,11 @@ class WebSocketServerTest {
         return new ConnectionHandler<>() {
             @Override
             public void onMessage(byte[] frame) {
-                connection.send(frame, frame.length);
+                if (frame.length % 2 == 0) {
+                    connection.send(frame, frame.length);
+                } else {
+                    connection.sendReply(frame, frame.length);
+                }
             }
 
             @Override
