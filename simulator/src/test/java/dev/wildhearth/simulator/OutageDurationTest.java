@@ -102,6 +102,14 @@ class OutageDurationTest {
                 .isLessThan(FAULT_MILLIS + 2000);
     }
 
+    @ParameterizedTest
+    @CsvSource({"LOCK", "COMMITLOG"})
+    void keepsPlayersConnectedWhileNoReplicaIsReachable(Role role) {
+        assertThat(measureMaxLatencyMillis(FaultType.PARTITION, cluster.servers.getNodes(role)))
+                .isLessThan(FAULT_MILLIS + 1000);
+        assertThat(cluster.servers.getTrace().getCounts()).containsEntry("logins", (long) actionsByPlayer.size());
+    }
+
     /** Returns the leader, or the first node of a role that has none. */
     private ClusterNode selectTarget(Role role) {
         List<ClusterNode> nodes = cluster.servers.getNodes(role);

@@ -37,13 +37,15 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
 
         Session session = servingSession.get().orElse(null);
         List<PlayerRequest> requests = message.requests();
+        long nowNanos = loop.getMonotonicNanos();
+        if (requests.isEmpty()) {
+            boolean isStalled = session == null || session.pipeline.isStalled(nowNanos);
+            connection.send(isStalled ? EditProtocol.Replies.STALLED : new EditProtocol.Replies(List.of()));
+            return;
+        }
         if (session == null) {
             requests.forEach(request -> sendReply(new PlayerReply.Retry(request.requestId())));
             return;
-        }
-        long nowNanos = loop.getMonotonicNanos();
-        if (requests.isEmpty() && !session.pipeline.isStalled(nowNanos)) {
-            connection.send(new EditProtocol.Replies(List.of()));
         }
         var tasks = new ArrayList<PlayerTask>();
         var firstTasks = new ArrayList<PlayerTask>();

@@ -18,7 +18,10 @@ public final class EditProtocol {
     public record Requests(List<PlayerRequest> requests) {}
 
     /** Replies to many players. */
-    public record Replies(List<PlayerReply> replies) {}
+    public record Replies(List<PlayerReply> replies) {
+        /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
+        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)));
+    }
 
     private EditProtocol() {}
 }

@@ -105,8 +105,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     @Override
     public void onMessage(EditProtocol.Replies message) {
-        hasAnswered = true;
         router.getIsolationDetector().recordWorkerMessage(workerId);
+        if (EditProtocol.Replies.STALLED.equals(message)) {
+            return;
+        }
+        hasAnswered = true;
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
