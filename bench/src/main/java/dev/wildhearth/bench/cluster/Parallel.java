@@ -22,8 +22,9 @@ public final class Parallel {
 
     /** Waits for every task, then throws the failure of one of them, if any failed. */
     public static void awaitAll(List<CompletableFuture<Void>> tasks) {
-        try {
-            CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)).join();
+        awaitResult(CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))); }
+
+public static <T> T awaitResult(CompletableFuture<T> task) { try { return task.join();
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
         }

@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.model;
 
+import static java.util.Objects.requireNonNull;
 import dev.wildhearth.bench.layout.ChunkPoint;
 import dev.wildhearth.bench.layout.SkewSampler;
 import dev.wildhearth.bench.scenario.Action;
@@ -33,7 +34,10 @@ final class CandidatePool<T> {
     /** Built on demand. It may be stale, so each match is checked against the candidate's current chunk. */
     private final Map<ChunkPoint, List<T>> candidatesByCell = new HashMap<>();
 
-    private double indexExpirationSeconds = Double.NEGATIVE_INFINITY;
+    /** The cell under which each candidate is indexed. */
+private final List<ChunkPoint> indexedCells = new ArrayList<>();
+
+private int nextRefreshIndex; private double lastRefreshSeconds;
 
     CandidatePool(
             String name,
@@ -121,20 +125,24 @@ final class CandidatePool<T> {
                 .toList();
     }
 
-    private void refreshIndex(double timeSeconds) {
-        if (timeSeconds > indexExpirationSeconds) {
-            indexExpirationSeconds = timeSeconds + indexLifetimeSeconds;
-            candidatesByCell.clear();
-            for (T candidate : candidates) {
-                ChunkPoint chunk = locator.apply(candidate, timeSeconds);
-                candidatesByCell
-                        .computeIfAbsent(toCell(chunk.x(), chunk.z()), _ -> new ArrayList<>())
-                        .add(candidate);
-            }
-        }
-    }
+    /** Relocates a share of the candidates in proportion to the elapsed time, since all at once would delay sends. */
+private void refreshIndex(double timeSeconds) {
+if (indexedCells.isEmpty()) { candidates.forEach(candidate -> indexedCells.add(addToCell(candidate, locateCell(candidate, timeSeconds)))); lastRefreshSeconds = timeSeconds; }
+int dueCount = (int) (candidates.size() * Math.min(1, (timeSeconds - lastRefreshSeconds) / indexLifetimeSeconds));
+for (int count = 0; count < dueCount; count++) {
+T candidate = candidates.get(nextRefreshIndex);
+ChunkPoint cell = locateCell(candidate, timeSeconds);
+if (!cell.equals(indexedCells.get(nextRefreshIndex))) {
+requireNonNull(candidatesByCell.get(indexedCells.get(nextRefreshIndex))).remove(candidate);
+indexedCells.set(nextRefreshIndex, addToCell(candidate, cell)); }
+nextRefreshIndex = (nextRefreshIndex + 1) % candidates.size();
+lastRefreshSeconds = timeSeconds; } }
 
-    private int computeDistance(T candidate, Query query) {
+private ChunkPoint addToCell(T candidate, ChunkPoint cell) { candidatesByCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(candidate); return cell; }
+
+private ChunkPoint locateCell(T candidate, double timeSeconds) { ChunkPoint chunk = locator.apply(candidate, timeSeconds); return toCell(chunk.x(), chunk.z()); }
+
+private int computeDistance(T candidate, Query query) {
         return locator.apply(candidate, query.timeSeconds()).computeDistance(query.origin());
     }
 

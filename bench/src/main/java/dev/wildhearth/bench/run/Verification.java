@@ -1,5 +1,8 @@
 package dev.wildhearth.bench.run;
 
+import java.util.concurrent.CompletableFuture;
+import dev.wildhearth.bench.metrics.Measurements;
+import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.audit.ClusterAudit;
 import dev.wildhearth.bench.cluster.NodeRestarter;
 import dev.wildhearth.bench.report.Report;
@@ -28,15 +31,13 @@ public record Verification(Verdict verdict, Report report) {
     /** Merges and checks everything that is recorded under {@code directories}. */
     public static Verification verifyRun(List<Path> directories, Optional<Path> externalFaultsFile) throws IOException {
         RunResults results = RunResults.loadResults(directories, externalFaultsFile);
-        Verdict verdict = Verifier.verify(RunResults.findFiles(directories, EvidenceFiles.HISTORY_SUFFIX).stream()
+        List<Path> evidenceDirectories = RunResults.findFiles(directories, EvidenceFiles.HISTORY_SUFFIX).stream()
                 .map(DurableFiles::getParent)
-                .distinct()
-                .toList());
+                .distinct().toList(); var check = CompletableFuture.supplyAsync(() -> Verifier.verify(evidenceDirectories)); Measurements measurements = Measurements.mergeResults(results); Verdict verdict = Parallel.awaitResult(check);
         return new Verification(
                 verdict,
                 Report.createReport(
-                        results,
-                        verdict.getInvariants(),
+                        results, measurements, verdict.getInvariants(),
                         verdict.violations().stream().map(String::valueOf).toList()));
     }
 }

@@ -19,9 +19,6 @@ import org.jspecify.annotations.Nullable;
 final class ChunkView {
     private static final int MARGIN_CHUNKS = 3;
 
-    /** How many unsent chunks are fetched ahead of the connection. */
-    private static final int PREFETCH_CHUNKS = 96;
-
     /** A view that lacks more rows than this is a bulk load, which yields to players who only walk. */
     private static final int BULK_LOAD_ROWS = 3;
 
@@ -109,7 +106,7 @@ final class ChunkView {
             return;
         }
         int waitingCount = 0;
-        for (int index = 0; index < loadOrder.size() && waitingCount < PREFETCH_CHUNKS; index++) {
+        for (int index = 0; index < loadOrder.size() && waitingCount < budget.getPrefetchCount(); index++) {
             int chunkX = view.centerX() + loadOrder.get(index).x();
             int chunkZ = view.centerZ() + loadOrder.get(index).z();
             if (!view.contains(chunkX, chunkZ) || synchronizedCells.get(getCell(chunkX, chunkZ))) {

@@ -9,7 +9,9 @@ import dev.wildhearth.gateway.limit.TokenBucket;
 final class SnapshotBudget {
     private static final int MIN_ALLOWANCE_BYTES = 4 << 10;
     private static final int INITIAL_ALLOWANCE_BYTES = 80 << 10;
-    /** A queue of at most this size counts as drained. */
+    private static final int TYPICAL_SNAPSHOT_BYTES = 5 << 10;
+private static final int MIN_PREFETCH_CHUNKS = 32; private static final int MAX_PREFETCH_CHUNKS = 96;
+/** A queue of at most this size counts as drained. */
     private static final int DRAINED_QUEUE_BYTES = 8 << 10;
     /** The backlog, apart from snapshots, above which changes are dropped. */
     private static final int MAX_BACKLOG_BYTES = 64 << 10;
@@ -79,7 +81,10 @@ final class SnapshotBudget {
                         || shared.bulkReserve().getBalance(nowNanos) > 0);
     }
 
-    /** Returns whether flushing the connection in every interval would be of no use. */
+    /** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
+int getPrefetchCount() { return Math.clamp(2 * allowanceBytes / TYPICAL_SNAPSHOT_BYTES, MIN_PREFETCH_CHUNKS, MAX_PREFETCH_CHUNKS); }
+
+/** Returns whether flushing the connection in every interval would be of no use. */
     boolean isLinkSlow() {
         return undrainedRefillCount > 2;
     }
