@@ -82,7 +82,7 @@ final class ActivePlayer {
                     radius,
                     login.minViewPosition(),
                     sender::requestDelayedFlush,
-                    sender::requestImmediateFlush);
+                    sender::requestLoadFlush);
             viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
         }
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);

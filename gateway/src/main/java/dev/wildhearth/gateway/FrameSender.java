@@ -62,6 +62,13 @@ final class FrameSender {
         services.flushScheduler().requestDelayedFlush(this);
     }
 
+    /** While the I/O thread is behind, chunks wait for the delayed flush, so that they do not delay replies. */
+    void requestLoadFlush() {
+        if (!isWriterSaturated()) {
+            requestImmediateFlush();
+        }
+    }
+
     boolean isWriterSaturated() {
         return connection.isWriterSaturated();
     }

@@ -22,9 +22,12 @@ public final class Parallel {
 
     /** Waits for every task, then throws the failure of one of them, if any failed. */
     public static void awaitAll(List<CompletableFuture<Void>> tasks) {
-        awaitResult(CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new))); }
+        awaitResult(CompletableFuture.allOf(tasks.toArray(CompletableFuture[]::new)));
+    }
 
-public static <T> T awaitResult(CompletableFuture<T> task) { try { return task.join();
+    public static <T> T awaitResult(CompletableFuture<T> task) {
+        try {
+            return task.join();
         } catch (CompletionException exception) {
             throw exception.getCause() instanceof RuntimeException cause ? cause : exception;
         }

@@ -1,6 +1,7 @@
 package dev.wildhearth.bench.model;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.bench.layout.ChunkPoint;
 import dev.wildhearth.bench.layout.SkewSampler;
 import dev.wildhearth.bench.scenario.Action;
@@ -35,9 +36,10 @@ final class CandidatePool<T> {
     private final Map<ChunkPoint, List<T>> candidatesByCell = new HashMap<>();
 
     /** The cell under which each candidate is indexed. */
-private final List<ChunkPoint> indexedCells = new ArrayList<>();
+    private final List<ChunkPoint> indexedCells = new ArrayList<>();
 
-private int nextRefreshIndex; private double lastRefreshSeconds;
+    private int nextRefreshIndex;
+    private double lastRefreshSeconds;
 
     CandidatePool(
             String name,
@@ -126,23 +128,37 @@ private int nextRefreshIndex; private double lastRefreshSeconds;
     }
 
     /** Relocates a share of the candidates in proportion to the elapsed time, since all at once would delay sends. */
-private void refreshIndex(double timeSeconds) {
-if (indexedCells.isEmpty()) { candidates.forEach(candidate -> indexedCells.add(addToCell(candidate, locateCell(candidate, timeSeconds)))); lastRefreshSeconds = timeSeconds; }
-int dueCount = (int) (candidates.size() * Math.min(1, (timeSeconds - lastRefreshSeconds) / indexLifetimeSeconds));
-for (int count = 0; count < dueCount; count++) {
-T candidate = candidates.get(nextRefreshIndex);
-ChunkPoint cell = locateCell(candidate, timeSeconds);
-if (!cell.equals(indexedCells.get(nextRefreshIndex))) {
-requireNonNull(candidatesByCell.get(indexedCells.get(nextRefreshIndex))).remove(candidate);
-indexedCells.set(nextRefreshIndex, addToCell(candidate, cell)); }
-nextRefreshIndex = (nextRefreshIndex + 1) % candidates.size();
-lastRefreshSeconds = timeSeconds; } }
+    private void refreshIndex(double timeSeconds) {
+        if (indexedCells.isEmpty()) {
+            candidates.forEach(candidate -> indexedCells.add(addToCell(candidate, locateCell(candidate, timeSeconds))));
+            lastRefreshSeconds = timeSeconds;
+        }
+        int dueCount =
+                (int) (candidates.size() * Math.min(1, (timeSeconds - lastRefreshSeconds) / indexLifetimeSeconds));
+        for (int count = 0; count < dueCount; count++) {
+            T candidate = candidates.get(nextRefreshIndex);
+            ChunkPoint cell = locateCell(candidate, timeSeconds);
+            if (!cell.equals(indexedCells.get(nextRefreshIndex))) {
+                requireNonNull(candidatesByCell.get(indexedCells.get(nextRefreshIndex)))
+                        .remove(candidate);
+                indexedCells.set(nextRefreshIndex, addToCell(candidate, cell));
+            }
+            nextRefreshIndex = (nextRefreshIndex + 1) % candidates.size();
+            lastRefreshSeconds = timeSeconds;
+        }
+    }
 
-private ChunkPoint addToCell(T candidate, ChunkPoint cell) { candidatesByCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(candidate); return cell; }
+    private ChunkPoint addToCell(T candidate, ChunkPoint cell) {
+        candidatesByCell.computeIfAbsent(cell, _ -> new ArrayList<>()).add(candidate);
+        return cell;
+    }
 
-private ChunkPoint locateCell(T candidate, double timeSeconds) { ChunkPoint chunk = locator.apply(candidate, timeSeconds); return toCell(chunk.x(), chunk.z()); }
+    private ChunkPoint locateCell(T candidate, double timeSeconds) {
+        ChunkPoint chunk = locator.apply(candidate, timeSeconds);
+        return toCell(chunk.x(), chunk.z());
+    }
 
-private int computeDistance(T candidate, Query query) {
+    private int computeDistance(T candidate, Query query) {
         return locator.apply(candidate, query.timeSeconds()).computeDistance(query.origin());
     }
 

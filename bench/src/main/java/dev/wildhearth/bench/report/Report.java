@@ -56,9 +56,13 @@ public record Report(
     public record ClassSummary(String name, Map<String, Double> metrics) {}
 
     public static Report createReport(RunResults results, Map<String, Boolean> invariants, List<String> violations)
-            throws IOException { return createReport(results, Measurements.mergeResults(results), invariants, violations); }
+            throws IOException {
+        return createReport(results, Measurements.mergeResults(results), invariants, violations);
+    }
 
-public static Report createReport(RunResults results, Measurements measurements, Map<String, Boolean> invariants, List<String> violations) { Scenario scenario = results.scenario();
+    public static Report createReport(
+            RunResults results, Measurements measurements, Map<String, Boolean> invariants, List<String> violations) {
+        Scenario scenario = results.scenario();
         var evaluator = new LimitEvaluator(measurements);
         Collection<ShardSummary> shards = results.shardsByDirectory().values();
         List<LimitResult> limits = scenario.limits().stream()

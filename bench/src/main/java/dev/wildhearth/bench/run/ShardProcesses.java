@@ -1,9 +1,9 @@
 package dev.wildhearth.bench.run;
 
-import dev.wildhearth.bench.scenario.Group;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wildhearth.bench.cluster.CpuAllocation;
 import dev.wildhearth.bench.coordination.RunDefinition;
+import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterException;
@@ -27,10 +27,10 @@ final class ShardProcesses implements AutoCloseable {
     private static final double MAX_SOCKET_FRACTION = 0.75;
 
     /** A shard sends about this many edits in 2 ms. */
-private static final int SIMULTANEOUS_EDITS_PER_SHARD = 50;
+    private static final int SIMULTANEOUS_EDITS_PER_SHARD = 50;
 
-private static final double SIMULTANEOUS_WINDOW_MILLIS = 2;
-private static final int BASE_HEAP_MIB = 384;
+    private static final double SIMULTANEOUS_WINDOW_MILLIS = 2;
+    private static final int BASE_HEAP_MIB = 384;
     private static final double HEAP_MIB_PER_PLAYER = 0.5;
     private static final int SHARDS_PER_COLLECTOR_THREAD = 6;
     private static final List<String> JVM_OPTIONS = List.of(
@@ -57,13 +57,26 @@ private static final int BASE_HEAP_MIB = 384;
                 .reduce(0, Math::max);
         int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
                 (peakEditsPerSecond / PREFERRED_EDITS_PER_SHARD_SECOND));
-        int burstCount = Math.min(Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD), cpus.botCpus().size());
-return Math.max(computeMinProcessCount(scenario), Math.max(burstCount, Math.min(preferredCount, cpus.getBotShare() * 3 / 4))); }
+        int burstCount = Math.min(
+                Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD),
+                cpus.botCpus().size());
+        return Math.max(
+                computeMinProcessCount(scenario),
+                Math.max(burstCount, Math.min(preferredCount, cpus.getBotShare() * 3 / 4)));
+    }
 
-private static int countSimultaneousEdits(Scenario scenario) {
-int synchronizedCount = scenario.groups().values().stream().filter(group -> group.arrivals().isSynchronized()).mapToInt(Group::playerCount).sum();
-double burstCount = scenario.phases().stream().flatMap(phase -> phase.bursts().stream()).mapToDouble(burst -> Math.min(burst.playerCount(), scenario.getPlayerCount()) * Math.min(1, SIMULTANEOUS_WINDOW_MILLIS / burst.windowMillis())).reduce(0, Math::max);
-return synchronizedCount + (int) burstCount; }
+    private static int countSimultaneousEdits(Scenario scenario) {
+        int synchronizedCount = scenario.groups().values().stream()
+                .filter(group -> group.arrivals().isSynchronized())
+                .mapToInt(Group::playerCount)
+                .sum();
+        double burstCount = scenario.phases().stream()
+                .flatMap(phase -> phase.bursts().stream())
+                .mapToDouble(burst -> Math.min(burst.playerCount(), scenario.getPlayerCount())
+                        * Math.min(1, SIMULTANEOUS_WINDOW_MILLIS / burst.windowMillis()))
+                .reduce(0, Math::max);
+        return synchronizedCount + (int) burstCount;
+    }
 
     /** Shards share as few processes as their sockets allow, because each JVM compiles the same code. */
     private static int computeMinProcessCount(Scenario scenario) {

@@ -1,10 +1,9 @@
 package dev.wildhearth.bench.run;
 
-import java.util.concurrent.CompletableFuture;
-import dev.wildhearth.bench.metrics.Measurements;
-import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.audit.ClusterAudit;
 import dev.wildhearth.bench.cluster.NodeRestarter;
+import dev.wildhearth.bench.cluster.Parallel;
+import dev.wildhearth.bench.metrics.Measurements;
 import dev.wildhearth.bench.report.Report;
 import dev.wildhearth.bench.result.RunResults;
 import dev.wildhearth.checker.Verdict;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The checker's verdict on a run's evidence, and the report that includes it. */
 public record Verification(Verdict verdict, Report report) {
@@ -33,11 +33,17 @@ public record Verification(Verdict verdict, Report report) {
         RunResults results = RunResults.loadResults(directories, externalFaultsFile);
         List<Path> evidenceDirectories = RunResults.findFiles(directories, EvidenceFiles.HISTORY_SUFFIX).stream()
                 .map(DurableFiles::getParent)
-                .distinct().toList(); var check = CompletableFuture.supplyAsync(() -> Verifier.verify(evidenceDirectories)); Measurements measurements = Measurements.mergeResults(results); Verdict verdict = Parallel.awaitResult(check);
+                .distinct()
+                .toList();
+        var check = CompletableFuture.supplyAsync(() -> Verifier.verify(evidenceDirectories));
+        Measurements measurements = Measurements.mergeResults(results);
+        Verdict verdict = Parallel.awaitResult(check);
         return new Verification(
                 verdict,
                 Report.createReport(
-                        results, measurements, verdict.getInvariants(),
+                        results,
+                        measurements,
+                        verdict.getInvariants(),
                         verdict.violations().stream().map(String::valueOf).toList()));
     }
 }

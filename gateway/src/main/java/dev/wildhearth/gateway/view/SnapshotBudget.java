@@ -3,22 +3,23 @@ package dev.wildhearth.gateway.view;
 import dev.wildhearth.gateway.limit.TokenBucket;
 
 /**
- * The snapshot bytes that one connection may send per interval of {@link LoadRounds}. The allowance doubles while the
+ * The snapshot bytes that one connection may send per interval of {@link LoadScheduler}. The allowance doubles while the
  * connection drains it within one interval and halves when it does not, so replies find a short queue on any link.
  */
 final class SnapshotBudget {
     private static final int MIN_ALLOWANCE_BYTES = 4 << 10;
     private static final int INITIAL_ALLOWANCE_BYTES = 80 << 10;
     private static final int TYPICAL_SNAPSHOT_BYTES = 5 << 10;
-private static final int MIN_PREFETCH_CHUNKS = 32; private static final int MAX_PREFETCH_CHUNKS = 96;
-/** A queue of at most this size counts as drained. */
+    private static final int MIN_PREFETCH_CHUNKS = 32;
+    private static final int MAX_PREFETCH_CHUNKS = 96;
+    /** A queue of at most this size counts as drained. */
     private static final int DRAINED_QUEUE_BYTES = 8 << 10;
     /** The backlog, apart from snapshots, above which changes are dropped. */
     private static final int MAX_BACKLOG_BYTES = 64 << 10;
     /** The share of the gateway's rate that loads of whole views get even if walking players need all of it. */
     private static final double RESERVED_BULK_FRACTION = 0.25;
     /** The burst of the gateway's budget. It bounds how long snapshots occupy the I/O threads at a time. */
-    private static final double BURST_SECONDS = 0.015;
+    private static final double BURST_SECONDS = 0.004;
 
     /** The budgets that all connections of a gateway share. */
     record Shared(TokenBucket total, TokenBucket bulkReserve) {
@@ -43,12 +44,12 @@ private static final int MIN_PREFETCH_CHUNKS = 32; private static final int MAX_
 
     SnapshotBudget(ViewSettings settings, Shared shared) {
         this.shared = shared;
-        maxAllowanceBytes = settings.playerSnapshotBytesPerSecond() * LoadRounds.INTERVAL.toMillis() / 1000;
+        maxAllowanceBytes = settings.playerSnapshotBytesPerSecond() * LoadScheduler.INTERVAL.toMillis() / 1000;
     }
 
     void refill(long queuedBytes, long nowNanos) {
         long elapsedIntervals =
-                nowNanos / LoadRounds.INTERVAL.toNanos() - lastRefillNanos / LoadRounds.INTERVAL.toNanos();
+                nowNanos / LoadScheduler.INTERVAL.toNanos() - lastRefillNanos / LoadScheduler.INTERVAL.toNanos();
         if (elapsedIntervals == 0) {
             return;
         }
@@ -82,9 +83,11 @@ private static final int MIN_PREFETCH_CHUNKS = 32; private static final int MAX_
     }
 
     /** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
-int getPrefetchCount() { return Math.clamp(2 * allowanceBytes / TYPICAL_SNAPSHOT_BYTES, MIN_PREFETCH_CHUNKS, MAX_PREFETCH_CHUNKS); }
+    int getPrefetchCount() {
+        return Math.clamp(2 * allowanceBytes / TYPICAL_SNAPSHOT_BYTES, MIN_PREFETCH_CHUNKS, MAX_PREFETCH_CHUNKS);
+    }
 
-/** Returns whether flushing the connection in every interval would be of no use. */
+    /** Returns whether flushing the connection in every interval would be of no use. */
     boolean isLinkSlow() {
         return undrainedRefillCount > 2;
     }

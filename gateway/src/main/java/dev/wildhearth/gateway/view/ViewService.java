@@ -24,7 +24,7 @@ public final class ViewService {
     private final ChunkCache chunkCache;
     private final ViewMetrics metrics;
     private final SnapshotBudget.Shared snapshotBudget;
-    private final LoadRounds loadRounds;
+    private final LoadScheduler loadScheduler;
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
 
@@ -39,7 +39,7 @@ public final class ViewService {
         chunkCache = new ChunkCache(context, settings, world, source);
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
-        loadRounds = new LoadRounds(context.loop());
+        loadScheduler = new LoadScheduler(context.loop());
     }
 
     /** Subscribes to a player record. {@code listener} runs after each snapshot and each change of the epoch. */
@@ -70,8 +70,8 @@ public final class ViewService {
         return chunkCache;
     }
 
-    LoadRounds getLoadRounds() {
-        return loadRounds;
+    LoadScheduler getLoadScheduler() {
+        return loadScheduler;
     }
 
     ViewMetrics getMetrics() {

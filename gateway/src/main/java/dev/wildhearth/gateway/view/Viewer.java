@@ -19,10 +19,10 @@ public final class Viewer {
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
     private final SnapshotBudget budget;
-    private final LoadRounds loadRounds;
+    private final LoadScheduler loadScheduler;
     private final Runnable flushRequester;
-    private final Runnable immediateFlushRequester;
-    private boolean isInLoadRound;
+    private final Runnable loadFlushRequester;
+    private boolean isLoadScheduled;
     private boolean needsPlayerSnapshot = true;
     /** These two let most flushes skip the views that have nothing to do, and so their cache misses. */
     private boolean needsChunks = true;
@@ -35,7 +35,7 @@ public final class Viewer {
      *
      * @param minPosition the log position before which no state is shown
      * @param flushRequester schedules a flush after the flush delay
-     * @param immediateFlushRequester schedules a flush without that delay
+     * @param loadFlushRequester schedules a flush without that delay
      */
     public Viewer(
             ViewService service,
@@ -44,9 +44,9 @@ public final class Viewer {
             int radiusChunks,
             long minPosition,
             Runnable flushRequester,
-            Runnable immediateFlushRequester) {
-        this.immediateFlushRequester = immediateFlushRequester;
-        loadRounds = service.getLoadRounds();
+            Runnable loadFlushRequester) {
+        this.loadFlushRequester = loadFlushRequester;
+        loadScheduler = service.getLoadScheduler();
         this.player = player;
         this.actor = actor;
         this.flushRequester = flushRequester;
@@ -116,8 +116,8 @@ public final class Viewer {
             needsChunks = chunks.getMissingCount() > 0;
             if (!needsChunks) {
                 budget.finishLoad();
-            } else if (!isInLoadRound && !budget.isLinkSlow()) {
-                isInLoadRound = loadRounds.tryJoinRound(this::continueLoad);
+            } else if (!isLoadScheduled && !budget.isLinkSlow()) {
+                isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
             }
         }
         if (needsChunks || needsPlayerSnapshot || (hasOpenContainers && containers.hasPendingContainers())) {
@@ -132,9 +132,9 @@ public final class Viewer {
     }
 
     private void continueLoad() {
-        isInLoadRound = false;
+        isLoadScheduled = false;
         if (needsChunks) {
-            immediateFlushRequester.run();
+            loadFlushRequester.run();
         }
     }
 }

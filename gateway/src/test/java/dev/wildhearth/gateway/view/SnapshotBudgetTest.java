@@ -7,7 +7,7 @@ import org.junit.jupiter.api.Test;
 class SnapshotBudgetTest {
     private static final int SNAPSHOT_BYTES = 5000;
     private static final int TOTAL_BYTES_PER_SECOND = 4_000_000;
-    private static final long INTERVAL_NANOS = LoadRounds.INTERVAL.toNanos();
+    private static final long INTERVAL_NANOS = LoadScheduler.INTERVAL.toNanos();
     private static final long SECOND_NANOS = 1_000_000_000;
 
     private final SnapshotBudget.Shared shared = new SnapshotBudget.Shared(TOTAL_BYTES_PER_SECOND);
@@ -15,11 +15,11 @@ class SnapshotBudgetTest {
 
     @Test
     void reservesShareForBulkLoadsWhileWalkingPlayersExceedTotalRate() {
-        var walker = new SnapshotBudget(ViewSettings.DEFAULTS, shared);
+
         int walkerBytes = 0;
         int bulkBytes = 0;
-        for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += INTERVAL_NANOS) {
-            walkerBytes += sendSnapshots(walker, false, 0, nowNanos);
+        for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += INTERVAL_NANOS / 5) {
+            walkerBytes += sendSnapshots(new SnapshotBudget(ViewSettings.DEFAULTS, shared), false, 0, nowNanos);
             bulkBytes += sendSnapshots(budget, true, 0, nowNanos);
         }
 
