@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.bot;
 
+import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.model.TargetChooser;
@@ -29,7 +30,10 @@ import org.slf4j.LoggerFactory;
 final class BotFleet {
     private static final Logger LOGGER = LoggerFactory.getLogger(BotFleet.class);
 
-    private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
+    /** Not a multiple of the scheduler's tick, so that the samples cover all of it. */
+private static final double READ_LAG_PERIOD_SECONDS = 0.0201;
+
+private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
 
     private final ShardContext shard;
     private final Map<Integer, Bot> botsByPlayerIndex = new LinkedHashMap<>();
@@ -98,7 +102,7 @@ final class BotFleet {
         for (Phase phase : shard.population().getScenario().phases()) {
             IntStream.range(0, phase.bursts().size()).forEach(burstIndex -> scheduleBurst(phase, burstIndex));
         }
-        scheduleTrafficSample(1);
+        scheduleTrafficSample(1); botsByPlayerIndex.values().stream().findFirst().ifPresent(bot -> scheduleReadLagSample(bot.getPlayer(), 0));
     }
 
     boolean isSettled() {
@@ -144,7 +148,11 @@ final class BotFleet {
         }
     }
 
-    private void scheduleTrafficSample(int endSecond) {
+    private void scheduleReadLagSample(Player player, double timeSeconds) { shard.clock().scheduleAt(timeSeconds, startMicros -> {
+shard.scheduler().runAfterPoll(() -> shard.recorder().recordInterval(Metric.Latency.GENERATOR_READ_LAG, player, startMicros));
+scheduleReadLagSample(player, timeSeconds + READ_LAG_PERIOD_SECONDS); }); }
+
+private void scheduleTrafficSample(int endSecond) {
         shard.clock().scheduleAt(endSecond, endMicros -> {
             botsByPlayerIndex.values().stream()
                     .filter(bot -> bot.getPlayer().loginSeconds() < endSecond)

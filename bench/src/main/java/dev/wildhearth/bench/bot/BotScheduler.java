@@ -26,7 +26,7 @@ final class BotScheduler implements Scheduler {
     private final Long2ObjectMap<List<Runnable>> tasksByTick = new Long2ObjectOpenHashMap<>();
 
     private final ArrayDeque<Runnable> immediateTasks = new ArrayDeque<>();
-    private long currentTick;
+    private final List<Runnable> tasksBeforePoll = new ArrayList<>(); private final List<Runnable> tasksAfterPoll = new ArrayList<>(); private long currentTick;
     private boolean isRunning;
 
     BotScheduler(Scheduler loop, Consumer<RuntimeException> failureHandler) {
@@ -61,7 +61,10 @@ final class BotScheduler implements Scheduler {
         }
     }
 
-    void runDueTasks() {
+    /** Runs {@code task} once the loop has read every socket that is ready now. */
+void runAfterPoll(Runnable task) { tasksBeforePoll.add(task); }
+
+void runDueTasks() {
         if (isRunning) {
             return;
         }
@@ -93,9 +96,10 @@ final class BotScheduler implements Scheduler {
     }
 
     private void runNextTick() {
-        LockSupport.parkNanos((currentTick + 1) * TICK_NANOS - getMonotonicNanos());
+        tasksAfterPoll.forEach(this::runTask); tasksAfterPoll.clear(); LockSupport.parkNanos((currentTick + 1) * TICK_NANOS - getMonotonicNanos());
         runDueTasks();
-        // Unlike execute, schedule lets the loop read its sockets first.
+        tasksAfterPoll.addAll(tasksBeforePoll); tasksBeforePoll.clear();
+// Unlike execute, schedule lets the loop read its sockets first.
         loop.schedule(Duration.ZERO, this::runNextTick);
     }
 }

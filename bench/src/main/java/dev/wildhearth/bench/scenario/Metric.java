@@ -35,7 +35,8 @@ public sealed interface Metric {
         VIEW_LOAD,
         RECONNECT,
         CHUNK_UNAVAILABLE,
-        GENERATOR_LAG
+        GENERATOR_LAG,
+GENERATOR_READ_LAG
     }
 
     enum Statistic {
