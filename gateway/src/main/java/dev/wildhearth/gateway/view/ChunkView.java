@@ -102,7 +102,7 @@ final class ChunkView {
     /** Synchronizes the nearest missing chunks that are available and fit {@code budget}, and fetches the next ones. */
     void loadChunks(FrameBuilder frame, SnapshotBudget budget, long nowNanos) {
         boolean isBulkLoad = getMissingCount() > BULK_LOAD_ROWS * (2 * view.radius() + 1);
-        if (!budget.allowsSnapshot(isBulkLoad, nowNanos)) {
+        if (!budget.tryStartBatch(isBulkLoad, nowNanos)) {
             return;
         }
         int waitingCount = 0;
@@ -113,7 +113,7 @@ final class ChunkView {
                 continue;
             }
             ChunkEntry entry = retainEntry(chunkX, chunkZ);
-            if (!trySynchronize(entry, frame, budget, isBulkLoad, nowNanos)) {
+            if (!trySynchronize(entry, frame, budget)) {
                 waitingCount++;
                 if (isBulkLoad && !cache.hasFetchCapacity() && entry.fetchPeriod == ChunkEntry.NOT_FETCHING) {
                     return;
@@ -131,24 +131,22 @@ final class ChunkView {
     }
 
     private boolean trySynchronize(
-            ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget, boolean isBulkLoad, long nowNanos) {
-        if (!cache.hasReached(entry, minPosition)) {
-            return false;
-        }
+            ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
+        
         int chunkX = entry.chunkId.getChunkX();
         int chunkZ = entry.chunkId.getChunkZ();
         int cell = getCell(chunkX, chunkZ);
-        if (clientVersions[cell] == entry.getBlockVersion()) {
+        if ((clientVersions[cell] < 0 && !budget.hasRemaining()) || !cache.hasReached(entry, minPosition)) { return false; } if (clientVersions[cell] == entry.getBlockVersion()) {
             frame.append(ServerFrame.newBuilder()
                     .addConfirmedChunks(createChunkVersion(chunkX, chunkZ, entry.getBlockVersion()))
                     .build());
             service.getMetrics().confirmations().increment();
         } else {
             ChunkContents contents = cache.findContents(entry);
-            if (contents == null || !budget.allowsSnapshot(isBulkLoad, nowNanos)) {
+            if (contents == null || !budget.hasRemaining()) {
                 return false;
             }
-            budget.consume(contents.writeSnapshot(frame), isBulkLoad, nowNanos);
+            budget.consume(contents.writeSnapshot(frame));
             service.getMetrics().snapshots().increment();
         }
         frame.includePosition(entry.getPosition());

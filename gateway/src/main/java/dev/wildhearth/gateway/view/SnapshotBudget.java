@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.view;
 
+import org.jspecify.annotations.Nullable;
 import dev.wildhearth.gateway.limit.TokenBucket;
 
 /**
@@ -39,7 +40,10 @@ final class SnapshotBudget {
     private long queuedSnapshotBytes;
 
     private long remainingBytes = INITIAL_ALLOWANCE_BYTES;
-    private long lastRefillNanos;
+    private long lastRefillNanos; private long batchNanos;
+/** The bucket that admitted the current batch. Only its balance may become negative by more than a snapshot. */
+private @Nullable TokenBucket chargedBucket;
+
     private int undrainedRefillCount;
 
     SnapshotBudget(ViewSettings settings, Shared shared) {
@@ -74,15 +78,19 @@ final class SnapshotBudget {
         allowanceBytes = Math.min(allowanceBytes, INITIAL_ALLOWANCE_BYTES);
     }
 
-    /** Only loads of whole views wait for the gateway's budget. */
-    boolean allowsSnapshot(boolean isBulkLoad, long nowNanos) {
-        return remainingBytes > 0
-                && (!isBulkLoad
-                        || shared.total().getBalance(nowNanos) > 0
-                        || shared.bulkReserve().getBalance(nowNanos) > 0);
-    }
+    /**
+ * Returns whether a flush may send snapshots. Only loads of whole views wait for the gateway's budget, and then use their
+ * whole allowance, since a flush for each single chunk would occupy the event loop.
+ */
+boolean tryStartBatch(boolean isBulkLoad, long nowNanos) {
+batchNanos = nowNanos; boolean hasTotal = shared.total().getBalance(nowNanos) > 0;
+boolean hasReserve = shared.bulkReserve().getBalance(nowNanos) > 0;
+chargedBucket = !isBulkLoad ? null : hasTotal ? shared.total() : shared.bulkReserve();
+return hasRemaining() && (!isBulkLoad || hasTotal || hasReserve); }
 
-    /** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
+boolean hasRemaining() { return remainingBytes > 0; }
+
+/** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
     int getPrefetchCount() {
         return Math.clamp(2 * allowanceBytes / TYPICAL_SNAPSHOT_BYTES, MIN_PREFETCH_CHUNKS, MAX_PREFETCH_CHUNKS);
     }
@@ -97,18 +105,7 @@ final class SnapshotBudget {
         return queuedBytes > queuedSnapshotBytes + MAX_BACKLOG_BYTES;
     }
 
-    void consume(int byteCount, boolean isBulkLoad, long nowNanos) {
-        remainingBytes -= byteCount;
-        queuedSnapshotBytes += byteCount;
-        if (isBulkLoad) {
-            consumeWithoutDebt(shared.bulkReserve(), byteCount, nowNanos);
-        }
-        consumeWithoutDebt(shared.total(), byteCount, nowNanos);
-    }
+    void consume(int byteCount) { remainingBytes -= byteCount; queuedSnapshotBytes += byteCount; chargeBucket(shared.total(), byteCount); if (chargedBucket != null) { chargeBucket(shared.bulkReserve(), byteCount); } }
 
-    private static void consumeWithoutDebt(TokenBucket bucket, int byteCount, long nowNanos) {
-        if (bucket.getBalance(nowNanos) > 0) {
-            bucket.consume(byteCount);
-        }
-    }
+private void chargeBucket(TokenBucket bucket, int byteCount) { if (bucket.equals(chargedBucket) || bucket.getBalance(batchNanos) > 0) { bucket.consume(byteCount); } }
 }

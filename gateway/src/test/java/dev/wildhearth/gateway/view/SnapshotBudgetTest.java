@@ -18,13 +18,13 @@ class SnapshotBudgetTest {
 
         int walkerBytes = 0;
         int bulkBytes = 0;
-        for (long nowNanos = 0; nowNanos < SECOND_NANOS; nowNanos += INTERVAL_NANOS / 5) {
+        for (long nowNanos = 0; nowNanos < 10 * SECOND_NANOS; nowNanos += INTERVAL_NANOS / 5) {
             walkerBytes += sendSnapshots(new SnapshotBudget(ViewSettings.DEFAULTS, shared), false, 0, nowNanos);
             bulkBytes += sendSnapshots(budget, true, 0, nowNanos);
         }
 
-        assertThat(walkerBytes).isGreaterThan(TOTAL_BYTES_PER_SECOND);
-        assertThat(bulkBytes).isBetween(TOTAL_BYTES_PER_SECOND / 5, TOTAL_BYTES_PER_SECOND / 3);
+        assertThat(walkerBytes / 10).isGreaterThan(TOTAL_BYTES_PER_SECOND);
+        assertThat(bulkBytes / 10).isBetween(TOTAL_BYTES_PER_SECOND / 5, TOTAL_BYTES_PER_SECOND / 3);
     }
 
     @Test
@@ -47,8 +47,7 @@ class SnapshotBudgetTest {
     private static int sendSnapshots(SnapshotBudget budget, boolean isBulkLoad, long queuedBytes, long nowNanos) {
         budget.refill(queuedBytes, nowNanos);
         int byteCount = 0;
-        while (budget.allowsSnapshot(isBulkLoad, nowNanos)) {
-            budget.consume(SNAPSHOT_BYTES, isBulkLoad, nowNanos);
+        boolean isStarted = budget.tryStartBatch(isBulkLoad, nowNanos); while (isStarted && budget.hasRemaining()) { budget.consume(SNAPSHOT_BYTES);
             byteCount += SNAPSHOT_BYTES;
         }
         return byteCount;
