@@ -1,10 +1,10 @@
 package dev.wildhearth.bench.bot;
 
-import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.model.TargetChooser;
 import dev.wildhearth.bench.result.Sample;
+import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Phase;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.netty.ClientLoop;
@@ -31,9 +31,9 @@ final class BotFleet {
     private static final Logger LOGGER = LoggerFactory.getLogger(BotFleet.class);
 
     /** Not a multiple of the scheduler's tick, so that the samples cover all of it. */
-private static final double READ_LAG_PERIOD_SECONDS = 0.0201;
+    private static final double READ_LAG_PERIOD_SECONDS = 0.0201;
 
-private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
+    private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
 
     private final ShardContext shard;
     private final Map<Integer, Bot> botsByPlayerIndex = new LinkedHashMap<>();
@@ -42,12 +42,13 @@ private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
     private final List<Bot> activeLogins = new ArrayList<>();
 
     BotFleet(
+            ShardId shardId,
             Population population,
             ClientLoop loop,
             Map<Long, String> tokensByPlayerId,
             HistoryRecorder history,
             Consumer<Sample> samples) {
-        var scheduler = new BotScheduler(loop, this::handleFailure);
+        var scheduler = new BotScheduler(loop, shardId, this::handleFailure);
         var clock = new RunClock(scheduler);
         var recorder = new SampleRecorder(population.getScenario(), clock, samples);
         shard = new ShardContext(
@@ -102,7 +103,8 @@ private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
         for (Phase phase : shard.population().getScenario().phases()) {
             IntStream.range(0, phase.bursts().size()).forEach(burstIndex -> scheduleBurst(phase, burstIndex));
         }
-        scheduleTrafficSample(1); botsByPlayerIndex.values().stream().findFirst().ifPresent(bot -> scheduleReadLagSample(bot.getPlayer(), 0));
+        scheduleTrafficSample(1);
+        botsByPlayerIndex.values().stream().findFirst().ifPresent(bot -> scheduleReadLagSample(bot.getPlayer(), 0));
     }
 
     boolean isSettled() {
@@ -148,11 +150,16 @@ private static final Duration LOGIN_CHECK_PERIOD = Duration.ofMillis(10);
         }
     }
 
-    private void scheduleReadLagSample(Player player, double timeSeconds) { shard.clock().scheduleAt(timeSeconds, startMicros -> {
-shard.scheduler().runAfterPoll(() -> shard.recorder().recordInterval(Metric.Latency.GENERATOR_READ_LAG, player, startMicros));
-scheduleReadLagSample(player, timeSeconds + READ_LAG_PERIOD_SECONDS); }); }
+    private void scheduleReadLagSample(Player player, double timeSeconds) {
+        shard.clock().scheduleAt(timeSeconds, startMicros -> {
+            shard.scheduler()
+                    .runAfterPoll(() ->
+                            shard.recorder().recordInterval(Metric.Latency.GENERATOR_READ_LAG, player, startMicros));
+            scheduleReadLagSample(player, timeSeconds + READ_LAG_PERIOD_SECONDS);
+        });
+    }
 
-private void scheduleTrafficSample(int endSecond) {
+    private void scheduleTrafficSample(int endSecond) {
         shard.clock().scheduleAt(endSecond, endMicros -> {
             botsByPlayerIndex.values().stream()
                     .filter(bot -> bot.getPlayer().loginSeconds() < endSecond)

@@ -21,18 +21,24 @@ final class BotScheduler implements Scheduler {
     private static final long TICK_NANOS = 1_000_000;
 
     private final Scheduler loop;
+    /** Keeps the shards of one machine from all needing a core at the same instant. */
+    private final long phaseNanos;
+
     private final Consumer<RuntimeException> failureHandler;
     /** Every key exceeds {@link #currentTick}. */
     private final Long2ObjectMap<List<Runnable>> tasksByTick = new Long2ObjectOpenHashMap<>();
 
     private final ArrayDeque<Runnable> immediateTasks = new ArrayDeque<>();
-    private final List<Runnable> tasksBeforePoll = new ArrayList<>(); private final List<Runnable> tasksAfterPoll = new ArrayList<>(); private long currentTick;
+    private final List<Runnable> tasksBeforePoll = new ArrayList<>();
+    private final List<Runnable> tasksAfterPoll = new ArrayList<>();
+    private long currentTick;
     private boolean isRunning;
 
-    BotScheduler(Scheduler loop, Consumer<RuntimeException> failureHandler) {
+    BotScheduler(Scheduler loop, ShardId shard, Consumer<RuntimeException> failureHandler) {
+        phaseNanos = TICK_NANOS * shard.index() / shard.count();
         this.loop = loop;
         this.failureHandler = failureHandler;
-        currentTick = Math.floorDiv(loop.getMonotonicNanos(), TICK_NANOS);
+        currentTick = Math.floorDiv(loop.getMonotonicNanos() - phaseNanos, TICK_NANOS);
         loop.execute(this::runNextTick);
     }
 
@@ -53,7 +59,7 @@ final class BotScheduler implements Scheduler {
 
     /** Runs {@code task} in the first tick from {@code deadlineNanos}. Tasks of one tick run in the order of these calls. */
     void scheduleAt(long deadlineNanos, Runnable task) {
-        long tick = Math.ceilDiv(deadlineNanos, TICK_NANOS);
+        long tick = Math.ceilDiv(deadlineNanos - phaseNanos, TICK_NANOS);
         if (tick <= currentTick) {
             execute(task);
         } else {
@@ -62,15 +68,17 @@ final class BotScheduler implements Scheduler {
     }
 
     /** Runs {@code task} once the loop has read every socket that is ready now. */
-void runAfterPoll(Runnable task) { tasksBeforePoll.add(task); }
+    void runAfterPoll(Runnable task) {
+        tasksBeforePoll.add(task);
+    }
 
-void runDueTasks() {
+    void runDueTasks() {
         if (isRunning) {
             return;
         }
         isRunning = true;
         runImmediateTasks();
-        long dueTick = Math.floorDiv(getMonotonicNanos(), TICK_NANOS);
+        long dueTick = Math.floorDiv(getMonotonicNanos() - phaseNanos, TICK_NANOS);
         while (currentTick < dueTick) {
             currentTick++;
             for (Runnable task : Objects.requireNonNullElse(tasksByTick.remove(currentTick), List.<Runnable>of())) {
@@ -96,10 +104,13 @@ void runDueTasks() {
     }
 
     private void runNextTick() {
-        tasksAfterPoll.forEach(this::runTask); tasksAfterPoll.clear(); LockSupport.parkNanos((currentTick + 1) * TICK_NANOS - getMonotonicNanos());
+        tasksAfterPoll.forEach(this::runTask);
+        tasksAfterPoll.clear();
+        LockSupport.parkNanos((currentTick + 1) * TICK_NANOS + phaseNanos - getMonotonicNanos());
         runDueTasks();
-        tasksAfterPoll.addAll(tasksBeforePoll); tasksBeforePoll.clear();
-// Unlike execute, schedule lets the loop read its sockets first.
+        tasksAfterPoll.addAll(tasksBeforePoll);
+        tasksBeforePoll.clear();
+        // Unlike execute, schedule lets the loop read its sockets first.
         loop.schedule(Duration.ZERO, this::runNextTick);
     }
 }

@@ -87,7 +87,8 @@ public final class BotShard {
             ClientLoop loop = runtime.selectLoop();
             BotFleet fleet = callOnLoop(
                     loop,
-                    () -> new BotFleet(population, loop, credentials.tokensByPlayerId(), history, samples::addSample));
+                    () -> new BotFleet(
+                            shard, population, loop, credentials.tokensByPlayerId(), history, samples::addSample));
             logIn(loop, fleet);
             summary = runPhases(loop, fleet, scenario.getDurationSeconds());
         }

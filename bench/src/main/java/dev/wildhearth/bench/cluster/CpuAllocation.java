@@ -4,7 +4,6 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -51,11 +50,6 @@ public record CpuAllocation(List<Integer> serverCpus, List<Integer> botCpus, int
         return cpus.size() == availableCount || !canSetAffinity()
                 ? ""
                 : cpus.stream().map(String::valueOf).collect(Collectors.joining(","));
-    }
-
-    /** Returns the number of processors that the bots can expect to have. */
-    public int getBotShare() {
-        return Collections.disjoint(serverCpus, botCpus) ? botCpus.size() : botCpus.size() / 2;
     }
 
     /** Parses a list such as {@code 0-3,8}. */

@@ -18,7 +18,8 @@ public final class TextReport {
             "failed_fraction",
             "missed_machine_step_count",
             "stale_writes_rejected",
-            "generator_lag_p99_ms", "generator_read_lag_p99_ms",
+            "generator_lag_p99_ms",
+            "generator_read_lag_p99_ms",
             "server_cpu_cores",
             "server_memory_gib");
     private static final String CLASS_ROW = "%-48s %9s %9s %9s %9s %9s";

@@ -46,7 +46,7 @@ final class ShardProcesses implements AutoCloseable {
         this.output = output;
     }
 
-    /** A shard has one event loop, and a quarter of the bots' processors is left for compilers and collectors. */
+    /** A shard has one event loop, and a quarter of the bots' processors is left for other threads if the load allows. */
     static int chooseShardCount(Scenario scenario, CpuAllocation cpus) {
         double peakEditsPerSecond = scenario.phases().stream()
                 .mapToDouble(phase -> scenario.groups().values().stream()
@@ -57,12 +57,12 @@ final class ShardProcesses implements AutoCloseable {
                 .reduce(0, Math::max);
         int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
                 (peakEditsPerSecond / PREFERRED_EDITS_PER_SHARD_SECOND));
-        int burstCount = Math.min(
+        int requiredCount = Math.min(
                 Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD),
                 cpus.botCpus().size());
         return Math.max(
                 computeMinProcessCount(scenario),
-                Math.max(burstCount, Math.min(preferredCount, cpus.getBotShare() * 3 / 4)));
+                Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
     }
 
     private static int countSimultaneousEdits(Scenario scenario) {

@@ -36,7 +36,7 @@ public sealed interface Metric {
         RECONNECT,
         CHUNK_UNAVAILABLE,
         GENERATOR_LAG,
-GENERATOR_READ_LAG
+        GENERATOR_READ_LAG
     }
 
     enum Statistic {

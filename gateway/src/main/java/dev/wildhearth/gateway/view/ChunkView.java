@@ -130,13 +130,15 @@ final class ChunkView {
         }
     }
 
-    private boolean trySynchronize(
-            ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
-        
+    private boolean trySynchronize(ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
+
         int chunkX = entry.chunkId.getChunkX();
         int chunkZ = entry.chunkId.getChunkZ();
         int cell = getCell(chunkX, chunkZ);
-        if ((clientVersions[cell] < 0 && !budget.hasRemaining()) || !cache.hasReached(entry, minPosition)) { return false; } if (clientVersions[cell] == entry.getBlockVersion()) {
+        if ((clientVersions[cell] < 0 && !budget.hasRemaining()) || !cache.hasReached(entry, minPosition)) {
+            return false;
+        }
+        if (clientVersions[cell] == entry.getBlockVersion()) {
             frame.append(ServerFrame.newBuilder()
                     .addConfirmedChunks(createChunkVersion(chunkX, chunkZ, entry.getBlockVersion()))
                     .build());

@@ -1,7 +1,7 @@
 package dev.wildhearth.gateway.view;
 
-import org.jspecify.annotations.Nullable;
 import dev.wildhearth.gateway.limit.TokenBucket;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot bytes that one connection may send per interval of {@link LoadScheduler}. The allowance doubles while the
@@ -40,9 +40,10 @@ final class SnapshotBudget {
     private long queuedSnapshotBytes;
 
     private long remainingBytes = INITIAL_ALLOWANCE_BYTES;
-    private long lastRefillNanos; private long batchNanos;
-/** The bucket that admitted the current batch. Only its balance may become negative by more than a snapshot. */
-private @Nullable TokenBucket chargedBucket;
+    private long lastRefillNanos;
+    private long batchNanos;
+    /** The bucket that admitted the current batch. Only its balance may become negative by more than a snapshot. */
+    private @Nullable TokenBucket chargedBucket;
 
     private int undrainedRefillCount;
 
@@ -79,18 +80,22 @@ private @Nullable TokenBucket chargedBucket;
     }
 
     /**
- * Returns whether a flush may send snapshots. Only loads of whole views wait for the gateway's budget, and then use their
- * whole allowance, since a flush for each single chunk would occupy the event loop.
- */
-boolean tryStartBatch(boolean isBulkLoad, long nowNanos) {
-batchNanos = nowNanos; boolean hasTotal = shared.total().getBalance(nowNanos) > 0;
-boolean hasReserve = shared.bulkReserve().getBalance(nowNanos) > 0;
-chargedBucket = !isBulkLoad ? null : hasTotal ? shared.total() : shared.bulkReserve();
-return hasRemaining() && (!isBulkLoad || hasTotal || hasReserve); }
+     * Returns whether a flush may send snapshots. Only loads of whole views wait for the gateway's budget, and then use their
+     * whole allowance, since a flush for each single chunk would occupy the event loop.
+     */
+    boolean tryStartBatch(boolean isBulkLoad, long nowNanos) {
+        batchNanos = nowNanos;
+        boolean hasTotal = shared.total().getBalance(nowNanos) > 0;
+        boolean hasReserve = shared.bulkReserve().getBalance(nowNanos) > 0;
+        chargedBucket = !isBulkLoad ? null : hasTotal ? shared.total() : shared.bulkReserve();
+        return hasRemaining() && (!isBulkLoad || hasTotal || hasReserve);
+    }
 
-boolean hasRemaining() { return remainingBytes > 0; }
+    boolean hasRemaining() {
+        return remainingBytes > 0;
+    }
 
-/** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
+    /** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
     int getPrefetchCount() {
         return Math.clamp(2 * allowanceBytes / TYPICAL_SNAPSHOT_BYTES, MIN_PREFETCH_CHUNKS, MAX_PREFETCH_CHUNKS);
     }
@@ -105,7 +110,18 @@ boolean hasRemaining() { return remainingBytes > 0; }
         return queuedBytes > queuedSnapshotBytes + MAX_BACKLOG_BYTES;
     }
 
-    void consume(int byteCount) { remainingBytes -= byteCount; queuedSnapshotBytes += byteCount; chargeBucket(shared.total(), byteCount); if (chargedBucket != null) { chargeBucket(shared.bulkReserve(), byteCount); } }
+    void consume(int byteCount) {
+        remainingBytes -= byteCount;
+        queuedSnapshotBytes += byteCount;
+        chargeBucket(shared.total(), byteCount);
+        if (chargedBucket != null) {
+            chargeBucket(shared.bulkReserve(), byteCount);
+        }
+    }
 
-private void chargeBucket(TokenBucket bucket, int byteCount) { if (bucket.equals(chargedBucket) || bucket.getBalance(batchNanos) > 0) { bucket.consume(byteCount); } }
+    private void chargeBucket(TokenBucket bucket, int byteCount) {
+        if (bucket.equals(chargedBucket) || bucket.getBalance(batchNanos) > 0) {
+            bucket.consume(byteCount);
+        }
+    }
 }

@@ -47,7 +47,9 @@ class SnapshotBudgetTest {
     private static int sendSnapshots(SnapshotBudget budget, boolean isBulkLoad, long queuedBytes, long nowNanos) {
         budget.refill(queuedBytes, nowNanos);
         int byteCount = 0;
-        boolean isStarted = budget.tryStartBatch(isBulkLoad, nowNanos); while (isStarted && budget.hasRemaining()) { budget.consume(SNAPSHOT_BYTES);
+        boolean isStarted = budget.tryStartBatch(isBulkLoad, nowNanos);
+        while (isStarted && budget.hasRemaining()) {
+            budget.consume(SNAPSHOT_BYTES);
             byteCount += SNAPSHOT_BYTES;
         }
         return byteCount;
