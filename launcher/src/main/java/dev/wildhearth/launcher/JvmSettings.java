@@ -12,8 +12,8 @@ import java.util.regex.Pattern;
  *
  * @param memoryLimitBytes the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
  * @param cpuList the processors of all nodes, in the format of {@code taskset -c}; empty for all
- * @param reserveHeaps commits each heap in huge pages at start-up, which avoids page faults under load. Off by default
- *     because start-up takes seconds longer and an idle cluster keeps all its memory; turn it on in production. See
+ * @param reserveHeaps commits each heap in huge pages after start-up, which avoids page faults under load. Off by default
+ *     because an idle cluster keeps all its memory; turn it on in production. See
  *     journal/garbage-collectors.md.
  * @param pinEventLoops keeps each event loop on one CPU while a machine with many nodes is busy
  * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.

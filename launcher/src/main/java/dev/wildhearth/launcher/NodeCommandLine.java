@@ -66,7 +66,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                     "-Xms" + (settings.reserveHeaps() ? heapMib : Math.min(heapMib / 2, MAX_INITIAL_HEAP_MIB)) + "m");
         }
         if (settings.reserveHeaps()) {
-            command.addAll(List.of("-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
+            command.add("-XX:+UseTransparentHugePages");
         }
         if (overrides.stream().noneMatch(option -> option.matches("-(Xshare|XX:AOT|XX:SharedArchiveFile).*"))) {
             command.addAll(ClassArchive.prepareOptions(directory, settings, nodeId));

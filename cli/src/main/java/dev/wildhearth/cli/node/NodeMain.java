@@ -71,6 +71,9 @@ public final class NodeMain {
         if (flags.contains("--pin-event-loops")) {
             LoopPinner.startPinning();
         }
+        if (settings.jvm().reserveHeaps()) {
+            HeapReservation.startReservation();
+        }
         ClassArchive.scheduleWrite(settings.jvm());
         if (flags.contains("--stop-on-eof")) {
             System.in.transferTo(OutputStream.nullOutputStream());
