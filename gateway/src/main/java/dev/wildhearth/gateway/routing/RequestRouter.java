@@ -181,6 +181,10 @@ public final class RequestRouter {
         placement.getLiveWorkers().forEach(departedWorkers::remove);
         departedWorkers.forEach(
                 workerId -> requireNonNull(links.remove(workerId)).close());
+        // The handshake with a new worker, whose code is not compiled yet, then precedes its first request.
+        placement.getLiveWorkers().stream()
+                .filter(workerId -> !links.containsKey(workerId))
+                .forEach(workerId -> getLink(workerId).sendPing());
         queues.forEach(RequestQueue::onPlacementChanged);
     }
 

@@ -27,6 +27,9 @@ final class WorkerBalancer {
     private static final long SHARE_RECOVERY_DELAY_NANOS =
             Duration.ofSeconds(20).toNanos();
 
+    /** A new worker stays at the first step for this long, while it loads and compiles its code. */
+    private static final long WARM_UP_NANOS = Duration.ofSeconds(3).toNanos();
+
     /** Long enough for the rates to show the previous move. */
     private static final long GROUP_MOVE_INTERVAL_NANOS = Duration.ofSeconds(2).toNanos();
 
@@ -68,6 +71,9 @@ final class WorkerBalancer {
             if (rate <= overloadRate) {
                 overloadStartNanos.remove(sessionId);
                 if (rate < overloadRate * SPARE_CAPACITY_FRACTION && !shareRecoveryNanos.containsKey(sessionId)) {
+                    if (share == 0) {
+                        shareRecoveryNanos.put(sessionId, nowNanos + WARM_UP_NANOS);
+                    }
                     share = Math.min(share + 1, WorkerSession.FULL_SHARE);
                 }
             } else if (nowNanos - overloadStartNanos.computeIfAbsent(sessionId, _ -> nowNanos) >= MIN_OVERLOAD_NANOS) {
