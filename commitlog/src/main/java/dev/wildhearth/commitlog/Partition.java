@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.log.PartitionMap.Assignment;
 import dev.wildhearth.cluster.log.PartitionMap.Move;
 import dev.wildhearth.cluster.log.ProgressReport;
 import dev.wildhearth.runtime.NodeId;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -186,11 +187,15 @@ final class Partition {
 
     /** Returns the positions of the complete serving copies in ascending order. */
     private long[] getCompletePositions() {
-        return assignment.servingStores().stream()
-                .map(this::getCopy)
-                .filter(this::isComplete)
-                .mapToLong(Copy::position)
-                .sorted()
-                .toArray();
+        long[] positions = new long[assignment.servingStores().size()];
+        int copyCount = 0;
+        for (NodeId store : assignment.servingStores()) {
+            Copy copy = getCopy(store);
+            if (isComplete(copy)) {
+                positions[copyCount++] = copy.position();
+            }
+        }
+        Arrays.sort(positions, 0, copyCount);
+        return Arrays.copyOf(positions, copyCount);
     }
 }

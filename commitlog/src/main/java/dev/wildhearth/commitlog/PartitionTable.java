@@ -133,7 +133,8 @@ final class PartitionTable {
     }
 
     void recordProgress(LogCommand.StoreProgress progress) {
-        var entries = new Int2ObjectOpenHashMap<ProgressReport.Entry>();
+        var entries = new Int2ObjectOpenHashMap<ProgressReport.Entry>(
+                progress.entries().size());
         for (ProgressReport.Entry entry : progress.entries()) {
             // A copy that is ahead of the log belongs to another history.
             if (entry.position() <= position) {
@@ -153,6 +154,9 @@ final class PartitionTable {
     void truncateRecords() {
         for (Partition partition : partitions) {
             truncatePartition(partition, Partition.Retention.ALL_COPIES);
+        }
+        if (retainedBytes <= budgetBytes / 2) {
+            return;
         }
         long stalledBytes = sumStalledBytes();
         long availableBytes = budgetBytes - stalledBytes;
