@@ -28,6 +28,9 @@ import javax.net.ssl.TrustManagerFactory;
 public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
     private static final String TLS_VERSION = "TLSv1.3";
 
+    /** Key stores stay in memory, so they use the format that has no slow key derivation. */
+    private static final String KEY_STORE_TYPE = "JKS";
+
     /** Returns contexts for a node's outgoing connections. The transport verifies the node id, not the host name. */
     public Supplier<SslContext> createClientContexts() {
         return createContexts(credential -> SslContextBuilder.forClient()
@@ -84,6 +87,7 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
             try {
                 return builderFactory
                         .apply(Credential.load(credentialFile))
+                        .keyStoreType(KEY_STORE_TYPE)
                         .trustManager(Credential.loadCertificates(trustedCertificatesFile))
                         .build();
             } catch (SSLException e) {
@@ -96,9 +100,8 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
         return new ConfigurationException(credentialFile + ": unusable for TLS: " + cause.getMessage(), cause);
     }
 
-    /** The store stays in memory, so it uses the format that has no slow key derivation. */
     private static KeyStore createKeyStore() throws GeneralSecurityException, IOException {
-        var keyStore = KeyStore.getInstance("JKS");
+        var keyStore = KeyStore.getInstance(KEY_STORE_TYPE);
         keyStore.load(null, null);
         return keyStore;
     }
