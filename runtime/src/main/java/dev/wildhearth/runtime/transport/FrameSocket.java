@@ -61,6 +61,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
     /** Builds the pipeline of {@code newChannel}. {@code interceptor} may add handlers behind the TLS handler. */
     void attachChannel(Channel newChannel, SslContext tlsContext, NettyNetwork.Interceptor interceptor) {
         channel = newChannel;
+        NativeTransport.limitRetransmissionBackoff(newChannel);
         SslHandler tlsHandler = tlsContext.newHandler(newChannel.alloc());
         newChannel.pipeline().addLast(tlsHandler, new ActivityDetector(), new FrameDecoder(), this);
         var _ = tlsHandler.handshakeFuture().addListener(handshake -> {

@@ -17,11 +17,20 @@ import io.netty.channel.socket.ServerSocketChannel;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.function.Consumer;
 
 /** Selects epoll where it is available, and portable NIO elsewhere. */
 public final class NativeTransport {
+    /** TCP's option 44, which Linux has from version 6.15. */
+    private static final ChannelOption<Integer> TCP_RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
+
+    private static final boolean HAS_RETRANSMISSION_LIMIT = Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms"));
+    private static final int MAX_RETRANSMISSION_MILLIS = 1000;
+
     private NativeTransport() {}
 
     public static IoHandlerFactory createIoHandlerFactory() {
@@ -53,6 +62,13 @@ public final class NativeTransport {
                                     address.getPort(),
                                     binding.cause().getMessage()),
                     binding.cause());
+        }
+    }
+
+    /** Without a limit, TCP's backoff keeps a connection silent after a partition for almost as long again. */
+    static void limitRetransmissionBackoff(Channel channel) {
+        if (HAS_RETRANSMISSION_LIMIT && channel.isOpen()) {
+            channel.config().setOption(TCP_RTO_MAX_MS, MAX_RETRANSMISSION_MILLIS);
         }
     }
 
