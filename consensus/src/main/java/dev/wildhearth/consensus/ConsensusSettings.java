@@ -19,7 +19,7 @@ public record ConsensusSettings(
         int snapshotEntryCount,
         int segmentBytes) {
     public static final ConsensusSettings DEFAULTS =
-            new ConsensusSettings(Duration.ofMillis(300), Duration.ofMillis(2), 64 << 20, 50_000, 16 << 20);
+            new ConsensusSettings(Duration.ofMillis(240), Duration.ofMillis(2), 64 << 20, 50_000, 16 << 20);
 
     public ConsensusSettings {
         Ranges.requireRange("election_timeout", electionTimeout, Duration.ofMillis(60), Duration.ofMinutes(1));

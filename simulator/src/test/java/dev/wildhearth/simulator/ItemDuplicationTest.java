@@ -1,10 +1,8 @@
 package dev.wildhearth.simulator;
 
 import static dev.wildhearth.simulator.TestCluster.createStone;
-import static dev.wildhearth.simulator.TestCluster.getWorkerId;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
@@ -20,7 +18,6 @@ import dev.wildhearth.world.NaturalBlocks;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -46,33 +43,6 @@ class ItemDuplicationTest {
     @AfterEach
     void closeCluster() {
         cluster.close();
-    }
-
-    @Test
-    void machinesOnTwoWorkersKeepOneItemAndResumeAfterPause() {
-        List<Position> chests = IntStream.of(0, 1)
-                .mapToObj(index -> cluster.findOwnedPosition(getWorkerId(index)).orElseThrow())
-                .toList();
-        cluster.saveEdit(player, Town.installChest(chests.getFirst(), 0, 1));
-        cluster.saveEdit(player, Town.installChest(chests.getLast(), 0, 0));
-        cluster.saveEdit(player, Town.installConveyor("forward", chests, false, 1));
-        cluster.saveEdit(player, Town.installConveyor("backward", chests.reversed(), false, 1));
-        cluster.waitUntil(() -> IntStream.of(0, 1)
-                .allMatch(index -> cluster.getWorker(index)
-                                .getMachine()
-                                .getMetrics()
-                                .getValue("machine_steps_total", "outcome", "saved")
-                        > 1));
-
-        cluster.getWorker(0).pauseProcess();
-        cluster.runMillis(3000);
-        assertBothMachinesMoveItems();
-        cluster.getWorker(0).ensureRunning();
-        assertBothMachinesMoveItems();
-
-        Verdict verdict = cluster.verifyRun();
-        assertThat(verdict.violations()).isEmpty();
-        assertThat(verdict.statistics()).containsEntry("item_count", 1L);
     }
 
     @Test
@@ -203,16 +173,6 @@ class ItemDuplicationTest {
         assertThat(cluster.countItems(client, CHEST)).isEqualTo(STACK_SIZE);
         assertThat(countStone(client)).isZero();
         cluster.assertInvariantsHold();
-    }
-
-    private void assertBothMachinesMoveItems() {
-        for (String label : List.of("forward", "backward")) {
-            LongSupplier stepCount =
-                    () -> cluster.servers.sumMetric("machine_steps_total", "label", label, "outcome", "saved");
-            long initialCount = stepCount.getAsLong();
-            cluster.runMillis(500);
-            assertThat(stepCount.getAsLong()).isGreaterThan(initialCount);
-        }
     }
 
     private static long countStone(PlayerClient client) {

@@ -68,6 +68,8 @@ class WorkerAvailabilityTest {
 
             cluster.getWorker(0).ensureRunning();
             cluster.waitUntil(() -> owner.equals(cluster.findOwner(position)));
+            // The former owner receives the placement on another connection than this test does.
+            cluster.runMillis(5);
             slowReads.reversal().run();
 
             results.forEach(cluster::waitUntilSaved);

@@ -80,6 +80,21 @@ public record SimulationSettings(
                 gateway);
     }
 
+    public SimulationSettings withPlacement(PlacementSettings placement) {
+        var newLock = new LockSettings(lock.sessionTerm(), lock.revocationTimeout(), lock.journalBytes(), placement);
+        return new SimulationSettings(
+                replicaCount,
+                storeCount,
+                workerCount,
+                world,
+                consensus,
+                newLock,
+                commitLog,
+                chunkStore,
+                worker,
+                gateway);
+    }
+
     public SimulationSettings withRouting(RoutingMode routing) {
         return new SimulationSettings(
                 replicaCount,
