@@ -1,7 +1,6 @@
 package dev.wildhearth.world;
 
 import dev.wildhearth.codec.Codec;
-import dev.wildhearth.codec.Codecs;
 import java.util.List;
 
 /**
@@ -12,7 +11,7 @@ import java.util.List;
  */
 public record ResourceDelta(
         ResourceId resourceId, long version, FencingToken token, Cause cause, List<Mutation> mutations) {
-    public static final Codec<ResourceDelta> CODEC = Codecs.derive(ResourceDelta.class);
+    public static final Codec<ResourceDelta> CODEC = new DeltaCodec();
 
     /**
      * Identifies the edit, for the audit trail. All deltas of an edit have the same cause and log position.
