@@ -12,6 +12,9 @@ public final class JavaCommand {
             "--sun-misc-unsafe-memory-access=allow",
             // Writes to the memory-mapped counter file can block a collection behind a busy disk.
             "-XX:+PerfDisableSharedMem",
+            // Prefetches new objects for writing, and earlier. On AMD processors the default prefetch is non-temporal.
+            "-XX:AllocatePrefetchInstr=3",
+            "-XX:AllocatePrefetchDistance=512",
             "-Dio.netty.leakDetection.level=disabled");
 
     /** For one of many JVMs. The defaults assume that a JVM has the whole machine. */
