@@ -9,7 +9,7 @@ below were reasoned about and not measured against each other.
 A process may have 20,000 open files, and a bot machine may have one core. A shard is therefore one thread with no
 locks, and one machine runs several. The cost is that each JVM compiles the same code. Netty runs timers only after it
 has read all ready sockets, and one gateway flush makes every town socket ready, so shards keep their own timer queue
-and run it after each frame.
+and run it after each frame. Shards were later merged into fewer processes; see [the cost of the bots](bot-cost.md).
 
 ## Raw samples instead of histograms
 
@@ -44,3 +44,10 @@ On a machine at load average 125, `all-fields.yaml` reported a convergence viola
 pending edits and recorded its views at 138 s, but storage was repaired only at 162 s, so edits could still land
 afterwards. Shards now start their timeout only once the coordinator reports every fault repaired, and a shard that
 still has pending edits makes the run invalid. A second run with an equally long outage held all invariants.
+
+## The drain timeout looked like a convergence violation
+
+`town.yaml` with `routing: random` once held 13 of 14 invariants. That cluster saves about 1,800 of the 4,000 edits
+offered per second, and the SDK keeps resending an edit after its timeout. The shards recorded their final views after
+a fixed 40 s. They now wait while the number of pending edits falls, and report a `drain timeout` otherwise. In the
+repeated run the drain took 90 s, and all 14 invariants held.

@@ -30,28 +30,13 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On fewer cores, the nodes evict each other from the CPU caches wherever they run. */
     private static final int MIN_PINNING_CORE_COUNT = 4;
 
-    /**
-     * Gives compilers, collectors (Java priority 9) and background executors (1) a nice value of 5. A waking event loop
-     * then preempts them, and they keep a quarter of a contended core. See journal/thread-priorities.md.
-     */
-    private static final List<String> PRIORITY_OPTIONS = List.of(
-            // The policy warns that raising a priority needs a privilege. No thread depends on a raised one.
-            "-XX:-PrintWarnings",
-            "-XX:ThreadPriorityPolicy=1",
-            "-XX:CompilerThreadPriority=5",
-            "-XX:JavaPriority9_To_OSPriority=5",
-            "-XX:JavaPriority1_To_OSPriority=5",
-            "-XX:JavaPriority8_To_OSPriority=0",
-            "-XX:JavaPriority10_To_OSPriority=0",
-            "-XX:VMThreadPriority=0");
-
     List<String> createCommand(NodeId nodeId) {
         List<String> command = createServerPrefix(settings.cpuList());
         long heapMib = computeHeapMib(nodeId);
         command.add("-Xmx" + heapMib + "m");
         command.addAll(getCollectorOptions(settings.collector()));
         if (System.getProperty("os.name").equals("Linux")) {
-            command.addAll(PRIORITY_OPTIONS);
+            command.addAll(JavaCommand.PRIORITY_OPTIONS);
         }
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");

@@ -12,6 +12,7 @@ import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.client.netty.ClientRuntime;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.affinity.TimeSlice;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -40,6 +41,9 @@ public final class BotShard {
 
     /** The time that viewers get to receive the last edits of all shards. */
     private static final Duration CONVERGENCE_DELAY = Duration.ofSeconds(3);
+
+    /** Shorter than the default, so that a due send does not wait for another thread's slice to end. */
+    private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(BotShard.class);
 
@@ -71,8 +75,11 @@ public final class BotShard {
         clockOffsetNanos = control.measureClockOffsetNanos();
         ShardSummary summary;
         // The set-up edits are one more history, after those of the shards.
-        try (ExecutorService historyThread = Executors.newSingleThreadExecutor(
-                        Thread.ofPlatform().daemon().name("history-writer").factory());
+        try (ExecutorService historyThread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
+                        .daemon()
+                        .name("history-writer")
+                        .priority(Thread.MIN_PRIORITY)
+                        .factory());
                 var history = new HistoryRecorder(
                         outputDirectory,
                         shard.index(),
@@ -89,6 +96,7 @@ public final class BotShard {
                     loop,
                     () -> new BotFleet(
                             shard, population, loop, credentials.tokensByPlayerId(), history, samples::addSample));
+            var _ = callOnLoop(loop, () -> TimeSlice.trySetDuration(TIME_SLICE));
             logIn(loop, fleet);
             summary = runPhases(loop, fleet, scenario.getDurationSeconds());
         }

@@ -40,7 +40,11 @@ public final class SampleLog implements Closeable {
     public SampleLog(Path directory) {
         writer = CompletableFuture.runAsync(
                 () -> writeBatches(directory.resolve(FILE_NAME)),
-                task -> Thread.ofPlatform().daemon().name("sample-writer").start(task));
+                task -> Thread.ofPlatform()
+                        .daemon()
+                        .name("sample-writer")
+                        .priority(Thread.MIN_PRIORITY)
+                        .start(task));
     }
 
     public static void readSamples(Path directory, Consumer<Sample> consumer) throws IOException {

@@ -105,6 +105,7 @@ final class ShardProcesses implements AutoCloseable {
             command.addAll(JavaCommand.SHENANDOAH_OPTIONS);
             command.add("-XX:ConcGCThreads=" + Math.ceilDiv(shardIndexes.size(), SHARDS_PER_COLLECTOR_THREAD));
             command.add("-XX:ParallelGCThreads=" + Math.ceilDiv(shardIndexes.size(), SHARDS_PER_COLLECTOR_THREAD));
+            command.addAll(JavaCommand.PRIORITY_OPTIONS);
             command.addAll(JVM_OPTIONS);
             command.addAll(List.of(
                     "-cp",
