@@ -64,6 +64,7 @@ public final class BotShard {
         this.outputDirectory = outputDirectory;
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     public ShardSummary runScenario() throws IOException {
         Scenario scenario = source.parseScenario();
         var population = new Population(scenario, WorldLayout.computeForBots(scenario));

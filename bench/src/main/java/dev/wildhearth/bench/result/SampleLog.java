@@ -37,6 +37,7 @@ public final class SampleLog implements Closeable {
     private List<Sample> samples = new ArrayList<>(BATCH_SIZE);
     private boolean hasOverflowed;
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     public SampleLog(Path directory) {
         writer = CompletableFuture.runAsync(
                 () -> writeBatches(directory.resolve(FILE_NAME)),
