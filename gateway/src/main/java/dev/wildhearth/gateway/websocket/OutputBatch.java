@@ -23,7 +23,7 @@ final class OutputBatch {
     private static final int LENGTH_IN_64_BITS = 127;
     private static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
 
-    private final ByteBuf buffer;
+    private ByteBuf buffer;
 
     /** Each socket write has an element in {@code connections}, and its end in the buffer in {@code endOffsets}. */
     private final List<WebSocketConnection> connections = new ArrayList<>(MAX_WRITE_COUNT);
@@ -65,6 +65,15 @@ final class OutputBatch {
         }
         endOffsets.add(buffer.writerIndex());
         return buffer.writerIndex() - startOffset;
+    }
+
+    /** Frees the unused capacity of a mostly empty batch. Reducing a pooled buffer's capacity would free nothing. */
+    void trimBuffer() {
+        if (buffer.writerIndex() < CAPACITY_BYTES / 8) {
+            ByteBuf original = buffer;
+            buffer = original.copy();
+            original.release();
+        }
     }
 
     /** Performs the writes, and releases the batch. */

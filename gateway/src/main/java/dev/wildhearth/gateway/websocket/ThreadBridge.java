@@ -94,6 +94,10 @@ final class ThreadBridge {
 
     private void transferBatch(@Nullable OutputBatch batch, boolean isUrgent) {
         if (batch != null) {
+            if (isSaturated()) {
+                // A mass disconnect queues one batch for each player.
+                batch.trimBuffer();
+            }
             queuedCost.addAndGet(batch.estimateCost());
             outputQueue.submitTask(() -> writeBatch(batch), isUrgent);
         }

@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -141,7 +142,7 @@ class WebSocketServerTest {
     }
 
     @Test
-    void deliversFrameThatPrecedesUpgradeResponse() throws IOException {
+    void echoesFramesBeforeUpgradeResponseAndAfterKeyUpdates() throws IOException {
         String request = String.join(
                 "\r\n",
                 "GET /play HTTP/1.1",
@@ -167,6 +168,14 @@ class WebSocketServerTest {
                     .contains(" 101 ");
             assertThat(List.of(response.read(), response.read(), response.read()))
                     .containsExactly(0x82, 1, 0x2a);
+
+            for (int count = 0; count < 3; count++) {
+                // In TLS 1.3 this sends a KeyUpdate, which the server must answer before its next record.
+                ((SSLSocket) socket).startHandshake();
+                socket.getOutputStream().write(HexFormat.of().parseHex("8281000000002b"));
+                assertThat(List.of(response.read(), response.read(), response.read()))
+                        .containsExactly(0x82, 1, 0x2b);
+            }
         }
     }
 
