@@ -17,5 +17,8 @@ restores the cache, and the recorded outcome answers every resend.
 One timeout costs a worker 500 ms, and a player may send 100 edits/s, so the rule is then refused on that worker for
 30 s. The price is that one player who can trigger the defect disables that rule for others.
 
+The first version counted class loading, which takes a cold worker hundreds of milliseconds. An abort inside a static
+initializer also left that class unusable until a restart. Such time now has its own limit of 5 s.
+
 `PluginLoaderTest` covers an empty loop, a loop that catches `Throwable`, exponential recursion, an infinite stream and a
 sleep. A loop wholly inside the JDK, or uninterruptible I/O, is logged but cannot be aborted.

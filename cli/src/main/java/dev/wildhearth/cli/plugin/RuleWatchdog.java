@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.plugin;
 
 import dev.wildhearth.api.RejectionException;
+import java.lang.constant.ConstantDescs;
 import java.util.Arrays;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +13,9 @@ import org.slf4j.LoggerFactory;
  * Aborts a rule that runs for 500 ms. A thread cannot be stopped from outside, so instrumented code polls {@link
  * #checkAbort}, and an interrupt ends blocking calls. Time is counted in checks, so that a pause of the whole process
  * does not count against a rule.
+ *
+ * <p>Loading and initializing classes has its own, longer timeout. It can take that long on a worker that has just
+ * started, and a class whose initializer has thrown stays unusable until the process exits.
  */
 public final class RuleWatchdog {
     private static final Logger LOGGER = LoggerFactory.getLogger(RuleWatchdog.class);
@@ -20,16 +24,24 @@ public final class RuleWatchdog {
     /** Well below a session term, so that the worker keeps its leases. */
     private static final int TIMEOUT_CHECKS = 10;
 
-    private static volatile @Nullable Thread abortedThread;
+    private static final int LOADING_TIMEOUT_CHECKS = 100;
+
+    private record Abort(Thread thread, boolean includesClassLoading) {}
+
+    private static volatile @Nullable Abort currentAbort;
 
     private @Nullable Thread ruleThread;
     private int checkCount;
+    private int loadingCheckCount;
 
     RuleWatchdog() {}
 
     /** Throws if the current thread's rule has timed out. Only instrumented code calls this. */
     public static void checkAbort() {
-        if (Thread.currentThread().equals(abortedThread)) {
+        Abort abort = currentAbort;
+        if (abort != null
+                && Thread.currentThread().equals(abort.thread())
+                && (abort.includesClassLoading() || !isLoadingClass(abort.thread()))) {
             throw new RejectionException("rule timed out");
         }
     }
@@ -43,6 +55,7 @@ public final class RuleWatchdog {
     synchronized void startRun() {
         ruleThread = Thread.currentThread();
         checkCount = 0;
+        loadingCheckCount = 0;
     }
 
     /** Returns false if the run has timed out. No interrupt of this watchdog remains or follows. */
@@ -51,13 +64,20 @@ public final class RuleWatchdog {
         if (checkCount <= TIMEOUT_CHECKS) {
             return true;
         }
-        setAbortedThread(null);
+        setAbort(null);
         var _ = Thread.interrupted();
         return false;
     }
 
     private synchronized void checkRun() {
-        if (ruleThread == null || ++checkCount <= TIMEOUT_CHECKS) {
+        if (ruleThread == null) {
+            return;
+        }
+        // Reading a stack pauses its thread, so the first check, which meets ordinary runs too, does not.
+        if (checkCount > 0 && isLoadingClass(ruleThread) && ++loadingCheckCount <= LOADING_TIMEOUT_CHECKS) {
+            return;
+        }
+        if (++checkCount <= TIMEOUT_CHECKS) {
             return;
         }
         if (checkCount == TIMEOUT_CHECKS + 1) {
@@ -65,11 +85,17 @@ public final class RuleWatchdog {
                     "aborting a game rule that has timed out: stack={}",
                     Arrays.stream(ruleThread.getStackTrace()).limit(32).toList());
         }
-        setAbortedThread(ruleThread);
+        setAbort(new Abort(ruleThread, loadingCheckCount > LOADING_TIMEOUT_CHECKS));
         ruleThread.interrupt();
     }
 
-    private static void setAbortedThread(@Nullable Thread thread) {
-        abortedThread = thread;
+    private static boolean isLoadingClass(Thread thread) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME)
+                        || frame.getClassName().equals(ClassLoader.class.getName()));
+    }
+
+    private static void setAbort(@Nullable Abort abort) {
+        currentAbort = abort;
     }
 }

@@ -69,6 +69,7 @@ class PluginLoaderTest {
                 "while (true) {}",
                 "while (true) { try { while (true) {} } catch (Throwable e) {} }",
                 "countLeaves(100);",
+                "class Table { static { countLeaves(100); } } new Table();",
                 "java.util.stream.Stream.iterate(1, value -> value).anyMatch(value -> value == 0);",
                 "Thread.sleep(Long.MAX_VALUE);"
             })
@@ -89,6 +90,28 @@ class PluginLoaderTest {
         TestWorld world = loadPlugin("while (true) {}");
 
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[0]).reason()).startsWith("rule timed out");
+    }
+
+    @Test
+    void excludesClassInitializationFromRunTime() throws IOException {
+        TestWorld world = loadPlugin("""
+                class Table { static { long end = System.nanoTime() + 1_000_000_000; while (System.nanoTime() < end) {} } }
+                new Table();
+                """);
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void completesInitializerThatStartsAfterTheAbort() throws IOException {
+        Path markerFile = directory.resolve("initialized");
+        TestWorld world = loadPlugin("""
+                class Table { static { new java.io.File("%s").mkdir(); } }
+                try { while (true) {} } finally { new Table(); }
+                """.formatted(markerFile));
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule timed out");
+        assertThat(markerFile).exists();
     }
 
     private TestWorld loadPlugin(String statement) throws IOException {
