@@ -73,6 +73,26 @@ class SlowResourceTest {
         }
     }
 
+    @Test
+    void contendedLeaseThatNeverLoadsEndsNoSession() {
+        try (TestCluster cluster = startCluster()) {
+            List<PlayerClient> players =
+                    LongStream.rangeClosed(1, 4).mapToObj(cluster::logIn).toList();
+            chunkLoadDelay = Duration.ofDays(1);
+            Action edit = Actions.triggerExplosion(Town.listCorners(250).subList(0, 1), 1);
+
+            for (int round = 0; round < 4; round++) {
+                List<CompletableFuture<EditResult>> results = IntStream.range(0, players.size())
+                        .mapToObj(index -> players.get(index).getSdk().submitAsync(cluster.routeToWorker(index, edit)))
+                        .toList();
+                results.forEach(result ->
+                        assertThat(cluster.waitForResult(result).status()).isEqualTo(EditResult.Status.EXPIRED));
+            }
+
+            assertThat(cluster.servers.sumMetric("lock_expired_sessions_total")).isZero();
+        }
+    }
+
     private static List<CompletableFuture<EditResult>> submitEdits(PlayerClient player, Action action, int editCount) {
         return Collections.nCopies(editCount, action).stream()
                 .map(player.getSdk()::submitAsync)
