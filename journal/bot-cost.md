@@ -53,7 +53,8 @@ A quarter-size crowd on 8 shared cores then alternated the loops' time slice eve
 | 1 ms | 2.43, 2.25, 1.93 |
 | 0.3 ms | 2.11, 2.42, 1.72 |
 
-Loops now request 0.5 ms, and compilers, collectors and writers have a nice value of 5.
+Loops now request 0.5 ms, and compilers, collectors and writers have a nice value of 5. For shards of 1,000 players
+that were each confined to one core, these two changes cut the lag from 3.97 to 2.08 ms.
 
 ## Set-up and audit
 

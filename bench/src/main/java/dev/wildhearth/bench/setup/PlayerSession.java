@@ -6,6 +6,7 @@ import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.world.BlockPosition;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,7 +15,8 @@ import java.util.function.Supplier;
 
 /** A client with blocking methods, for use outside its event loop. */
 public record PlayerSession(long playerId, ClientLoop loop, WildhearthClient client) implements AutoCloseable {
-    private static final int MAX_ATTEMPTS = 5;
+    /** A cold or overloaded worker can expire one edit many times in a row. */
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(2);
 
     public void moveTo(BlockPosition position) {
         loop.execute(() -> client.moveTo(Positions.toMessage(position)));
@@ -36,7 +38,9 @@ public record PlayerSession(long playerId, ClientLoop loop, WildhearthClient cli
         var results = new ArrayList<EditResult>();
         for (Action action : actions) {
             EditResult result = pendingResults.get(results.size()).join();
-            for (int attempt = 1; result.status() == EditResult.Status.EXPIRED && attempt < MAX_ATTEMPTS; attempt++) {
+            long startNanos = System.nanoTime();
+            while (result.status() == EditResult.Status.EXPIRED
+                    && System.nanoTime() - startNanos < RETRY_TIMEOUT.toNanos()) {
                 result = client.submitAsync(action).join();
             }
             if (!result.isSaved() && !isTolerated.test(result)) {
