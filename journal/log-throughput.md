@@ -14,8 +14,8 @@ series. Their sum is about 2.5 us, which explains the ceiling and why no loop wa
 
 ## Runs
 
-Each run had 8 s per rate. Runs 2 and 3 shared their machines; the others had new ones, whose speeds differ by up to a
-factor of two. The differences between runs 1 to 4 are therefore no proof of a change's gain. Since run 1, the synthetic
+Each run had 8 s per rate. Runs 2 and 3 shared their machines, as did 5 and 6. Machines differ in speed by up to a
+factor of two. The differences between runs 1 to 6 are therefore no proof of a change's gain. Since run 1, the synthetic
 stores flush every 8 s like real ones, not every 3 s, so the log retains more.
 
 | Run | Changes so far | Collector | p50 and p99 at 360,000, ms | Highest rate accepted in full | Accepted above it |
@@ -25,6 +25,8 @@ stores flush every 8 s like real ones, not every 3 s, so the log retains more.
 | 2 | D, E | ZGC | 13, 52 | 540,000, less 3% | 476,000-693,000 |
 | 3 | The same | G1 | 13, 79 | 750,000 | 708,000-760,000 |
 | 4 | F, G | Shenandoah | 19, 84 | 875,000 | 782,000-921,000 |
+| 5 | H; allocation prefetch | Shenandoah | 16, 48 | 360,000 | 475,000-561,000 |
+| 6 | The same | Shenandoah | 17, 85 at 540,000 | 750,000 | 757,000-808,000 |
 
 | | Change | Evidence |
 |---|---|---|
@@ -35,9 +37,9 @@ stores flush every 8 s like real ones, not every 3 s, so the log retains more.
 | E | Appends of 256 KiB instead of 4 MiB; guards in arrays; compaction keeps what a healthy follower lacks | No visible gain. In run 1 a follower had dropped out. |
 | F | The leader applies 256 KiB per loop iteration | In runs 2 and 3 a follower fell behind while half idle. Each acknowledgement applied another 1 MiB before the next append could leave. |
 | G | Fences are prefetched in groups of 32; the feed scans an array of positions | With three prefetched lines per row, groups of 64 took 110 ns per guard and groups of 640 took 170 |
-| H | A store leaves a follower that is 1 s behind | After run 4 the stores still lacked 0.7% of the bytes. With D, a follower that advanced far behind the others kept its stores. H is tested only in a unit test and the simulator. |
+| H | A store leaves a follower that is 1 s behind | After run 4 the stores still lacked 0.7% of the bytes. With D, a follower that advanced far behind the others kept its stores. In runs 5 and 6 the stores received everything. |
 
-One log carries the tenfold load with the required headroom, so several logs were not built.
+Five of the six runs accepted over 511,000 edits/s when offered 540,000; run 5 accepted 489,000. Several logs were not built.
 
 ## Failures and wrong guesses
 
@@ -50,6 +52,9 @@ One log carries the tenfold load with the required headroom, so several logs wer
 ## Open
 
 - One million edits/s. In the leader's loop, the fence table takes about 30%, copies 13%, and TLS and sockets 18%.
-- From 750,000 edits/s, the slowest follower falls behind until it needs a snapshot. The leader does not slow down for it.
+- Run 5 is unexplained. A follower fell behind while half idle, and some stores moved to the leader. Its machines were
+  new, so a growing page cache may have slowed the disks. In run 6 no loop was over 84% busy at the ceiling, which also
+  suggests the disks. Snapshots double their writes.
+- Near the ceiling, the slowest follower often falls behind until it needs a snapshot. The leader does not slow down for it.
 - At standard load the cost is per round, and its profile is flat: sends 20%, the log's writer thread 24%. Lock followers
   no longer get commit notices, and none is sent while an append is due. That gain was not measured.

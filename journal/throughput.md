@@ -4,7 +4,7 @@
 
 The [first comparison](compare.md) gave 167,000 `town` and 26,000 `spread` edits/s. The goals are 10 times unbatched
 PostgreSQL (133,000 and about 200,000) and twice its batched rate (over 540,000 and 256,000). Only the first of these
-four is met.
+four is met. The [second pass](#second-pass) has the latest figures.
 
 | Edits/s at p99 under 100 ms | Before | After | Limit now |
 |---|---|---|---|
@@ -60,3 +60,37 @@ the medians of two runs, with all versions running at once. It started at 5.0 an
 - Sending a resource's image with its lease, which would save the store read.
 - Leaving unflushed records out of the log's snapshots, which would save up to a quarter of the disk writes.
 - More than three stores, which `--chunk-stores` allows.
+
+## Second pass
+
+| Edits/s at p99 under 100 ms, 16 cores, 4 workers | 0.1.0 | Without the last two changes | With them |
+|---|---|---|---|
+| `town` | 205,000 | 319,000 | 324,000 |
+| `spread` | 114,000 | 194,000 | 221,000 |
+
+The new figures are single runs at a load average of 40 or more, with half-size heaps, and did not alternate with 0.1.0.
+`spread` still misses 10 times unbatched PostgreSQL (276,000), and both miss twice its batched rate. One worker loop
+limits both, at 3.1 and 4.5 us per edit. The next limits in `spread` are a store's loop and the 16 cores, both near 300,000.
+
+"Logic" is a worker's CPU time per edit against fake services, for `town` and `spread`. Repeats differ by up to 30%.
+
+| Change | Evidence | Own gain |
+|---|---|---|
+| Leases and store entries hold a number instead of a reference to their batch | G1 paused a worker for 88 ms | Logic with G1: 1.7 and 4.1 to 1.8 and 2.4 us. None with Shenandoah. |
+| The planner gives all areas to one worker while handovers dominate | Each of 4 workers spent 5.5 us per edit of the cluster; one worker alone 5.3 | Grants per edit fell from 0.67 to under 0.001 |
+| A player's later edits are decoded and prefetched at their turn, one level of references at a time | Under a backlog every edit was prefetched twice, 22% of the loop | With smaller changes, logic under a backlog: 3.7-4.2 and 5.8-6.5 to 2.3-3.0 and 4.4 us |
+| Consecutive edits of a player share their actor | 2.3% of the loop was cache misses on permissions | Not isolated |
+| A busy partition flushes early | The log kept 8 s of a town's records, and wrote them to every snapshot | Not isolated |
+| Direct calls for frequent mutations | Encoding was 12% of the loop | Logic 3.0 and 4.4 to 2.9 and 3.6 us, in one run |
+| `-XX:AllocatePrefetchInstr=3` and a distance of 512 | An edit allocates 4 KB | Logic 1.9-2.1 and 3.6-4.1 to 1.7-2.0 and 2.7-2.8 us. No prefetch at all: 2.3 and 4.0. |
+| A lease contains its token and times of use | Each was a separate cache miss | Not isolated |
+
+With the JVM's default inlining, logic took 1.8-1.9 and 2.4-3.2 us instead of 1.9-2.1 and 3.6-4.1. The launcher keeps its
+lower limits, which shorten the warm-up.
+
+Consolidation is no way to scale: with 12 workers, one would have more work than each has with handovers, so the planner
+leaves them alone. The handover cost of 7 edits is an estimate: 25 us, against 3 to 4.5 for an edit. Near 300,000 edits/s
+every area of `spread` would count as hot, so a hot area now also needs 0.1% of all edits.
+
+The check of the workloads found one inequality. Wildhearth's players sent 16 edits in a row from one area, while every
+PostgreSQL edit had a new player. Both now get the same sequence, so PostgreSQL's earlier `spread` figures may be too low.

@@ -65,7 +65,7 @@ public final class EditDriver implements LoadDriver {
         Stream<LoadLevel> levels = context.trial().workload() == Workload.TOWN
                 ? Stream.of(
                         createLevel(256, 32),
-                        createLevel(512, 16),
+                        createLevel(512, 32),
                         createLevel(128, 64),
                         createLevel(256, 64),
                         createLevel(2048, 1),
