@@ -1,0 +1,39 @@
+# An overloaded town
+
+In `scenarios/town-overload.yaml` the town switches from 3,200 small edits/s to 9,600 explosions/s of 800 blocks.
+Admission counted requests, and a refusal was `RETRY`, which gateways repeat. Nothing was ever dropped, so the backlog
+outlived the overload, and 24 MiB of explosions could queue in front of other players' commits.
+
+## Runs
+
+Each is one run, with bots and servers on the same 8 cores. All were invalid for generator lag, and all invariants held.
+Runs 1, 2 and 4 had a profiler attached. Gateways, bots and the log also changed between runs.
+
+| Run | Change | Town's rate ratio | Town's p99, from 2 s afterwards | Builders' p99 | Hoppers' p99, whole run |
+|---|---|---|---|---|---|
+| 0 | | 0.50 | Failed | Failed | Failed |
+| 1 | Shedding, commit window, slices of 1 ms | 0.34 | 521 ms | 5.9 s | 50 ms |
+| 2 | `BlockChangeTable` | 0.40 | 54 ms | 3.0 s | 100 ms |
+| 3 | Last-resource cache in the engine; large edits resume in their own class; fewer compactions | 0.94 | 60 ms | 3.2 s | 60 ms |
+| 4 | The same | 0.60 | 28 ms | 1.8 s | 70 ms |
+
+Recovery now passes. The rate and the builders' p99 do not.
+
+## Decisions
+
+- **Shed with a final outcome.** Recovery needs the excess to disappear, so it is recorded as `EXPIRED`. That costs as
+  much as a small edit, so only large ones are shed.
+- **Count mutations, not time.** Cold code and a busy machine make every edit slow, and a takeover must not shed. The
+  count also predicts the load on the log and the stores, and works in the simulator.
+- **Shed only after 1 s in which large edits cause the backlog**, so that a burst loses nothing.
+- **No strict priorities.** They stopped the town's machines completely; run 0 missed 4,065 steps, and runs 3 and 4 none.
+
+In run 1, lookups in the hash map of changed blocks were 27% of the worker, 17% of a store and 11% of a gateway. In run
+2 they were 3-5%, and resource lookups were 20% of the worker and compactions 21% of a store.
+
+## The builders' p99
+
+**Wrong guess: the 3% of builders who see the town.** The group `distant` was added to test that, and was just as slow.
+In run 4, 33 MB lay unread in the bots' sockets, and their threads were runnable but got half a core each. They decode
+every block change that the town's viewers receive, and other players' replies wait on the same threads. Generator lag
+does not show this, because due sends run between frames.
