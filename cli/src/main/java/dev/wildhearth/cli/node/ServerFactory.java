@@ -45,10 +45,15 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
             case COMMITLOG -> assembly.createCommitLog(settings.commitlog(), settings.consensus());
             case CHUNKSTORE -> createChunkStore(assembly);
-            case WORKER -> assembly.createWorker(settings.worker(), new RuleRegistry(loadPlugins()));
+            case WORKER -> createWorker(assembly);
             case GATEWAY -> createGateway(assembly);
             case ADMIN -> throw new IllegalArgumentException("role has no server: id=" + context.nodeId());
         };
+    }
+
+    private Server createWorker(ServerAssembly assembly) throws IOException {
+        RulePreloader.runActions();
+        return assembly.createWorker(settings.worker(), new RuleRegistry(loadPlugins()));
     }
 
     private Server createChunkStore(ServerAssembly assembly) throws IOException {
