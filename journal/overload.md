@@ -16,6 +16,7 @@ Runs 1, 2 and 4 had a profiler attached. Gateways, bots and the log also changed
 | 2 | `BlockChangeTable` | 0.40 | 54 ms | 3.0 s | 100 ms |
 | 3 | Last-resource cache in the engine; large edits resume in their own class; fewer compactions | 0.94 | 60 ms | 3.2 s | 60 ms |
 | 4 | The same | 0.60 | 28 ms | 1.8 s | 70 ms |
+| 5 | The same, with a temporary bot thread for the group `distant` | 0.92 | 34 ms | 971 ms; `distant` 170 ms | 60 ms |
 
 Recovery now passes. The rate and the builders' p99 do not.
 
@@ -26,7 +27,7 @@ Recovery now passes. The rate and the builders' p99 do not.
 - **Count mutations, not time.** Cold code and a busy machine make every edit slow, and a takeover must not shed. The
   count also predicts the load on the log and the stores, and works in the simulator.
 - **Shed only after 1 s in which large edits cause the backlog**, so that a burst loses nothing.
-- **No strict priorities.** They stopped the town's machines completely; run 0 missed 4,065 steps, and runs 3 and 4 none.
+- **No strict priorities.** Under them a backlog starves machines. Run 0 missed 4,065 steps, and runs 3 and 4 none.
 
 In run 1, lookups in the hash map of changed blocks were 27% of the worker, 17% of a store and 11% of a gateway. In run
 2 they were 3-5%, and resource lookups were 20% of the worker and compactions 21% of a store.
@@ -36,4 +37,5 @@ In run 1, lookups in the hash map of changed blocks were 27% of the worker, 17% 
 **Wrong guess: the 3% of builders who see the town.** The group `distant` was added to test that, and was just as slow.
 In run 4, 33 MB lay unread in the bots' sockets, and their threads were runnable but got half a core each. They decode
 every block change that the town's viewers receive, and other players' replies wait on the same threads. Generator lag
-does not show this, because due sends run between frames.
+does not show this, because due sends run between frames. On its own thread, `distant` fell from 1.8 s to 170 ms. That
+still misses 100 ms; the cores were nearly saturated, and no run had spare ones.

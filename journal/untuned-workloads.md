@@ -5,13 +5,14 @@ standard size. Every figure is from one run.
 
 ## Real processes
 
-These ran before the changes below, with bots and servers on the same cores of a busy machine. All invariants held.
+All but `moving-crowd` ran before the changes below. Each had bots and servers on the same cores of a busy machine. All invariants held.
 
 | Workload | Cores | Result |
 |---|---|---|
 | `far-edits` | 6 | `ack` p99 193-298 ms in every class, also in the phase without far edits |
 | `factories` | 6 | Long lines p99 120 ms against 60 for hoppers; `lock_wait` p99 34 ms at machine containers |
 | `large-edits`, with cheaper bots and gateways | 8 | Town of 3 MB chunks: p99 37 ms. Far transfers to 512 KB chunks: 53. Explosions of 25-200 chunks: median 25, p99 316; only the phase's first second was slow. |
+| `moving-crowd` | 8 | `ack` p99 59-187 ms, with generator lag of 27 ms. `lock_wait` p99: synchronized crowd 9, burst 65, walking crowd 25, its explosions 60. One of 500 withdrawals got the item. |
 
 The first two measured the shortage of cores, and hid the workers. Three workers also cut few links.
 
