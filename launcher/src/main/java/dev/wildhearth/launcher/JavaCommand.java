@@ -37,7 +37,7 @@ public final class JavaCommand {
 
     /**
      * Gives compilers, collectors (Java priority 9) and background executors (1) a nice value of 5. A waking event loop
-     * then preempts them, and they keep a quarter of a contended core. See journal/thread-priorities.md.
+     * then preempts them, and they keep a quarter of a contended core. See journal/scheduling.md.
      */
     public static final List<String> PRIORITY_OPTIONS = List.of(
             // The policy warns that raising a priority needs a privilege. No thread depends on a raised one.

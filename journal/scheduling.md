@@ -1,0 +1,59 @@
+# Scheduling 25 JVMs on 16 cores
+
+## Problem
+
+Under `standard.yaml` the server cores were 80% busy, and event loops waited for a core as long as they ran: 3.6 cores of
+waiting against 2.8 of running on the workers. A far trade is about 30 wake-ups in a row, so every wait counts. Profiles of
+workers and replicas were flat. No method except `send` had more than 7%, and interface dispatch had 3%, which is what
+code looks like when it starts each wake-up with cold caches.
+
+I first planned to remove a consensus round from the lease handover. The histograms argued against it: a round took
+2.5 ms and a whole handover 6.5 ms, while the p99 was several times the sum of the parts.
+
+## Priorities
+
+One core ran a busy thread and a thread that worked for 0.3 ms about once per millisecond.
+
+| Nice value of the busy thread | p99 wake-up delay, µs | With a 0.5 ms time slice for the waking thread |
+|---|---|---|
+| 0 | 4,557 | 3,463 |
+| 5 | 632 | 166 |
+| 10 | 176 | 228 |
+| 19 | 144 | 133 |
+
+On a running cluster with a quarter of the load, in alternating 9 s windows, the gateway's `ack` p99 was:
+
+| Variant | ms |
+|---|---|
+| Unchanged | 29, 29, 30 |
+| 0.3 ms slices for workers and replicas | 23, 30, 28 |
+| Also `SCHED_IDLE` for compilers, collectors and flushes | 23, 20, 93 |
+
+Short slices gained nothing measurable. The 93 ms is probably a priority inversion, since collector threads also run the
+pauses. Background threads therefore get a nice value of 5, which leaves them a quarter of a contended core.
+
+At full load, three alternating runs gave a worst-class p99 of 206, 132 and 86 ms without it, and 77, 93 and 96 ms with it.
+The ranges overlap, so this is no proven gain. The same commits deferred the lock leader's acknowledgements; workers used
+2.9-3.1 cores before and 3.0-3.1 after, so that gained nothing measurable on one machine either.
+
+## Affinity
+
+Alternating windows of 7-8 s within one run, after the first pair, which overlapped the warm-up:
+
+| | Kernel placement | Pinned |
+|---|---|---|
+| Quarter load, fixed assignment: server cores | 4.7, 4.6, 4.8 | 3.8, 3.8, 3.7 |
+| Quarter load: `ack` p99 at the gateway, ms | 33, 25, 29 | 25, 24, 28 |
+| Full load, loops move to idler cores: server cores | 12.1, 11.8, 11.6 | 11.1, 10.9, 11.1 |
+| Full load: `ack` p99 at the gateway, ms | 45, 55, 64 | 31, 32, 34 |
+
+At the clients, each second's p99 fell from about 80-100 ms to 40-45 ms. A fixed assignment cannot give a town's worker a
+whole core, so `LoopPinner` moves loops by the CPUs' spare time, and needs no coordination between processes. It stays off
+where a node has a machine to itself, and lets the kernel place loops while the cores are idle or saturated.
+
+## Compiler speculation
+
+One new TLS client on each operations port coincided with a spike of 100-570 ms in all six runs above. The suspect was
+deoptimization of shared Netty code, so I turned off speculative pruning (`PerMethodTrapLimit=0`,
+`PerBytecodeTrapLimit=0`). That was worse: 47 and 58 ms on 11.2 and 11.8 cores, against 44, 58 and 43 ms on 10.5, 11.4 and
+10.5. A third run without speculation ended during its set-up, and its log was lost. The spike's cause is unconfirmed.
