@@ -6,16 +6,13 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Properties;
-import java.util.concurrent.CompletableFuture;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
 import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
-import org.rocksdb.Env;
 import org.rocksdb.LRUCache;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksObject;
 import org.rocksdb.WALRecoveryMode;
 
@@ -38,7 +35,6 @@ final class RocksOptions implements AutoCloseable {
 
     /** Half of {@code memoryBytes} goes to the block cache and at most half to four write buffers. */
     RocksOptions(long memoryBytes) {
-        startThreadPools();
         long writeBufferBytes = getWriteBufferBytes(memoryBytes);
         var cache = registerObject(new LRUCache(memoryBytes / 2, CACHE_SHARD_BITS, false, 0.5));
         databaseOptions = registerObject(createLogTrackingOptions())
@@ -75,20 +71,6 @@ final class RocksOptions implements AutoCloseable {
     @Override
     public void close() {
         nativeObjects.reversed().forEach(RocksObject::close);
-    }
-
-    /**
-     * The flush and compaction threads inherit the priority of the thread that starts them. RocksDB's own option sets a
-     * nice value of 19, at which a busy machine would stall writes.
-     */
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
-    private static void startThreadPools() {
-        CompletableFuture.runAsync(
-                        () -> Env.getDefault()
-                                .setBackgroundThreads(1, Priority.HIGH)
-                                .setBackgroundThreads(1, Priority.LOW),
-                        Thread.ofPlatform().priority(Thread.MIN_PRIORITY)::start)
-                .join();
     }
 
     /** Makes recovery detect a missing or truncated write-ahead log before the last. The option has no Java setter. */

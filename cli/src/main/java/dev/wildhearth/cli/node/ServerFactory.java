@@ -20,6 +20,7 @@ import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
@@ -56,7 +57,12 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
         return assembly.createWorker(settings.worker(), new RuleRegistry(loadPlugins()));
     }
 
+    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     private Server createChunkStore(ServerAssembly assembly) throws IOException {
+        // RocksDB's own option sets a nice value of 19, at which a busy machine would stall writes.
+        CompletableFuture.runAsync(
+                        RocksRowStore::startThreadPools, Thread.ofPlatform().priority(Thread.MIN_PRIORITY)::start)
+                .join();
         var rows = new RocksRowStore(
                 directory.getDataDirectory(context.nodeId()),
                 settings.chunkstore().databaseMemoryBytes());
