@@ -107,6 +107,29 @@ class ReadTest {
         assertThat(listings).containsExactly(List.of(new MachineIndex.Entry(CHUNK_ID, 9, schedule)), List.of());
     }
 
+    @Test
+    void spreadsMachineNotificationsOfRestartedStore() {
+        var machine = new Machine(1, "test", new Machine.Schedule(4, 1), new byte[0]);
+        int areaCount = 4;
+        for (int index = 0; index < areaCount; index++) {
+            cluster.log.commitEdit(
+                    ResourceId.ofChunk(8 * (index % 2), 8 * (index / 2)),
+                    new Mutation.SetMachine(9, Optional.of(machine)));
+        }
+        cluster.flushAndTruncateLog();
+        var notificationNanos = new ArrayList<Long>();
+        cluster.reader.watchAreas((_, _) -> notificationNanos.add(cluster.simulation.getNowNanos()));
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        notificationNanos.clear();
+
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+        preferredStore.restartOn(preferredStore.rows);
+        cluster.waitUntil(() -> notificationNanos.size() == areaCount);
+
+        assertThat(Duration.ofNanos(notificationNanos.getLast() - notificationNanos.getFirst()))
+                .isGreaterThanOrEqualTo(Duration.ofMillis(100));
+    }
+
     private long countPreferredReadsAfter(Duration delay) {
         cluster.simulation.runFor(delay);
         long initialCount = preferredStore.getMetric("store_reads_total");

@@ -1,20 +1,40 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.AreaId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 
 /** Merges the machine notifications of all copies, so that the listener hears of most changes once. */
 final class AreaWatch {
+    private static final Duration DEFERRED_LIST_INTERVAL = Duration.ofMillis(100);
+
     private final MachineIndex.Listener listener;
+    private final Pacer deferredListPacer;
+    private final SequencedMap<Integer, ReadProtocol.AreasChanged> deferredListsByPartition = new LinkedHashMap<>();
 
     /** By partition and then Morton code: the highest position reported for each area that may have machines. */
     private final Int2ObjectMap<Long2LongOpenHashMap> reportedPositions = new Int2ObjectOpenHashMap<>();
 
-    AreaWatch(MachineIndex.Listener listener) {
+    AreaWatch(EventLoop loop, MachineIndex.Listener listener) {
         this.listener = listener;
+        deferredListPacer = new Pacer(loop, DEFERRED_LIST_INTERVAL, this::applyDeferredList);
+    }
+
+    /**
+     * Applies a complete list later, because another copy has probably reported its changes. A restarted store sends the
+     * lists of all partitions together, and each makes the listener read all machines of its areas again.
+     */
+    void deferList(ReadProtocol.AreasChanged list) {
+        deferredListsByPartition.merge(
+                list.partition(), list, (first, second) -> first.position() > second.position() ? first : second);
+        deferredListPacer.requestRun();
     }
 
     void applyChange(ReadProtocol.AreasChanged change) {
@@ -31,6 +51,13 @@ final class AreaWatch {
                     .long2LongEntrySet()
                     .removeIf(area ->
                             area.getLongValue() <= change.position() && !listedAreas.contains(area.getLongKey()));
+        }
+    }
+
+    private void applyDeferredList() {
+        applyChange(deferredListsByPartition.sequencedValues().removeFirst());
+        if (!deferredListsByPartition.isEmpty()) {
+            deferredListPacer.requestRun();
         }
     }
 

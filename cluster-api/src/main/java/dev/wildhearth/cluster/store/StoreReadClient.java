@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -93,7 +94,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     @Override
     public void watchAreas(Listener listener) {
-        areaWatch = new AreaWatch(listener);
+        areaWatch = new AreaWatch(loop, listener);
         links.forEachStore(store -> store.connection.send(new ReadProtocol.WatchAreas()));
     }
 
@@ -208,9 +209,25 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         pending.callback.accept(reply.result());
     }
 
+    private void handleAreaChange(Store store, ReadProtocol.AreasChanged change) {
+        int partition = change.partition();
+        if (change.isComplete()
+                && links.findStore(partition, copy -> !copy.equals(store) && copy.watchedPartitions.get(partition))
+                        != null) {
+            requireNonNull(areaWatch).deferList(change);
+        } else {
+            requireNonNull(areaWatch).applyChange(change);
+        }
+        store.watchedPartitions.set(partition);
+    }
+
     private static final class Store {
         final Connection<ReadProtocol.Request> connection;
         final List<Call> unsentCalls = new ArrayList<>();
+
+        /** The partitions whose changed areas this connection reports. */
+        final BitSet watchedPartitions = new BitSet();
+
         final long openNanos;
         long lastReplyNanos;
         long suspectedUntilNanos;
@@ -261,8 +278,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
                     store.lastReplyNanos = nowNanos;
                     replies.forEach(reply -> handleReply(store, reply, nowNanos));
                 }
-                case ReadProtocol.AreasChanged change ->
-                    requireNonNull(areaWatch).applyChange(change);
+                case ReadProtocol.AreasChanged change -> handleAreaChange(store, change);
             }
         }
 
