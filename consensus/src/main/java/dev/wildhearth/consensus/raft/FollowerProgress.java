@@ -74,7 +74,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     /** Returns whether the follower answers heartbeats, has rejoined and follows the log. */
     boolean isHealthy() {
-        return silentTickCount <= Leader.QUORUM_TIMEOUT_TICKS
+        return silentTickCount <= Leader.HEALTH_TIMEOUT_TICKS
                 && status == VoterStatus.ACTIVE
                 && matchIndex > 0
                 && !isCatchingUp;

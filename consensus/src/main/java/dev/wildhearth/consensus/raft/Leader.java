@@ -32,7 +32,10 @@ final class Leader {
      * A leader whose followers may still be replaying their logs steps down after this many ticks in which no quorum
      * answered a heartbeat. Once a majority has rejoined, the limit is one election timeout.
      */
-    static final int QUORUM_TIMEOUT_TICKS = 3 * RaftContext.TICKS_PER_TIMEOUT;
+    private static final int REPLAY_TIMEOUT_TICKS = 10 * RaftContext.TICKS_PER_TIMEOUT;
+
+    /** A follower is unhealthy after this many silent ticks, and a transfer of leadership is retried after as many. */
+    static final int HEALTH_TIMEOUT_TICKS = 3 * RaftContext.TICKS_PER_TIMEOUT;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
     private static final long OVERLOAD_UNCOMMITTED_BYTES = 32 << 20;
@@ -70,7 +73,7 @@ final class Leader {
     private int remainingTransferTicks;
 
     private boolean hasChosenSuccessor;
-    private int ticksSinceTransfer = QUORUM_TIMEOUT_TICKS;
+    private int ticksSinceTransfer = HEALTH_TIMEOUT_TICKS;
     private boolean isClosed;
 
     /** {@code stepDown} receives a reason, and must {@link #close} this leader. */
@@ -141,7 +144,7 @@ final class Leader {
     void handleTick() {
         long backlogBytes =
                 Math.max(proposals.getUncommittedBytes(), raft.store().getPendingBytes());
-        int timeoutTicks = hasHealthyMajority() ? RaftContext.TICKS_PER_TIMEOUT : QUORUM_TIMEOUT_TICKS;
+        int timeoutTicks = hasHealthyMajority() ? RaftContext.TICKS_PER_TIMEOUT : REPLAY_TIMEOUT_TICKS;
         if (++unconfirmedTickCount > timeoutTicks) {
             // Followers that still receive from this replica then start the election without a timeout of their own.
             raft.peers().updateConnections(List.of());
@@ -155,7 +158,7 @@ final class Leader {
         followers.values().forEach(FollowerProgress::handleTick);
         sendHeartbeats();
         remainingTransferTicks = Math.max(0, remainingTransferTicks - 1);
-        ticksSinceTransfer = Math.min(QUORUM_TIMEOUT_TICKS, ticksSinceTransfer + 1);
+        ticksSinceTransfer = Math.min(HEALTH_TIMEOUT_TICKS, ticksSinceTransfer + 1);
         appendProposals();
         if (raft.store().isFailing() || raft.store().getPendingBytes() > SLOW_DISK_PENDING_BYTES) {
             retryTransfer();
@@ -315,7 +318,7 @@ final class Leader {
 
     /** Leaves time between attempts, since each one delays commands. */
     private void retryTransfer() {
-        if (ticksSinceTransfer == QUORUM_TIMEOUT_TICKS) {
+        if (ticksSinceTransfer == HEALTH_TIMEOUT_TICKS) {
             transferLeadership();
         }
     }
