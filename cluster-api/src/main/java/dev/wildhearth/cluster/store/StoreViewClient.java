@@ -24,6 +24,9 @@ public final class StoreViewClient implements ViewSource {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(4);
     private static final int MAX_OUTSTANDING_REQUESTS = 4096;
 
+    /** One partition returns to its preferred store in this many checks, because that store may have just restarted. */
+    private static final int FAILBACK_INTERVAL_CHECKS = 6;
+
     private final WorldSettings world;
     private final Listener listener;
     private final List<ViewRoute> routes;
@@ -37,6 +40,7 @@ public final class StoreViewClient implements ViewSource {
     private final LongArrayList recentPositions = new LongArrayList(new long[ViewLink.FAILURE_CHECK_COUNT]);
 
     private long highestPosition;
+    private long checkCount;
 
     public StoreViewClient(NodeContext context, WorldSettings world, PartitionView partitionView, Listener listener) {
         this.world = world;
@@ -101,7 +105,7 @@ public final class StoreViewClient implements ViewSource {
         long expectedPosition = recentPositions.removeLong(0);
         recentPositions.add(highestPosition);
         links.forEachStore(link -> link.checkHealth(expectedPosition));
-        boolean hasFailedBack = false;
+        boolean isFailbackDue = ++checkCount % FAILBACK_INTERVAL_CHECKS == 0;
         routesToMove.clear();
         for (ViewRoute route : routes) {
             ViewLink currentLink = links.findStore(route.getPartition(), route::isRoutedTo);
@@ -111,8 +115,8 @@ public final class StoreViewClient implements ViewSource {
                 routesToMove.add(route);
             } else if (currentLink.shouldYieldTo(bestLink)) {
                 routesToMove.add(route);
-            } else if (!hasFailedBack && !route.isRoutedTo(bestLink) && bestLink.isStable()) {
-                hasFailedBack = true;
+            } else if (isFailbackDue && !route.isRoutedTo(bestLink) && bestLink.isStable()) {
+                isFailbackDue = false;
                 routesToMove.add(route);
             } else {
                 route.refusingLinks.removeIf(link -> link.isStable() || !currentLink.isHealthy());
