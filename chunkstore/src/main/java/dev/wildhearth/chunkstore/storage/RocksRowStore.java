@@ -10,9 +10,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.rocksdb.Env;
 import org.rocksdb.NativeLibraryLoader;
-import org.rocksdb.Priority;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Status;
@@ -59,12 +57,6 @@ public final class RocksRowStore implements RowStore {
             LOGGER.error("Replacing a corrupt database: directory={}", databaseDirectory, e);
             database = replaceDatabase();
         }
-    }
-
-    /** Starts the process's flush and compaction threads, which inherit the priority of the calling thread. */
-    public static void startThreadPools() {
-        RocksDB.loadLibrary();
-        Env.getDefault().setBackgroundThreads(1, Priority.HIGH).setBackgroundThreads(1, Priority.LOW);
     }
 
     @Override

@@ -20,8 +20,9 @@ import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
+import java.util.concurrent.FutureTask;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
 record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeContext context) {
@@ -40,7 +41,7 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
     }
 
     /** Must be called on the node's event loop. */
-    Server createServer() throws IOException {
+    Server createServer() throws IOException, ExecutionException, InterruptedException {
         var assembly = new ServerAssembly(context, settings.world());
         return switch (context.nodeId().role()) {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
@@ -58,15 +59,15 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
     }
 
     @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
-    private Server createChunkStore(ServerAssembly assembly) throws IOException {
-        // RocksDB's own option sets a nice value of 19, at which a busy machine would stall writes.
-        CompletableFuture.runAsync(
-                        RocksRowStore::startThreadPools, Thread.ofPlatform().priority(Thread.MIN_PRIORITY)::start)
-                .join();
-        var rows = new RocksRowStore(
+    private Server createChunkStore(ServerAssembly assembly)
+            throws IOException, ExecutionException, InterruptedException {
+        // RocksDB's flush and compaction threads inherit the priority of the thread that opens it. Its own option sets
+        // a nice value of 19, at which a busy machine would stall writes.
+        var rows = new FutureTask<>(() -> new RocksRowStore(
                 directory.getDataDirectory(context.nodeId()),
-                settings.chunkstore().databaseMemoryBytes());
-        return assembly.createChunkStore(settings.chunkstore(), rows);
+                settings.chunkstore().databaseMemoryBytes()));
+        Thread.ofPlatform().priority(Thread.MIN_PRIORITY).start(rows);
+        return assembly.createChunkStore(settings.chunkstore(), rows.get());
     }
 
     private Server createGateway(ServerAssembly assembly) throws IOException {
