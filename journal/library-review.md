@@ -99,9 +99,70 @@ from 90% to 110%, both versions fail 3 of 12 seeds.
 - A follower restores a snapshot, or applies its log after a restart, in one callback, and is silent for seconds. It
   could not acknowledge new entries during a restore anyway, and a recovering replica is discounted by quorums. The cost
   is a longer failover if the leader fails at that moment.
-- The two `LeaderConnection` classes share only a name. One follows redirects on one connection; the other stays
-  connected to all replicas and compares epochs. Writing them once means changing the lock protocol.
+- The two `LeaderConnection` classes shared only a name. They became one when the lock protocol dropped redirects.
 - The commit log does not decode deltas. A worker that submitted an invalid one would stop all stores of that partition.
 - A dead process's delayed `Open` can end its successor's session. That costs one term, and fencing still holds.
 - An injected partition holds data and an orderly close, but not a TCP reset. `deliversHeldMessageAndCloseAfterHeal`
   failed once under load, and fails every time if its client closes with unread input. It now reads its echo first.
+
+## Second review: the speed work after 0.1.0
+
+This read the changes since commit `823ed63`. It found no way to lose or duplicate an item, to acknowledge an unsaved
+edit, or to show older state.
+
+### Faults found and fixed
+
+Each test failed before its fix.
+
+| Fault | Fix | Test |
+|---|---|---|
+| Each closed player connection queued its own 128 KiB direct buffer. Disconnecting 3,000 players ahead of the I/O thread took 374 MiB, so a stopping or isolated gateway could run out of memory. | A saturated queue gets trimmed copies | `ThreadBridgeTest` |
+| The rule watchdog counted class loading, so a cold worker could reject a correct rule for 30 s. | Loading has its own limit | `PluginLoaderTest` |
+| An abort inside a static initializer left that class unusable until a restart. | The initializer completes first | `PluginLoaderTest` |
+
+### Suspicions that were wrong
+
+| Suspicion | Why it fails | Evidence |
+|---|---|---|
+| An append that is cut to 256 KiB keeps the leader's commit index, and commits a follower's stale suffix | The library commits only up to the request's last entry | MicroRaft source |
+| A resent append lowers a follower's commit index | A request below that index is answered before the update | MicroRaft source |
+| The direct TLS writer overtakes the answer to a key update | Later records still decrypt | `WebSocketServerTest` |
+| A channel is registered with its I/O thread while the handshake thread still uses it | The promise of `deregister` completes last | Netty source |
+| Pins on a loading lease now last 8 s, which is also the revocation timeout, and end the session | They overrun it by at most a tick, and an expiry needs a whole term | `SlowResourceTest` |
+| A standing lock connection delivers a `Resume` or `Subscribe` twice in one term | Events, batches and placements are numbered | Reading |
+| Clients ignore a lock leader whose term has decreased | That needs `force-rejoin` or a restore, after which every node restarts | Reading |
+| `needsTerrain` is false for a lease with terrain, so that evicted terrain is read at an old position | Stores send terrain only on request, and eviction clears both | Reading |
+| Lazily decoded tables or the new delta codec misread old data | 0.1.0 was killed under load, with a snapshot and a log tail. Both versions opened copies, with equal censuses and equal sequence numbers for three players. | One run |
+| The thread priority options need a privilege | The JVM starts with them as `nobody` | One run |
+
+Older kernels, containers and ARM were judged from the code only. A refused `sched_setattr`, `sched_setaffinity` or
+`madvise`, or a missing `TCP_RTO_MAX_MS`, costs only latency. Netty's TLS engine was tested, but its source was not read.
+
+### Changed tests and evidence
+
+No test was deleted. Changes that only follow a new signature are omitted.
+
+| Change | Verdict |
+|---|---|
+| `SessionDeadlinesTest`: expiry at 1.5 s instead of 2 s | As strict. The grace period was removed, and the window is still 100 ms after a whole term. |
+| `machinesOnTwoWorkers...` moved to `MachineHandoverTest`, without merging | Same assertions, and more handovers |
+| `WorkerAvailabilityTest.backlogFollows...` waits 5 ms for the placement | Same assertion. Its precondition had been a race. |
+| `ChunkViewTest`: a slow client's queue is 65-85 KB instead of 200-320 KB | Stricter |
+| `LimitTest` also waits for the corrected position | Same assertions; replies now leave in rounds |
+| `FailoverTest`: one test renamed | Same body |
+| `OverloadTest`: 35 explosions instead of 25 | Stricter, since all must still be saved |
+| `EditGeneratorTest` draws 16 times as many edits | Same number of independent draws, and the same bounds |
+| `town-overload.yaml` has a further group under its limit | Stricter |
+| The checker accepts digest 0 for a chunk without stored terrain or block writes | As strict: both the model and the replica must have none |
+| The checker reads generated blocks without decoding them | As strict. Snapshots still pass through its own decoder. |
+| The drain lasts up to 320 s instead of 40 s, while pending edits decrease | Convergence is as strict. A slow drain is now a warning, not an error; latency limits still count it. |
+| Set-up repeats an expired edit for 2 minutes instead of 5 times | Not measured or checked before either |
+| Bots send a move inside a chunk, without an edit, every 2 s instead of 1 s | A lighter load than in 0.1.0 |
+| `compare` gives the other systems 16 consecutive edits per player | Fairer to them, and not comparable with 0.1.0 |
+
+### Left unchanged
+
+- A plug-in rule that blocks in an uninterruptible JDK call still stalls its worker. That costs time, and no data.
+- A plug-in that ignores `hasPlayer` can still create records for unknown players. The built-in rules cannot.
+- `player_snapshot_bytes_per_second` admits one snapshot per 15 ms even at its minimum, or about 350 KB/s.
+- The other warnings in the manual need an explicit flag, or the loss of several disks.
