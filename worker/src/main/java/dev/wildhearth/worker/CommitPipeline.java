@@ -88,7 +88,7 @@ final class CommitPipeline {
             Lease lease = requireNonNull(leases.findLease(resource.getId()));
             resource.advanceVersion(change.mutations());
             var delta = new ResourceDelta(
-                    resource.getId(), resource.getVersion(), requireNonNull(lease.token), cause, change.mutations());
+                    resource.getId(), resource.getVersion(), lease.getToken(), cause, change.mutations());
             openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
         }
         openBatch.addEdit(edit);

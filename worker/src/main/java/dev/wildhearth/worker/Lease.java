@@ -10,14 +10,15 @@ import org.jspecify.annotations.Nullable;
 
 /** One request for, and then one grant of, a resource. A later grant of the same resource is another object. */
 final class Lease {
+    private static final long NOT_GRANTED = -1;
+
     final ResourceId resourceId;
     final int partition;
     /** Edits to resume when this lease is granted, loaded or released. Null for most leases, to save memory. */
     private @Nullable Set<PendingEdit> waiters;
 
-    /** Null until granted. */
-    @Nullable
-    FencingToken token;
+    /** Not a {@link FencingToken}, because each further object costs an edit a miss of the CPU cache. */
+    private long tokenValue = NOT_GRANTED;
 
     /** Null until the fence is committed and a current copy is read. It includes this worker's uncommitted edits. */
     @Nullable
@@ -50,11 +51,15 @@ final class Lease {
     // Null while the resource, or its terrain, is not in the cache.
     RecencyList.@Nullable Node recency;
     RecencyList.@Nullable Node terrainRecency;
+
+    long lastUseNanos;
+    long lastTerrainUseNanos;
     /** This lease's share of the cache size. */
     long heapBytes;
 
     Lease(ResourceId resourceId, int partition) {
-        this.resourceId = resourceId;
+        // The copy is adjacent to this object in memory.
+        this.resourceId = new ResourceId(resourceId.value());
         this.partition = partition;
     }
 
@@ -79,8 +84,23 @@ final class Lease {
         waiters = null;
     }
 
+    boolean isGranted() {
+        return tokenValue != NOT_GRANTED;
+    }
+
+    void recordGrant(FencingToken token) {
+        tokenValue = token.value();
+    }
+
+    FencingToken getToken() {
+        if (!isGranted()) {
+            throw new IllegalStateException("lease is not granted: resourceId=" + resourceId);
+        }
+        return new FencingToken(tokenValue);
+    }
+
     boolean acceptsPins() {
-        return token != null && !isSurrendered;
+        return isGranted() && !isSurrendered;
     }
 
     /** Returns the resource if an edit may run on it now. While a pin delays the release, running costs nobody time. */
@@ -99,7 +119,7 @@ final class Lease {
 
     /** See {@link Resource#prefetchContents}. */
     long prefetchFields() {
-        return token == null || recency == null ? 0 : resourceId.value() + token.value() + recency.lastUseNanos;
+        return resourceId.value() + tokenValue;
     }
 
     boolean isBusy() {

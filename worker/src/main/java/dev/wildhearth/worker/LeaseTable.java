@@ -1,7 +1,5 @@
 package dev.wildhearth.worker;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
@@ -102,12 +100,12 @@ final class LeaseTable {
 
     void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters) {
         Lease lease = findLease(resourceId);
-        if (lease == null || lease.token != null) {
+        if (lease == null || lease.isGranted()) {
             throw new IllegalStateException(
                     "grant without a request: resourceId=%s token=%s".formatted(resourceId, token));
         }
         services.metrics().leaseGrants.increment();
-        lease.token = token;
+        lease.recordGrant(token);
         lease.isSurrendered = hasWaiters;
         listener.onLeaseGranted(lease);
         if (!releaseIfDue(lease)) {
@@ -152,7 +150,7 @@ final class LeaseTable {
             return false;
         }
         discardCopy(lease);
-        services.lockSession().releaseLease(lease.resourceId, requireNonNull(lease.token));
+        services.lockSession().releaseLease(lease.resourceId, lease.getToken());
         listener.onLeaseChanged(lease);
         return true;
     }
@@ -173,7 +171,7 @@ final class LeaseTable {
     private void evictLease(Lease lease) {
         lease.isSurrendered = true;
         if (releaseIfDue(lease)) {
-            services.commitStream().retireFence(lease.resourceId, requireNonNull(lease.token));
+            services.commitStream().retireFence(lease.resourceId, lease.getToken());
         }
     }
 
@@ -184,6 +182,6 @@ final class LeaseTable {
 
     private @Nullable Lease findGrant(ResourceId resourceId, FencingToken token) {
         Lease lease = findLease(resourceId);
-        return lease != null && token.equals(lease.token) ? lease : null;
+        return lease != null && lease.isGranted() && token.equals(lease.getToken()) ? lease : null;
     }
 }

@@ -53,7 +53,7 @@ final class PendingBatch {
             lease.guardIndex = leases.size();
             leases.add(lease);
             resourceIds.add(lease.resourceId.value());
-            tokens.add(requireNonNull(lease.token).value());
+            tokens.add(lease.getToken().value());
             expectedVersions.add(requireNonNull(lease.resource).getVersion());
             writeCounts.add(0);
             sizeBytes += OVERHEAD_BYTES;

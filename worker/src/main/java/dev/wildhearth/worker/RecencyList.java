@@ -3,6 +3,7 @@ package dev.wildhearth.worker;
 import java.time.Duration;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +20,6 @@ final class RecencyList {
         /** Ascending along the list. */
         private long linkNanos;
 
-        long lastUseNanos;
-
         private Node(Lease lease) {
             this.lease = lease;
         }
@@ -32,11 +31,13 @@ final class RecencyList {
     private static final int CHECKS_PER_IDLE_TIMEOUT = 4;
 
     private final long idleTimeoutNanos;
+    private final ToLongFunction<Lease> getLastUseNanos;
     private @Nullable Node first;
     private @Nullable Node last;
     private int size;
 
-    RecencyList(Duration idleTimeout) {
+    RecencyList(Duration idleTimeout, ToLongFunction<Lease> getLastUseNanos) {
+        this.getLastUseNanos = getLastUseNanos;
         idleTimeoutNanos = idleTimeout.toNanos();
     }
 
@@ -74,8 +75,9 @@ final class RecencyList {
             if (!needsSpace && nowNanos - node.linkNanos < idleTimeoutNanos / CHECKS_PER_IDLE_TIMEOUT) {
                 return;
             }
-            boolean isIdle = nowNanos - node.lastUseNanos > idleTimeoutNanos;
-            if ((isIdle || (needsSpace && node.lastUseNanos <= node.linkNanos)) && !node.lease.isBusy()) {
+            long lastUseNanos = getLastUseNanos.applyAsLong(node.lease);
+            boolean isIdle = nowNanos - lastUseNanos > idleTimeoutNanos;
+            if ((isIdle || (needsSpace && lastUseNanos <= node.linkNanos)) && !node.lease.isBusy()) {
                 evictor.accept(node.lease);
             } else {
                 removeNode(node);

@@ -23,20 +23,20 @@ final class ResourceCache {
         this.services = services;
         this.leaseEvictor = leaseEvictor;
         Duration idleTimeout = services.settings().idleLeaseTimeout();
-        leasesByUse = new RecencyList(idleTimeout);
-        leasesByTerrainUse = new RecencyList(idleTimeout);
+        leasesByUse = new RecencyList(idleTimeout, lease -> lease.lastUseNanos);
+        leasesByTerrainUse = new RecencyList(idleTimeout, lease -> lease.lastTerrainUseNanos);
     }
 
     void recordUse(Lease lease, boolean usesTerrain, long nowNanos) {
         if (lease.recency == null) {
             lease.recency = leasesByUse.addLease(lease, nowNanos);
         }
-        lease.recency.lastUseNanos = nowNanos;
+        lease.lastUseNanos = nowNanos;
         if (usesTerrain) {
             if (lease.terrainRecency == null) {
                 lease.terrainRecency = leasesByTerrainUse.addLease(lease, nowNanos);
             }
-            lease.terrainRecency.lastUseNanos = nowNanos;
+            lease.lastTerrainUseNanos = nowNanos;
         }
         updateSize(lease);
     }

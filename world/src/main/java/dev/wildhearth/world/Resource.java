@@ -34,7 +34,8 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     long contentBytes;
 
     Resource(ResourceId id) {
-        this.id = id;
+        // The copy is adjacent to this object in memory, which saves each edit a miss of the CPU cache.
+        this.id = new ResourceId(id.value());
     }
 
     /** Returns a resource that was never written. A chunk has no terrain loaded. */
