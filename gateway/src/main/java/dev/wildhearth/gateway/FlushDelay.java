@@ -13,13 +13,18 @@ final class FlushDelay {
     /** A round trip that exceeds the shortest recent one by this much has waited in a queue. */
     private static final long QUEUEING_THRESHOLD_NANOS = Duration.ofMillis(8).toNanos();
 
-    /** With these steps, the delay grows if more than a quarter of the round trips have waited. */
+    /** With these steps, a lengthened delay grows further if more than a quarter of the round trips have waited. */
     private static final long INCREASE_NANOS = Duration.ofMillis(6).toNanos();
 
     private static final long DECREASE_NANOS = Duration.ofMillis(2).toNanos();
 
-    /** Increases up to this sum have no effect, so that brief queues cost no visibility. */
-    private static final long TOLERANCE_NANOS = Duration.ofMillis(40).toNanos();
+    /** A queue this long already delays acknowledgements too much, so it uses up the tolerance in half a second. */
+private static final long SEVERE_QUEUEING_NANOS = Duration.ofMillis(40).toNanos();
+
+private static final long SEVERE_INCREASE_NANOS = Duration.ofMillis(60).toNanos();
+
+/** Increases up to this sum have no effect, so that a short queue costs no visibility for 5 s. */
+    private static final long TOLERANCE_NANOS = Duration.ofMillis(300).toNanos();
 
     /** The shortest round trip is that of this window and the previous one, so it follows a change of route. */
     private static final int SAMPLES_PER_WINDOW = 1200;
@@ -50,7 +55,10 @@ final class FlushDelay {
         }
         windowMinNanos = Math.min(windowMinNanos, roundTripNanos);
         long queueingNanos = roundTripNanos - Math.min(windowMinNanos, previousWindowMinNanos);
-        long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? INCREASE_NANOS : -DECREASE_NANOS;
+        // Within the tolerance the steps are equal, so the delay starts to grow only if most round trips have waited.
+        long decreaseNanos = extraNanos > 0 ? DECREASE_NANOS : INCREASE_NANOS;
+        long increaseNanos = queueingNanos > SEVERE_QUEUEING_NANOS ? SEVERE_INCREASE_NANOS : INCREASE_NANOS;
+long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
         extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, maxDelayNanos - minDelayNanos);
         delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }

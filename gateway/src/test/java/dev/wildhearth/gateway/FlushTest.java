@@ -35,7 +35,7 @@ class FlushTest {
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
 
         setNetworkDelayMicros(10_000);
-        fixture.runMillis(3000);
+        fixture.runMillis(7000);
         assertThat(countDeltasInOneSecond()).isBetween(6, 8);
 
         setNetworkDelayMicros(200);
@@ -43,11 +43,16 @@ class FlushTest {
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
     }
 
-    @Test
-    void keepsFlushDelayAfterBriefQueue() {
+    @Test void sendsFewerFramesSoonUnderSevereQueueing() { fixture.runMillis(500);
+
+setNetworkDelayMicros(25_000); fixture.runMillis(1000);
+
+assertThat(countDeltasInOneSecond()).isBetween(6, 8); }
+
+@Test void keepsFlushDelayAfterBriefQueue() {
         fixture.runMillis(500);
         setNetworkDelayMicros(10_000);
-        fixture.runMillis(500);
+        fixture.runMillis(4000);
         setNetworkDelayMicros(200);
 
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
