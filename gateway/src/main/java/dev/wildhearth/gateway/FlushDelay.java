@@ -19,11 +19,11 @@ final class FlushDelay {
     private static final long DECREASE_NANOS = Duration.ofMillis(2).toNanos();
 
     /** A queue this long already delays acknowledgements too much, so it uses up the tolerance in half a second. */
-private static final long SEVERE_QUEUEING_NANOS = Duration.ofMillis(40).toNanos();
+    private static final long SEVERE_QUEUEING_NANOS = Duration.ofMillis(40).toNanos();
 
-private static final long SEVERE_INCREASE_NANOS = Duration.ofMillis(60).toNanos();
+    private static final long SEVERE_INCREASE_NANOS = Duration.ofMillis(60).toNanos();
 
-/** Increases up to this sum have no effect, so that a short queue costs no visibility for 5 s. */
+    /** Increases up to this sum have no effect, so that a short queue costs no visibility for 5 s. */
     private static final long TOLERANCE_NANOS = Duration.ofMillis(300).toNanos();
 
     /** The shortest round trip is that of this window and the previous one, so it follows a change of route. */
@@ -58,7 +58,7 @@ private static final long SEVERE_INCREASE_NANOS = Duration.ofMillis(60).toNanos(
         // Within the tolerance the steps are equal, so the delay starts to grow only if most round trips have waited.
         long decreaseNanos = extraNanos > 0 ? DECREASE_NANOS : INCREASE_NANOS;
         long increaseNanos = queueingNanos > SEVERE_QUEUEING_NANOS ? SEVERE_INCREASE_NANOS : INCREASE_NANOS;
-long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
+        long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
         extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, maxDelayNanos - minDelayNanos);
         delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }

@@ -43,13 +43,18 @@ class FlushTest {
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
     }
 
-    @Test void sendsFewerFramesSoonUnderSevereQueueing() { fixture.runMillis(500);
+    @Test
+    void sendsFewerFramesSoonUnderSevereQueueing() {
+        fixture.runMillis(500);
 
-setNetworkDelayMicros(25_000); fixture.runMillis(1000);
+        setNetworkDelayMicros(25_000);
+        fixture.runMillis(1000);
 
-assertThat(countDeltasInOneSecond()).isBetween(6, 8); }
+        assertThat(countDeltasInOneSecond()).isBetween(6, 8);
+    }
 
-@Test void keepsFlushDelayAfterBriefQueue() {
+    @Test
+    void keepsFlushDelayAfterBriefQueue() {
         fixture.runMillis(500);
         setNetworkDelayMicros(10_000);
         fixture.runMillis(4000);
