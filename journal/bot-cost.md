@@ -43,7 +43,8 @@ lag was only 6.5 ms, because due sends run between frames, but frames themselves
 
 With 9 loops on 26 cores shared with the servers, `crowd.yaml` and `tenfold.yaml` still had lags of 5.9 and 6.5 ms. Each
 loop ran 60% of the time, and all woke at the same instant. Ticks are now staggered, and there are up to three loops per
-four cores. Separate cores for the bots were not tried, since their loops would be as busy as before.
+four cores. That default has not run at full size. With `--server-cores 17` and 9 loops on their own cores, `tenfold.yaml`
+had a lag of 2.5 ms in one run, and 10.9 ms in another in which the servers were overloaded.
 
 A quarter-size crowd on 8 shared cores then alternated the loops' time slice every 5 s:
 
@@ -55,6 +56,10 @@ A quarter-size crowd on 8 shared cores then alternated the loops' time slice eve
 
 Loops now request 0.5 ms, and compilers, collectors and writers have a nice value of 5. For shards of 1,000 players
 that were each confined to one core, these two changes cut the lag from 3.97 to 2.08 ms.
+
+`all-fields.yaml` passed on 8 cores before the scheduling changes, with a lag of 4.9 ms. Two runs after them met every limit
+and invariant, but were invalid with lags of 12.2 ms (one loop) and 11.3 ms (four). During the second, the host withheld 10%
+of the machine's busy time. That is the likely cause, but a regression on crowded cores is not excluded.
 
 ## Set-up and audit
 
