@@ -70,7 +70,8 @@ final class SnapshotBudget {
                     remainingBytes < 0 && (elapsedIntervals <= 2 || allowanceBytes <= INITIAL_ALLOWANCE_BYTES);
             allowanceBytes = Math.min(maxAllowanceBytes, canIncrease ? 2 * allowanceBytes : allowanceBytes);
 
-            remainingBytes = allowanceBytes;
+            // A snapshot can exceed the allowance, and that excess counts against the configured rate.
+            remainingBytes = Math.min(allowanceBytes, remainingBytes + elapsedIntervals * maxAllowanceBytes);
         }
     }
 

@@ -44,6 +44,28 @@ class SnapshotBudgetTest {
         assertThat(sentBytes).isGreaterThan(160 * linkBytesPerInterval);
     }
 
+    @Test
+    void keepsPlayerRateWhenSnapshotsExceedTheAllowance() {
+        ViewSettings defaults = ViewSettings.DEFAULTS;
+        int bytesPerSecond = 128 << 10;
+        var limitedBudget = new SnapshotBudget(
+                new ViewSettings(
+                        1,
+                        defaults.flushDelay(),
+                        defaults.maxFlushDelay(),
+                        defaults.cacheBytes(),
+                        bytesPerSecond,
+                        TOTAL_BYTES_PER_SECOND),
+                shared);
+        int sentBytes = 0;
+
+        for (long nowNanos = 0; nowNanos < 10 * SECOND_NANOS; nowNanos += INTERVAL_NANOS) {
+            sentBytes += sendSnapshots(limitedBudget, false, 0, nowNanos);
+        }
+
+        assertThat(sentBytes).isBetween(9 * bytesPerSecond, 11 * bytesPerSecond);
+    }
+
     private static int sendSnapshots(SnapshotBudget budget, boolean isBulkLoad, long queuedBytes, long nowNanos) {
         budget.refill(queuedBytes, nowNanos);
         int byteCount = 0;
