@@ -23,12 +23,15 @@ final class GenerationScheduler {
     /** Without a request, generation follows a repair while players are online, and uses one of this many threads. */
     private static final int BACKGROUND_THREAD_DIVISOR = 16;
 
+    /** Much longer than the interval at which a waiting administrator repeats the request. */
+    private static final Duration FULL_SPEED_TIMEOUT = Duration.ofSeconds(30);
+
     private final StoreContext context;
     private final ChunkGenerator generator;
     private final BlockingExecutor executor;
     private final Set<Partition> activePartitions = new HashSet<>();
     private boolean isDiskFull;
-    private boolean isRequested;
+    private long fullSpeedEndNanos;
 
     GenerationScheduler(StoreContext context) {
         this.context = context;
@@ -56,9 +59,9 @@ final class GenerationScheduler {
                         this::startBatches);
     }
 
-    /** Uses all threads from now on, because an administrator waits for the result. */
+    /** Uses all threads until the timeout, because an administrator waits for the result. */
     void requestFullSpeed() {
-        isRequested = true;
+        fullSpeedEndNanos = context.getLoop().getMonotonicNanos() + FULL_SPEED_TIMEOUT.toNanos();
     }
 
     boolean isDiskFull() {
@@ -76,7 +79,7 @@ final class GenerationScheduler {
 
     /** A repair's copies come first, since they share the writing thread with generated batches. */
     private int computeBatchLimit() {
-        if (isRequested) {
+        if (context.getLoop().getMonotonicNanos() < fullSpeedEndNanos) {
             return context.settings().threadCount();
         }
         return context.countUnservedPartitions() > 0
