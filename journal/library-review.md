@@ -120,6 +120,10 @@ Each test failed before its fix.
 | The rule watchdog counted class loading, so a cold worker could reject a correct rule for 30 s. | Loading has its own limit | `PluginLoaderTest` |
 | An abort inside a static initializer left that class unusable until a restart. | The initializer completes first | `PluginLoaderTest` |
 
+Three smaller faults were found by reading. `player_snapshot_bytes_per_second` admitted one snapshot per 15 ms at any
+setting (`SnapshotBudgetTest`). After one `world generate`, a store regenerated terrain on all threads in every later
+repair; that now ends 30 s after the last request. An oversized port range gave an unclear error. The last two have no test.
+
 ### Suspicions that were wrong
 
 | Suspicion | Why it fails | Evidence |
@@ -149,6 +153,7 @@ No test was deleted. Changes that only follow a new signature are omitted.
 | `WorkerAvailabilityTest.backlogFollows...` waits 5 ms for the placement | Same assertion. Its precondition had been a race. |
 | `ChunkViewTest`: a slow client's queue is 65-85 KB instead of 200-320 KB | Stricter |
 | `LimitTest` also waits for the corrected position | Same assertions; replies now leave in rounds |
+| `FlushTest` waits 7 s instead of 3 s for a longer flush delay | Follows a deliberate change of policy, which two further cases bound |
 | `FailoverTest`: one test renamed | Same body |
 | `OverloadTest`: 35 explosions instead of 25 | Stricter, since all must still be saved |
 | `EditGeneratorTest` draws 16 times as many edits | Same number of independent draws, and the same bounds |
@@ -164,5 +169,5 @@ No test was deleted. Changes that only follow a new signature are omitted.
 
 - A plug-in rule that blocks in an uninterruptible JDK call still stalls its worker. That costs time, and no data.
 - A plug-in that ignores `hasPlayer` can still create records for unknown players. The built-in rules cannot.
-- `player_snapshot_bytes_per_second` admits one snapshot per 15 ms even at its minimum, or about 350 KB/s.
+- A saturated I/O thread also delays the changes, but not the replies, of the gateway's other I/O threads.
 - The other warnings in the manual need an explicit flag, or the loss of several disks.

@@ -39,7 +39,7 @@ public final class PortRanges {
         int blockCount = Math.ceilDiv(portCount + SPARE_PORT_COUNT, BLOCK_PORT_COUNT);
         int candidateCount = (END_PORT - MIN_PORT) / BLOCK_PORT_COUNT - blockCount + 1;
         var random = new SecureRandom();
-        for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+        for (int attempt = 0; candidateCount > 0 && attempt < MAX_ATTEMPT_COUNT; attempt++) {
             int firstPort = MIN_PORT + BLOCK_PORT_COUNT * random.nextInt(candidateCount);
             if (tryReserveBlocks(firstPort, firstPort + blockCount * BLOCK_PORT_COUNT)) {
                 return firstPort;
