@@ -96,6 +96,34 @@ Traffic returns gradually. These four changes were not measured separately:
 The worst one-second p99 during a zone's return was 937 ms at first, 544 ms with the archive, and 74 ms at the end (that
 zone had no gateway).
 
+## A store's failure
+
+A gateway has all its views at the store in its zone, and moved them as fast as the other stores answered. That delayed
+edits for two seconds, probably through the workers' reads. A run that killed the store of a zone without a gateway showed nothing.
+A gateway now moves one partition at a time, and about 20,000 subscriptions a second.
+
+| p99 in the two seconds after the kill, at a quarter of the load | ms |
+|---|---|
+| Without the limit, two runs (the second after an overloaded warm-up) | 323, 279; 614, 580 |
+| With it, one run | 90, 63 |
+
+The p99 of that run's 9 s phase was 103 ms, as high as before the kill. The limit's cost is arithmetic, and was not
+measured: with 100,000 subscriptions, the last partition's views, and logins that need it, wait 5 s.
+
+## faults.yaml at a quarter of the load
+
+The second run predates the limit above. Both had shortened phases; the first had cold caches and a longer warm-up.
+
+| | 0.1.0 | After |
+|---|---|---|
+| Longest outage: lock leader killed; paused, ms | 551; 606 | 254; 464 |
+| Longest outage: log leader killed; worker paused, ms | 389; 2,230 | 270; 1,713 |
+| `recovery_s`: paused worker; log failover; lock quorum loss | 4; 8; 4 | 0; 0; 1 |
+| p99 in the store's failure, ms | 246 | 173 |
+| `reconnect_p99_ms` | 3,117 | 1,957 |
+
+In the second run, one cold worker lost its session during the logins before the first fault.
+
 ## Other faults
 
 At a tenth of the load:

@@ -24,6 +24,9 @@ public final class StoreViewClient implements ViewSource {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(4);
     private static final int MAX_OUTSTANDING_REQUESTS = 4096;
 
+    /** A faster move of subscriptions would delay the workers' reads at the remaining stores, and so their edits. */
+    private static final int MAX_MOVED_SUBSCRIPTIONS_PER_CHECK = 1024;
+
     /** One partition returns to its preferred store in this many checks, because that store may have just restarted. */
     private static final int FAILBACK_INTERVAL_CHECKS = 6;
 
@@ -41,6 +44,9 @@ public final class StoreViewClient implements ViewSource {
 
     private long highestPosition;
     private long checkCount;
+
+    /** Subscriptions moved since the last check. */
+    private int movedCount;
 
     public StoreViewClient(NodeContext context, WorldSettings world, PartitionView partitionView, Listener listener) {
         this.world = world;
@@ -107,6 +113,7 @@ public final class StoreViewClient implements ViewSource {
         links.forEachStore(link -> link.checkHealth(expectedPosition));
         boolean isFailbackDue = ++checkCount % FAILBACK_INTERVAL_CHECKS == 0;
         routesToMove.clear();
+        movedCount = 0;
         for (ViewRoute route : routes) {
             ViewLink currentLink = links.findStore(route.getPartition(), route::isRoutedTo);
             ViewLink bestLink = selectLink(route);
@@ -127,21 +134,22 @@ public final class StoreViewClient implements ViewSource {
     }
 
     /**
-     * Moves partitions at the rate at which their new stores answer. Moving all at once would make those stores lag in
+     * Moves one partition with subscriptions per message or check. Moving all at once would make those stores lag in
      * turn, and the subscriptions would circulate without end.
      */
     private void moveRoutes() {
-        if (routesToMove.isEmpty()) {
+        if (routesToMove.isEmpty() || movedCount >= MAX_MOVED_SUBSCRIPTIONS_PER_CHECK) {
             return;
         }
         int outstandingCount =
                 routes.stream().mapToInt(ViewRoute::countOutstandingRequests).sum();
-        while (outstandingCount < MAX_OUTSTANDING_REQUESTS && !routesToMove.isEmpty()) {
+        int requestCount = 0;
+        while (requestCount == 0 && outstandingCount < MAX_OUTSTANDING_REQUESTS && !routesToMove.isEmpty()) {
             ViewRoute route = routesToMove.removeFirst();
-            outstandingCount -= route.countOutstandingRequests();
             switchLink(route, selectLink(route));
-            outstandingCount += route.countOutstandingRequests();
+            requestCount = route.countOutstandingRequests();
         }
+        movedCount += requestCount;
     }
 
     private @Nullable ViewLink selectLink(ViewRoute route) {
