@@ -35,21 +35,6 @@ public final class JavaCommand {
             // Pacing delays an allocating event loop by up to 10 ms at a time.
             "-XX:-ShenandoahPacing");
 
-    /**
-     * Gives compilers, collectors (Java priority 9) and background executors (1) a nice value of 5. A waking event loop
-     * then preempts them, and they keep a quarter of a contended core. See journal/scheduling.md.
-     */
-    public static final List<String> PRIORITY_OPTIONS = List.of(
-            // The policy warns that raising a priority needs a privilege. No thread depends on a raised one.
-            "-XX:-PrintWarnings",
-            "-XX:ThreadPriorityPolicy=1",
-            "-XX:CompilerThreadPriority=5",
-            "-XX:JavaPriority9_To_OSPriority=5",
-            "-XX:JavaPriority1_To_OSPriority=5",
-            "-XX:JavaPriority8_To_OSPriority=0",
-            "-XX:JavaPriority10_To_OSPriority=0",
-            "-XX:VMThreadPriority=0");
-
     private JavaCommand() {}
 
     public static String getExecutable() {

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -35,9 +36,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         long heapMib = computeHeapMib(nodeId);
         command.add("-Xmx" + heapMib + "m");
         command.addAll(getCollectorOptions(settings.collector()));
-        if (System.getProperty("os.name").equals("Linux")) {
-            command.addAll(JavaCommand.PRIORITY_OPTIONS);
-        }
+        command.addAll(BackgroundThreads.getJvmOptions());
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");
         }
@@ -59,9 +58,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(MAIN_CLASS, directory.root().toString(), nodeId.toString()));
-        if (settings.pinEventLoops()
-                && settings.countCores() >= MIN_PINNING_CORE_COUNT
-                && 2 * machineNodes.size() > settings.countCores()) {
+        if (shouldPinEventLoops()) {
             command.add("--pin-event-loops");
         }
         return command;
@@ -85,6 +82,12 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return Pattern.compile(File.pathSeparator)
                 .splitAsStream(System.getenv().getOrDefault("PATH", ""))
                 .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+    }
+
+    private boolean shouldPinEventLoops() {
+        return settings.pinEventLoops()
+                && settings.countCores() >= MIN_PINNING_CORE_COUNT
+                && 2 * machineNodes.size() > settings.countCores();
     }
 
     private long computeHeapMib(NodeId nodeId) {

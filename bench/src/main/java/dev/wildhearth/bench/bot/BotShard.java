@@ -12,7 +12,8 @@ import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.client.netty.ClientRuntime;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.launcher.Polling;
-import dev.wildhearth.runtime.affinity.TimeSlice;
+import dev.wildhearth.runtime.os.BackgroundThreads;
+import dev.wildhearth.runtime.os.TimeSlice;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
@@ -64,7 +65,6 @@ public final class BotShard {
         this.outputDirectory = outputDirectory;
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     public ShardSummary runScenario() throws IOException {
         Scenario scenario = source.parseScenario();
         var population = new Population(scenario, WorldLayout.computeForBots(scenario));
@@ -76,11 +76,8 @@ public final class BotShard {
         clockOffsetNanos = control.measureClockOffsetNanos();
         ShardSummary summary;
         // The set-up edits are one more history, after those of the shards.
-        try (ExecutorService historyThread = Executors.newSingleThreadExecutor(Thread.ofPlatform()
-                        .daemon()
-                        .name("history-writer")
-                        .priority(Thread.MIN_PRIORITY)
-                        .factory());
+        try (ExecutorService historyThread =
+                        Executors.newSingleThreadExecutor(BackgroundThreads.createFactory("history-writer"));
                 var history = new HistoryRecorder(
                         outputDirectory,
                         shard.index(),

@@ -4,6 +4,7 @@ import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -37,15 +38,10 @@ public final class SampleLog implements Closeable {
     private List<Sample> samples = new ArrayList<>(BATCH_SIZE);
     private boolean hasOverflowed;
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     public SampleLog(Path directory) {
         writer = CompletableFuture.runAsync(
                 () -> writeBatches(directory.resolve(FILE_NAME)),
-                task -> Thread.ofPlatform()
-                        .daemon()
-                        .name("sample-writer")
-                        .priority(Thread.MIN_PRIORITY)
-                        .start(task));
+                task -> BackgroundThreads.startThread("sample-writer", task));
     }
 
     public static void readSamples(Path directory, Consumer<Sample> consumer) throws IOException {

@@ -1,5 +1,6 @@
 package dev.wildhearth.bench.run;
 
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wildhearth.bench.cluster.CpuAllocation;
 import dev.wildhearth.bench.coordination.RunDefinition;
@@ -105,7 +106,7 @@ final class ShardProcesses implements AutoCloseable {
             command.addAll(JavaCommand.SHENANDOAH_OPTIONS);
             command.add("-XX:ConcGCThreads=" + Math.ceilDiv(shardIndexes.size(), SHARDS_PER_COLLECTOR_THREAD));
             command.add("-XX:ParallelGCThreads=" + Math.ceilDiv(shardIndexes.size(), SHARDS_PER_COLLECTOR_THREAD));
-            command.addAll(JavaCommand.PRIORITY_OPTIONS);
+            command.addAll(BackgroundThreads.getJvmOptions());
             command.addAll(JVM_OPTIONS);
             command.addAll(List.of(
                     "-cp",

@@ -13,6 +13,7 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.ClientAuth;
 import java.io.IOException;
@@ -58,7 +59,6 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
         return assembly.createWorker(settings.worker(), new RuleRegistry(loadPlugins()));
     }
 
-    @SuppressWarnings("ThreadPriorityCheck") // Only latency depends on the priority.
     private Server createChunkStore(ServerAssembly assembly)
             throws IOException, ExecutionException, InterruptedException {
         // RocksDB's flush and compaction threads inherit the priority of the thread that opens it. Its own option sets
@@ -66,7 +66,7 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
         var rows = new FutureTask<>(() -> new RocksRowStore(
                 directory.getDataDirectory(context.nodeId()),
                 settings.chunkstore().databaseMemoryBytes()));
-        Thread.ofPlatform().priority(Thread.MIN_PRIORITY).start(rows);
+        BackgroundThreads.startThread("store-open", rows);
         return assembly.createChunkStore(settings.chunkstore(), rows.get());
     }
 

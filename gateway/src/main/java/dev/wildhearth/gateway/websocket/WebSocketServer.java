@@ -4,7 +4,7 @@ import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.affinity.AffinityGroup;
+import dev.wildhearth.runtime.os.AffinityGroup;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
 import io.netty.bootstrap.ServerBootstrap;

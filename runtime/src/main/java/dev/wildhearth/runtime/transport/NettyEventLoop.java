@@ -4,7 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.affinity.AffinityGroup;
+import dev.wildhearth.runtime.os.AffinityGroup;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
@@ -107,7 +108,7 @@ public final class NettyEventLoop implements EventLoop, Closeable {
 
     @Override
     public BlockingExecutor createBackgroundExecutor(String name) {
-        return createExecutor(1, new DefaultThreadFactory(name, true, Thread.MIN_PRIORITY));
+        return createExecutor(1, BackgroundThreads.createFactory(name));
     }
 
     private BlockingExecutor createExecutor(int threadCount, ThreadFactory threadFactory) {

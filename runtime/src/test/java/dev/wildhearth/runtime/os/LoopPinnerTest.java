@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.affinity;
+package dev.wildhearth.runtime.os;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;

@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.affinity;
+package dev.wildhearth.runtime.os;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;

@@ -1,8 +1,7 @@
-package dev.wildhearth.cli.node;
+package dev.wildhearth.runtime.os;
 
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
@@ -16,7 +15,7 @@ import org.slf4j.LoggerFactory;
  * Commits the heap's pages in the background. The JVM's {@code AlwaysPreTouch} does the same before the node starts,
  * which prolongs each restart by about a second per GiB.
  */
-final class HeapReservation {
+public final class HeapReservation {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapReservation.class);
     private static final Pattern ANONYMOUS_MAPPING =
             Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0");
@@ -29,29 +28,22 @@ final class HeapReservation {
 
     private HeapReservation() {}
 
-    @SuppressWarnings("ThreadPriorityCheck")
-    static void startReservation() {
-        Thread.ofPlatform()
-                .daemon()
-                .name("heap-reservation")
-                .priority(Thread.MIN_PRIORITY)
-                .start(() -> {
-                    try {
-                        populateHeap();
-                    } catch (Throwable failure) {
-                        LOGGER.warn(
-                                "cannot reserve the heap, so its pages are committed on first use: cause={}",
-                                failure.toString());
-                    }
-                });
+    public static void startReservation() {
+        BackgroundThreads.startThread("heap-reservation", () -> {
+            try {
+                populateHeap();
+            } catch (Throwable failure) {
+                LOGGER.warn(
+                        "cannot reserve the heap, so its pages are committed on first use: cause={}",
+                        failure.toString());
+            }
+        });
     }
 
     /** At start-up, no other anonymous mapping has a quarter of the heap's size. */
-    @SuppressWarnings("restricted")
     private static void populateHeap() throws Throwable {
-        Linker linker = Linker.nativeLinker();
-        MethodHandle madvise = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("madvise"),
+        MethodHandle madvise = CLibrary.linkFunction(
+                "madvise",
                 FunctionDescriptor.of(
                         ValueLayout.JAVA_INT, ValueLayout.JAVA_LONG, ValueLayout.JAVA_LONG, ValueLayout.JAVA_INT));
         Matcher mapping = ANONYMOUS_MAPPING.matcher(Files.readString(Path.of("/proc/self/maps")));

@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.affinity;
+package dev.wildhearth.runtime.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -8,7 +8,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Files;
@@ -31,8 +30,11 @@ final class LinuxScheduler {
     /** Counted in a thread's stat file from the field after the name. */
     private static final int PROCESSOR_FIELD_INDEX = 36;
 
-    private final MethodHandle getAffinity = linkFunction("sched_getaffinity");
-    private final MethodHandle setAffinity = linkFunction("sched_setaffinity");
+    private static final FunctionDescriptor AFFINITY_DESCRIPTOR =
+            FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS);
+
+    private final MethodHandle getAffinity = CLibrary.linkFunction("sched_getaffinity", AFFINITY_DESCRIPTOR);
+    private final MethodHandle setAffinity = CLibrary.linkFunction("sched_setaffinity", AFFINITY_DESCRIPTOR);
 
     static int getCurrentThreadId() {
         try {
@@ -82,14 +84,6 @@ final class LinuxScheduler {
 
     private static String readThreadFile(int threadId, String name) throws IOException {
         return Files.readString(Path.of("/proc/self/task/" + threadId, name));
-    }
-
-    @SuppressWarnings("restricted")
-    private static MethodHandle linkFunction(String name) {
-        Linker linker = Linker.nativeLinker();
-        return linker.downcallHandle(
-                linker.defaultLookup().findOrThrow(name),
-                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS));
     }
 
     private static BitSet callWithMask(MethodHandle function, int threadId, BitSet cpus) throws IOException {

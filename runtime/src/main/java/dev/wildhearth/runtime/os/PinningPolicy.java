@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.affinity;
+package dev.wildhearth.runtime.os;
 
 import java.util.List;
 import java.util.Map;

@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.affinity;
+package dev.wildhearth.runtime.os;
 
 import java.io.IOException;
 import java.time.Duration;
@@ -31,14 +31,14 @@ public final class LoopPinner {
     private Map<Integer, Long> spareNanosByCpu = Map.of();
     private long sampleNanos = System.nanoTime();
 
-    /** Starts a daemon thread. It does nothing on other systems than Linux. */
+    /** Starts a daemon thread. It does nothing on systems other than Linux. */
     public static void startPinning() {
         if (LinuxScheduler.IS_AVAILABLE) {
             Thread.ofPlatform().name("loop-pinner").daemon().start(() -> new LoopPinner().runSamples());
         }
     }
 
-    /** Places all threads. {@code loadsByCpu} covers the last {@code elapsedNanos}, on the CPUs that they may use. */
+    /** Sets the affinity of all threads. {@code loadsByCpu} covers the last {@code elapsedNanos}, on the CPUs that they may use. */
     void assignCpus(SortedMap<Integer, Double> loadsByCpu, long elapsedNanos) throws IOException {
         policy.recordLoads(loadsByCpu);
         var pinnedCpusByThreadId = new HashMap<Integer, Integer>();

@@ -1,4 +1,4 @@
-package dev.wildhearth.runtime.affinity;
+package dev.wildhearth.runtime.os;
 
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
@@ -26,15 +26,13 @@ public final class TimeSlice {
     private TimeSlice() {}
 
     /** Sets the slice of the calling thread, which needs no privilege. Returns whether the system accepted the request. */
-    @SuppressWarnings("restricted")
     public static boolean trySetDuration(Duration slice) {
         Long callNumber = SYSTEM_CALL_NUMBERS.get(System.getProperty("os.arch"));
         if (!LinuxScheduler.IS_AVAILABLE || callNumber == null) {
             return false;
         }
-        Linker linker = Linker.nativeLinker();
-        MethodHandle systemCall = linker.downcallHandle(
-                linker.defaultLookup().findOrThrow("syscall"),
+        MethodHandle systemCall = CLibrary.linkFunction(
+                "syscall",
                 FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG),
                 Linker.Option.firstVariadicArg(1));
         try (var arena = Arena.ofConfined()) {
