@@ -1,6 +1,7 @@
 package dev.wildhearth.cli;
 
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -42,6 +43,11 @@ class ArchitectureTest {
             layer.forEach(name -> assertThat(findDependencies(name)).as(name).isSubsetOf(lowerPackages));
             lowerPackages.addAll(layer);
         }
+    }
+
+    @Test
+    void hasNoCycleBetweenSubpackages() {
+        slices().matching("dev.wildhearth.(*).(*)..").should().beFreeOfCycles().check(CLASSES);
     }
 
     @Test

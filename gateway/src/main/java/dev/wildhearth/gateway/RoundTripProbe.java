@@ -78,7 +78,7 @@ final class RoundTripProbe {
         void sendPing(long nowNanos) {
             if (pingNanos == 0) {
                 pingNanos = nowNanos;
-                connection.send(new EditProtocol.Requests(List.of()));
+                connection.send(EditProtocol.Requests.PING);
             }
         }
 

@@ -1,7 +1,7 @@
 package dev.wildhearth.lock;
 
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
-import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.lock.planner.PlacementChange;

@@ -2,7 +2,7 @@ package dev.wildhearth.lock;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.NodeId;

@@ -40,7 +40,7 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
         long nowNanos = loop.getMonotonicNanos();
         if (requests.isEmpty()) {
             boolean isStalled = session == null || session.pipeline.isStalled(nowNanos);
-            connection.send(isStalled ? EditProtocol.Replies.STALLED : new EditProtocol.Replies(List.of()));
+            connection.send(isStalled ? EditProtocol.Replies.STALLED : EditProtocol.Replies.READY);
             return;
         }
         if (session == null) {

@@ -1,6 +1,6 @@
 package dev.wildhearth.worker;
 
-import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.AreaId;

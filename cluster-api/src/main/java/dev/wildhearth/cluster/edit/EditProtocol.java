@@ -14,11 +14,17 @@ public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL =
             new Protocol<>("edit", 2, Set.of(Role.GATEWAY), new RequestsCodec(), Codecs.derive(Replies.class));
 
-    /** Requests of many players. An empty list is a ping, which a worker that can commit answers with no replies. */
-    public record Requests(List<PlayerRequest> requests) {}
+    /** Requests of many players. */
+    public record Requests(List<PlayerRequest> requests) {
+        /** A worker answers this at once, with {@link Replies#READY} or {@link Replies#STALLED}. */
+        public static final Requests PING = new Requests(List.of());
+    }
 
     /** Replies to many players. */
     public record Replies(List<PlayerReply> replies) {
+        /** The answer to a ping from a worker that can commit. */
+        public static final Replies READY = new Replies(List.of());
+
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
         public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)));
     }

@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.lock;
 
-import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.runtime.Protocol;

@@ -1,7 +1,6 @@
 package dev.wildhearth.cluster.lock;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
-import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.FencingToken;

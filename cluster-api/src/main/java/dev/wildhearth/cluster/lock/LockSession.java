@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.lock;
 
-import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 

@@ -46,9 +46,8 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         return isLive;
     }
 
-    /** A worker answers an empty batch at once. */
     void sendPing() {
-        ensureConnected().send(new EditProtocol.Requests(List.of()));
+        ensureConnected().send(EditProtocol.Requests.PING);
     }
 
     void send(PlayerRequest request) {

@@ -2,7 +2,7 @@ package dev.wildhearth.lock.planner;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
 import java.util.Comparator;

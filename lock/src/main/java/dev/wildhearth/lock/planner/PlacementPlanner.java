@@ -1,7 +1,7 @@
 package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.placement.AreaOverride;
-import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;

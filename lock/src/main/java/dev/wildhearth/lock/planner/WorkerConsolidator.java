@@ -1,6 +1,6 @@
 package dev.wildhearth.lock.planner;
 
-import dev.wildhearth.cluster.placement.LoadReport;
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.runtime.NodeId;

@@ -1,8 +1,8 @@
 package dev.wildhearth.lock.planner;
 
+import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.AreaOverride;
-import dev.wildhearth.cluster.placement.LoadReport;
 import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.runtime.NodeId;

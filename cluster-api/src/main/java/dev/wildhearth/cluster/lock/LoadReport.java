@@ -1,4 +1,4 @@
-package dev.wildhearth.cluster.placement;
+package dev.wildhearth.cluster.lock;
 
 import dev.wildhearth.world.AreaId;
 import java.util.List;
