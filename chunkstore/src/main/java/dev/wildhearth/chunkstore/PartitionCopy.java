@@ -4,12 +4,10 @@ import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.NodeId;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.function.LongFunction;
 
 /**
  * One attempt to replace a partition's rows by a peer's snapshot, trying each peer once. The header is deleted first and
@@ -21,7 +19,7 @@ final class PartitionCopy {
             List.of(Table.STATE, Table.CUSTOM_DATA, Table.EDITED_TERRAIN, Table.MACHINES, Table.AUDIT);
 
     private final int index;
-    private final LongFunction<Duration> throttle;
+    private final CopyThrottle throttle;
     private final StoreContext context;
     private final PeerClient client;
     private final Consumer<Optional<Partition>> callback;
@@ -31,15 +29,12 @@ final class PartitionCopy {
 
     private boolean isCancelled;
 
-    /**
-     * {@code throttle} maps a page's byte count to the delay before the next page. {@code callback} receives the durable
-     * copy, or nothing if every peer failed.
-     */
+    /** {@code callback} receives the durable copy, or nothing if every peer failed. */
     PartitionCopy(
             StoreContext context,
             PeerClient client,
             int index,
-            LongFunction<Duration> throttle,
+            CopyThrottle throttle,
             Consumer<Optional<Partition>> callback) {
         this.throttle = throttle;
         this.context = context;
@@ -95,7 +90,7 @@ final class PartitionCopy {
         context.storage()
                 .submitCommand(
                         rows -> rows.writeChanges(changes),
-                        () -> context.getLoop().schedule(throttle.apply(byteCount), nextStep));
+                        () -> context.getLoop().schedule(throttle.reserveBytes(byteCount), nextStep));
     }
 
     private void finishCopy(PeerProtocol.CopyStarted source) {

@@ -33,6 +33,7 @@ final class PartitionManager implements PartitionTable.Listener {
     private final FeedFollower follower;
     private final PeerClient client;
     private final GenerationScheduler generation;
+    private final CopyThrottle throttle;
     private final Pacer reconcilePacer;
 
     /** The partitions for which replay has been tried, or cannot succeed. */
@@ -43,9 +44,6 @@ final class PartitionManager implements PartitionTable.Listener {
 
     private final Map<Integer, PartitionCopy> activeCopies = new TreeMap<>();
 
-    /** The time at which the pages copied so far are within the rate limit. */
-    private long throttleEndNanos;
-
     private int lastCopyIndex = -1;
     private boolean isStopped;
 
@@ -54,6 +52,7 @@ final class PartitionManager implements PartitionTable.Listener {
         this.follower = follower;
         this.client = client;
         this.generation = generation;
+        throttle = new CopyThrottle(context.getLoop(), context.settings().copyBytesPerSecond());
         reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
         context.partitions().addListener(this);
         context.partitionView().addListener(this::reconcilePartitions);
@@ -138,20 +137,9 @@ final class PartitionManager implements PartitionTable.Listener {
 
     private void startCopy(int index) {
         lastCopyIndex = index;
-        var copy =
-                new PartitionCopy(context, client, index, this::reserveCopyBytes, result -> finishCopy(index, result));
+        var copy = new PartitionCopy(context, client, index, throttle, result -> finishCopy(index, result));
         activeCopies.put(index, copy);
         copy.start();
-    }
-
-    /** Returns the delay that keeps all copies together within the rate limit. */
-    private Duration reserveCopyBytes(long byteCount) {
-        long nowNanos = context.getLoop().getMonotonicNanos();
-        throttleEndNanos = Math.max(throttleEndNanos, nowNanos)
-                + Duration.ofSeconds(byteCount)
-                        .dividedBy(context.settings().copyBytesPerSecond())
-                        .toNanos();
-        return Duration.ofNanos(throttleEndNanos - nowNanos);
     }
 
     private void startReplay(int index) {

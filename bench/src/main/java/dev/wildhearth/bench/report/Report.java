@@ -55,11 +55,6 @@ public record Report(
 
     public record ClassSummary(String name, Map<String, Double> metrics) {}
 
-    public static Report createReport(RunResults results, Map<String, Boolean> invariants, List<String> violations)
-            throws IOException {
-        return createReport(results, Measurements.mergeResults(results), invariants, violations);
-    }
-
     public static Report createReport(
             RunResults results, Measurements measurements, Map<String, Boolean> invariants, List<String> violations) {
         Scenario scenario = results.scenario();

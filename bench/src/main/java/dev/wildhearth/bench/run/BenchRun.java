@@ -76,7 +76,7 @@ public final class BenchRun {
                 options.cluster().findServerCoreLimit(scenario));
         int defaultShardCount = options.listenAddress().isPresent()
                 ? scenario.deployment().botMachineCount()
-                : ShardProcesses.chooseShardCount(scenario, cpus);
+                : ShardSizing.chooseShardCount(scenario, cpus);
         definition = new RunDefinition(
                 options.source(), options.shardCount() > 0 ? options.shardCount() : defaultShardCount);
         historyDirectory = options.output().getHistoryDirectory();

@@ -1,17 +1,14 @@
 package dev.wildhearth.bench.run;
 
-import dev.wildhearth.runtime.os.BackgroundThreads;
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wildhearth.bench.cluster.CpuAllocation;
 import dev.wildhearth.bench.coordination.RunDefinition;
-import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -21,16 +18,6 @@ import java.util.stream.IntStream;
 
 /** The {@code bots} processes that a run starts on its own machine. */
 final class ShardProcesses implements AutoCloseable {
-    private static final int PREFERRED_PLAYERS_PER_SHARD = 500;
-    private static final int PREFERRED_EDITS_PER_SHARD_SECOND = 2000;
-
-    /** The rest of a process's limit on open files is a margin for reconnections. */
-    private static final double MAX_SOCKET_FRACTION = 0.75;
-
-    /** A shard sends about this many edits in 2 ms. */
-    private static final int SIMULTANEOUS_EDITS_PER_SHARD = 50;
-
-    private static final double SIMULTANEOUS_WINDOW_MILLIS = 2;
     private static final int BASE_HEAP_MIB = 384;
     private static final double HEAP_MIB_PER_PLAYER = 0.5;
     private static final int SHARDS_PER_COLLECTOR_THREAD = 6;
@@ -47,53 +34,10 @@ final class ShardProcesses implements AutoCloseable {
         this.output = output;
     }
 
-    /** A shard has one event loop, and a quarter of the bots' processors is left for other threads if the load allows. */
-    static int chooseShardCount(Scenario scenario, CpuAllocation cpus) {
-        double peakEditsPerSecond = scenario.phases().stream()
-                .mapToDouble(phase -> scenario.groups().values().stream()
-                        .mapToDouble(group -> group.playerCount()
-                                * group.arrivals().editsPerSecond().getMean()
-                                * phase.getOverride(group).rateMultiplier())
-                        .sum())
-                .reduce(0, Math::max);
-        int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
-                (peakEditsPerSecond / PREFERRED_EDITS_PER_SHARD_SECOND));
-        int requiredCount = Math.min(
-                Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD),
-                cpus.botCpus().size());
-        return Math.max(
-                computeMinProcessCount(scenario),
-                Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
-    }
-
-    private static int countSimultaneousEdits(Scenario scenario) {
-        int synchronizedCount = scenario.groups().values().stream()
-                .filter(group -> group.arrivals().isSynchronized())
-                .mapToInt(Group::playerCount)
-                .sum();
-        double burstCount = scenario.phases().stream()
-                .flatMap(phase -> phase.bursts().stream())
-                .mapToDouble(burst -> Math.min(burst.playerCount(), scenario.getPlayerCount())
-                        * Math.min(1, SIMULTANEOUS_WINDOW_MILLIS / burst.windowMillis()))
-                .reduce(0, Math::max);
-        return synchronizedCount + (int) burstCount;
-    }
-
-    /** Shards share as few processes as their sockets allow, because each JVM compiles the same code. */
-    private static int computeMinProcessCount(Scenario scenario) {
-        double socketCount = scenario.groups().values().stream()
-                .mapToDouble(group -> group.playerCount() * group.client().estimateSocketCount())
-                .sum();
-        long maxFileCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
-                ? system.getMaxFileDescriptorCount()
-                : Long.MAX_VALUE;
-        return 1 + (int) (socketCount / (MAX_SOCKET_FRACTION * maxFileCount));
-    }
-
     void startShards(RunDefinition definition, Scenario scenario, CpuAllocation cpus) throws IOException {
         Files.writeString(output.getScenarioFile(), definition.scenario().text());
         String affinity = cpus.formatAffinity(cpus.botCpus());
-        int processCount = Math.min(definition.shardCount(), computeMinProcessCount(scenario));
+        int processCount = Math.min(definition.shardCount(), ShardSizing.computeMinProcessCount(scenario));
         int heapMib = BASE_HEAP_MIB + (int) (HEAP_MIB_PER_PLAYER * scenario.getPlayerCount() / processCount);
         for (int processIndex = 0; processIndex < processCount; processIndex++) {
             List<String> shardIndexes = IntStream.iterate(

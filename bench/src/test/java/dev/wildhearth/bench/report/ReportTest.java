@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.wildhearth.bench.Scenarios;
 import dev.wildhearth.bench.metrics.LimitResult;
+import dev.wildhearth.bench.metrics.Measurements;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
 import dev.wildhearth.bench.result.RunRecord;
@@ -209,7 +210,7 @@ class ReportTest {
         Json.MAPPER.writeValue(
                 directory.resolve(RunRecord.FILE_NAME).toFile(),
                 new RunRecord(serverSamples, faults, exits, List.of(), List.of(), null));
-        return Report.createReport(
-                RunResults.loadResults(List.of(directory), Optional.empty()), Map.of("durability", true), List.of());
+        RunResults results = RunResults.loadResults(List.of(directory), Optional.empty());
+        return Report.createReport(results, Measurements.mergeResults(results), Map.of("durability", true), List.of());
     }
 }

@@ -54,19 +54,24 @@ final class GroupTable {
         return Optional.ofNullable(groupsByArea.get(area));
     }
 
+    boolean isWithinGroup(AreaPair link) {
+        Optional<AreaGroup> group = findGroup(link.first());
+        return group.isPresent() && group.equals(findGroup(link.second()));
+    }
+
     /** Indexes a link between two areas of one group. */
     void addLink(AreaPair link) {
         linksByArea.computeIfAbsent(link.first(), _ -> new LinkedHashSet<>()).add(link);
         linksByArea.computeIfAbsent(link.second(), _ -> new LinkedHashSet<>()).add(link);
     }
 
-    /** Returns the indexed links of {@code area} that satisfy {@code isActive}, and removes the others. */
+    /** Returns the links of {@code area} within its group that satisfy {@code isActive}, and removes the others. */
     Set<AreaPair> retainLinks(AreaId area, Predicate<AreaPair> isActive) {
         Set<AreaPair> links = linksByArea.get(area);
         if (links == null) {
             return Set.of();
         }
-        links.removeIf(isActive.negate());
+        links.removeIf(link -> !isActive.test(link) || !isWithinGroup(link));
         return links;
     }
 

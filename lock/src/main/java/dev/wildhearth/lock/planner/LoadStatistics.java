@@ -3,6 +3,7 @@ package dev.wildhearth.lock.planner;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -11,12 +12,23 @@ import java.util.Map;
 record LoadStatistics(RateTable<NodeId> workerRates, RateTable<AreaId> areaRates, RateTable<AreaPair> linkRates) {
     private static final double HANDOVER_SECONDS = 0.01;
 
+    /** Above this rate, lease handovers could not carry a link's edits, so the load cap does not cut it. */
+    private static final double INSEPARABLE_LINK_EDITS_PER_SECOND = 200;
+
     LoadStatistics(Duration retention) {
         this(new RateTable<>(retention), new RateTable<>(retention), new RateTable<>(retention));
     }
 
     double sumAreaRates(Collection<AreaId> areas, long nowNanos) {
         return areaRates.sumRates(areas, nowNanos);
+    }
+
+    AreaComponent createComponent(List<AreaId> areas, long nowNanos) {
+        return new AreaComponent(new ArrayList<>(areas), sumAreaRates(areas, nowNanos));
+    }
+
+    boolean isInseparable(AreaPair link, long nowNanos) {
+        return linkRates.getRate(link, nowNanos) >= INSEPARABLE_LINK_EDITS_PER_SECOND;
     }
 
     /** Returns the edits per second that cutting {@code link} delays: its own, and those that arrive during a handover. */

@@ -1,7 +1,7 @@
 package dev.wildhearth.lock.planner;
 
-import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.cluster.lock.LoadReport;
+import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
@@ -28,7 +28,8 @@ public final class PlacementPlanner {
     private final PlacementSettings settings;
     private final LoadStatistics statistics;
     private final GroupTable groups;
-    private final GroupPartitioner partitioner;
+    private final GroupMerger merger;
+    private final GroupSplitter splitter;
     private final WorkerBalancer balancer;
     private final WorkerConsolidator consolidator;
     private final Duration splitDelay;
@@ -45,7 +46,8 @@ public final class PlacementPlanner {
         splitDelay = settings.splitDelay();
         statistics = new LoadStatistics(splitDelay);
         groups = new GroupTable(overrides, nowNanos);
-        partitioner = new GroupPartitioner(groups, statistics, settings.maxGroupEditsPerSecond());
+        merger = new GroupMerger(groups, statistics, settings.maxGroupEditsPerSecond());
+        splitter = new GroupSplitter(groups, statistics, settings.maxGroupEditsPerSecond());
         balancer = new WorkerBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
         consolidator = new WorkerConsolidator(statistics, settings);
         hotAreaRate = settings.hotAreaEditsPerSecond();
@@ -59,7 +61,7 @@ public final class PlacementPlanner {
                 groups.setHot(load.areaId(), true);
             }
         }
-        report.links().forEach(link -> partitioner.recordLink(link, report.periodMillis(), nowNanos));
+        report.links().forEach(link -> merger.recordLink(link, report.periodMillis(), nowNanos));
         consolidator.recordLoad(worker, report, nowNanos);
         if (!consolidator.isConsolidated()) {
             recordBusyGroups(report);
@@ -83,9 +85,9 @@ public final class PlacementPlanner {
                 settings.hotAreaEditsPerSecond(),
                 MIN_HOT_AREA_FRACTION * statistics.workerRates().sumRates(slots.getLiveWorkers(), nowNanos));
         consolidator.updateHandoverRate(nowNanos);
-        partitioner.mergeGroups(nowNanos);
+        merger.mergeGroups(nowNanos);
         if (nowNanos - startNanos >= splitDelay.toNanos()) {
-            partitioner.splitGroups(nowNanos);
+            splitter.splitGroups(nowNanos);
         }
         assignHotGroups(slots, nowNanos);
         if (nowNanos - startNanos < WARM_UP_NANOS) {

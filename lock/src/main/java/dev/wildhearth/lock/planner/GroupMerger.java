@@ -1,26 +1,19 @@
 package dev.wildhearth.lock.planner;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
-/** Merges groups that edits link, and splits those whose links are idle or whose load is over the cap. */
-final class GroupPartitioner {
+/** Merges groups that edits link, so that those edits need no handover. */
+final class GroupMerger {
     private static final int MAX_GROUP_AREAS = 1024;
     private static final int MAX_CLUSTER_AREAS = 64;
     private static final int MAX_MERGES_PER_PLAN = 512;
-    private static final int MAX_REVIEWED_AREAS_PER_PLAN = 512;
-    private static final int MAX_SPLITS_PER_PLAN = 16;
     private static final int MAX_CANDIDATE_LINKS = 50_000;
 
     /** The links between two groups move one only if they carry this fraction of its edits. */
@@ -32,13 +25,8 @@ final class GroupPartitioner {
     private static final double DISTANT_LINK_EDITS_PER_SECOND = 0.4;
     private static final double DISTANT_LINK_FRACTION = 0.1;
 
-    /** Above this rate, lease handovers could not carry a link's edits, so the load cap does not cut it. */
-    private static final double INSEPARABLE_LINK_EDITS_PER_SECOND = 200;
-
     /** From this weight, a link between groups that are too large to merge moves some of their areas. */
     private static final double HEAVY_LINK_WEIGHT = 10;
-
-    private static final double SPLIT_LOAD_FACTOR = 1.25;
 
     private final GroupTable groups;
     private final LoadStatistics statistics;
@@ -53,7 +41,7 @@ final class GroupPartitioner {
     /** During one round of merges, the rate of the links between two groups, by the first area of each. */
     private final Map<AreaPair, Double> boundaryRates = new HashMap<>();
 
-    GroupPartitioner(GroupTable groups, LoadStatistics statistics, int maxGroupEditsPerSecond) {
+    GroupMerger(GroupTable groups, LoadStatistics statistics, int maxGroupEditsPerSecond) {
         this.groups = groups;
         this.statistics = statistics;
         this.maxGroupEditsPerSecond = maxGroupEditsPerSecond;
@@ -63,7 +51,7 @@ final class GroupPartitioner {
         AreaPair pair = AreaPair.of(link.anchorArea(), link.otherArea());
 
         statistics.linkRates().addCount(pair, link.editCount(), periodMillis, nowNanos);
-        if (isWithinGroup(pair)) {
+        if (groups.isWithinGroup(pair)) {
             groups.addLink(pair);
         } else if (isRecurring(pair, nowNanos) && candidateLinks.size() < MAX_CANDIDATE_LINKS) {
             candidateLinks.add(pair);
@@ -77,7 +65,7 @@ final class GroupPartitioner {
             if (mergeCount == MAX_MERGES_PER_PLAN || groups.isFull()) {
                 break;
             }
-            if (!isWithinGroup(link) && tryMerge(link, nowNanos)) {
+            if (!groups.isWithinGroup(link) && tryMerge(link, nowNanos)) {
                 groups.addLink(link);
                 mergeCount++;
             }
@@ -85,19 +73,6 @@ final class GroupPartitioner {
         candidateLinks.clear();
         groupRates.clear();
         boundaryRates.clear();
-    }
-
-    /** Reviews the next groups. The busiest component of a split group keeps its worker. */
-    void splitGroups(long nowNanos) {
-        int splitCount = 0;
-        for (AreaGroup group : groups.takeGroupsToReview(MAX_REVIEWED_AREAS_PER_PLAN)) {
-            List<List<AreaId>> components = findComponents(group.areas, nowNanos);
-            for (int index = 1; index < components.size() && splitCount < MAX_SPLITS_PER_PLAN; index++) {
-                groups.removeIfRedundant(groups.createGroup(components.get(index)));
-                splitCount++;
-            }
-            groups.removeIfRedundant(group);
-        }
     }
 
     /**
@@ -119,15 +94,10 @@ final class GroupPartitioner {
                 >= Math.min(DISTANT_LINK_EDITS_PER_SECOND, DISTANT_LINK_FRACTION * areaRate);
     }
 
-    private boolean isWithinGroup(AreaPair link) {
-        Optional<AreaGroup> group = groups.findGroup(link.first());
-        return group.isPresent() && group.equals(groups.findGroup(link.second()));
-    }
-
     /** Moves the less busy side of {@code link} to the busier one, unless a limit forbids that. */
     private boolean tryMerge(AreaPair link, long nowNanos) {
-        Component first = getGroupComponent(link.first(), nowNanos);
-        Component second = getGroupComponent(link.second(), nowNanos);
+        AreaComponent first = getGroupComponent(link.first(), nowNanos);
+        AreaComponent second = getGroupComponent(link.second(), nowNanos);
         if (first.rate + second.rate > maxGroupEditsPerSecond
                 || first.areas.size() + second.areas.size() > MAX_GROUP_AREAS) {
             double weight = statistics.computeLinkWeight(link, nowNanos);
@@ -137,11 +107,12 @@ final class GroupPartitioner {
             first = findCluster(link.first(), weight / 2, nowNanos);
             second = findCluster(link.second(), weight / 2, nowNanos);
             if ((first.rate >= second.rate ? second : first).areas.size() > MAX_CLUSTER_AREAS
-                    || (first.rate + second.rate > maxGroupEditsPerSecond && !isInseparable(link, nowNanos))) {
+                    || (first.rate + second.rate > maxGroupEditsPerSecond
+                            && !statistics.isInseparable(link, nowNanos))) {
                 return false;
             }
         }
-        Component moved = first.rate >= second.rate ? second : first;
+        AreaComponent moved = first.rate >= second.rate ? second : first;
         double boundaryRate = boundaryRates.merge(
                 AreaPair.of(first.areas.getFirst(), second.areas.getFirst()),
                 statistics.linkRates().getRate(link, nowNanos),
@@ -157,79 +128,28 @@ final class GroupPartitioner {
         return true;
     }
 
-    private Component getGroupComponent(AreaId area, long nowNanos) {
+    private AreaComponent getGroupComponent(AreaId area, long nowNanos) {
         return groups.findGroup(area)
-                .map(group -> new Component(
+                .map(group -> new AreaComponent(
                         group.areas,
                         groupRates.computeIfAbsent(group, _ -> statistics.sumAreaRates(group.areas, nowNanos))))
-                .orElseGet(() -> createComponent(List.of(area), nowNanos));
-    }
-
-    private Component createComponent(List<AreaId> areas, long nowNanos) {
-        return new Component(new ArrayList<>(areas), statistics.sumAreaRates(areas, nowNanos));
+                .orElseGet(() -> statistics.createComponent(List.of(area), nowNanos));
     }
 
     /**
      * Returns the areas of its group that links of at least {@code minWeight} connect to {@code start}, such as a crowd
      * in a dense settlement. The search stops beyond {@link #MAX_CLUSTER_AREAS}.
      */
-    private Component findCluster(AreaId start, double minWeight, long nowNanos) {
+    private AreaComponent findCluster(AreaId start, double minWeight, long nowNanos) {
         var areas = new ArrayList<>(List.of(start));
         for (int index = 0; index < areas.size() && areas.size() <= MAX_CLUSTER_AREAS; index++) {
-            for (AreaPair link : getActiveLinks(areas.get(index))) {
+            for (AreaPair link : groups.retainLinks(areas.get(index), statistics.linkRates()::containsKey)) {
                 AreaId other = link.first().equals(areas.get(index)) ? link.second() : link.first();
                 if (!areas.contains(other) && statistics.computeLinkWeight(link, nowNanos) >= minWeight) {
                     areas.add(other);
                 }
             }
         }
-        return createComponent(areas, nowNanos);
-    }
-
-    private Set<AreaPair> getActiveLinks(AreaId area) {
-        return groups.retainLinks(area, link -> statistics.linkRates().containsKey(link) && isWithinGroup(link));
-    }
-
-    private boolean isInseparable(AreaPair link, long nowNanos) {
-        return statistics.linkRates().getRate(link, nowNanos) >= INSEPARABLE_LINK_EDITS_PER_SECOND;
-    }
-
-    /** Kruskal's algorithm with a load cap. Returns the components in descending order of load. */
-    private List<List<AreaId>> findComponents(List<AreaId> areas, long nowNanos) {
-        Map<AreaId, Component> componentsByArea = new LinkedHashMap<>();
-        var links = new LinkedHashSet<AreaPair>();
-        for (AreaId area : areas) {
-            links.addAll(getActiveLinks(area));
-            componentsByArea.put(area, createComponent(List.of(area), nowNanos));
-        }
-        double maxRate = maxGroupEditsPerSecond * SPLIT_LOAD_FACTOR;
-        boolean isWithinCap = statistics.sumAreaRates(areas, nowNanos) <= maxRate;
-        for (AreaPair link : isWithinCap ? links : statistics.sortLinks(links, nowNanos)) {
-            Component first = requireNonNull(componentsByArea.get(link.first()));
-            Component second = requireNonNull(componentsByArea.get(link.second()));
-            if (!first.equals(second) && (first.rate + second.rate <= maxRate || isInseparable(link, nowNanos))) {
-                Component larger = first.areas.size() >= second.areas.size() ? first : second;
-                Component smaller = larger.equals(first) ? second : first;
-                larger.areas.addAll(smaller.areas);
-                larger.rate += smaller.rate;
-                smaller.areas.forEach(area -> componentsByArea.put(area, larger));
-            }
-        }
-        return componentsByArea.values().stream()
-                .distinct()
-                .sorted(Comparator.comparingDouble(component -> -component.rate))
-                .map(component -> component.areas)
-                .toList();
-    }
-
-    /** Linked areas, and the sum of their rates. */
-    private static final class Component {
-        final List<AreaId> areas;
-        double rate;
-
-        Component(List<AreaId> areas, double rate) {
-            this.areas = areas;
-            this.rate = rate;
-        }
+        return statistics.createComponent(areas, nowNanos);
     }
 }

@@ -1,0 +1,66 @@
+package dev.wildhearth.bench.run;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import dev.wildhearth.bench.cluster.CpuAllocation;
+import dev.wildhearth.bench.scenario.Group;
+import dev.wildhearth.bench.scenario.Scenario;
+import java.lang.management.ManagementFactory;
+
+/** Computes how many shards and processes a scenario's bots need on this machine. */
+final class ShardSizing {
+    private static final int PREFERRED_PLAYERS_PER_SHARD = 500;
+    private static final int PREFERRED_EDITS_PER_SHARD_SECOND = 2000;
+
+    /** The rest of a process's limit on open files is a margin for reconnections. */
+    private static final double MAX_SOCKET_FRACTION = 0.75;
+
+    /** A shard sends about this many edits in 2 ms. */
+    private static final int SIMULTANEOUS_EDITS_PER_SHARD = 50;
+
+    private static final double SIMULTANEOUS_WINDOW_MILLIS = 2;
+
+    private ShardSizing() {}
+
+    /** A shard has one event loop, and a quarter of the bots' processors is left for other threads if the load allows. */
+    static int chooseShardCount(Scenario scenario, CpuAllocation cpus) {
+        double peakEditsPerSecond = scenario.phases().stream()
+                .mapToDouble(phase -> scenario.groups().values().stream()
+                        .mapToDouble(group -> group.playerCount()
+                                * group.arrivals().editsPerSecond().getMean()
+                                * phase.getOverride(group).rateMultiplier())
+                        .sum())
+                .reduce(0, Math::max);
+        int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
+                (peakEditsPerSecond / PREFERRED_EDITS_PER_SHARD_SECOND));
+        int requiredCount = Math.min(
+                Math.ceilDiv(countSimultaneousEdits(scenario), SIMULTANEOUS_EDITS_PER_SHARD),
+                cpus.botCpus().size());
+        return Math.max(
+                computeMinProcessCount(scenario),
+                Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
+    }
+
+    private static int countSimultaneousEdits(Scenario scenario) {
+        int synchronizedCount = scenario.groups().values().stream()
+                .filter(group -> group.arrivals().isSynchronized())
+                .mapToInt(Group::playerCount)
+                .sum();
+        double burstCount = scenario.phases().stream()
+                .flatMap(phase -> phase.bursts().stream())
+                .mapToDouble(burst -> Math.min(burst.playerCount(), scenario.getPlayerCount())
+                        * Math.min(1, SIMULTANEOUS_WINDOW_MILLIS / burst.windowMillis()))
+                .reduce(0, Math::max);
+        return synchronizedCount + (int) burstCount;
+    }
+
+    /** Shards share as few processes as their sockets allow, because each JVM compiles the same code. */
+    static int computeMinProcessCount(Scenario scenario) {
+        double socketCount = scenario.groups().values().stream()
+                .mapToDouble(group -> group.playerCount() * group.client().estimateSocketCount())
+                .sum();
+        long maxFileCount = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean system
+                ? system.getMaxFileDescriptorCount()
+                : Long.MAX_VALUE;
+        return 1 + (int) (socketCount / (MAX_SOCKET_FRACTION * maxFileCount));
+    }
+}

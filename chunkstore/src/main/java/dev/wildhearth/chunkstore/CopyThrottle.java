@@ -1,0 +1,26 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.runtime.EventLoop;
+import java.time.Duration;
+
+/** Keeps all {@link PartitionCopy} instances of a store together within one rate limit. */
+final class CopyThrottle {
+    private final EventLoop loop;
+    private final long bytesPerSecond;
+
+    /** The time at which the pages copied so far are within the limit. */
+    private long endNanos;
+
+    CopyThrottle(EventLoop loop, long bytesPerSecond) {
+        this.loop = loop;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    /** Counts a page of {@code byteCount} bytes, and returns the delay before its copy may request the next one. */
+    Duration reserveBytes(long byteCount) {
+        long nowNanos = loop.getMonotonicNanos();
+        endNanos = Math.max(endNanos, nowNanos)
+                + Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond).toNanos();
+        return Duration.ofNanos(endNanos - nowNanos);
+    }
+}
