@@ -43,7 +43,7 @@ final class Partition {
     /** The cache and the database together reflect exactly the log up to this position. */
     private long position;
 
-    /** No waiter has a lower position. It spares each watermark two misses of the CPU cache. */
+    /** No waiter has a lower position. It saves two CPU cache misses per watermark. */
     private long minAwaitedPosition = Long.MAX_VALUE;
 
     private long waiterCount;

@@ -88,7 +88,7 @@ public final class HistoryRecorder implements AutoCloseable {
     }
 
     void appendRecord(HistoryRecord record) {
-        appendLazily(0, () -> record);
+        appendDeferredRecord(0, () -> record);
     }
 
     void appendSnapshot(long chunkId, ChunkUpdate snapshot) {
@@ -96,7 +96,7 @@ public final class HistoryRecorder implements AutoCloseable {
         int[] changes = snapshot.copyBlockChanges();
         byte[] terrain = new byte[snapshot.getTerrain().remaining()];
         snapshot.getTerrain().get(terrain);
-        appendLazily(
+        appendDeferredRecord(
                 terrain.length + changes.length * Integer.BYTES,
                 () -> new HistoryRecord.SnapshotView(
                         chunkId, version, blockDigester.computeDigest(chunkId, terrain, changes)));
@@ -112,7 +112,7 @@ public final class HistoryRecorder implements AutoCloseable {
                 chunkId, delta.getVersion(), versionIncrease, mergedChanges.length, digest));
     }
 
-    private synchronized void appendLazily(int inputBytes, Supplier<HistoryRecord> record) {
+    private synchronized void appendDeferredRecord(int inputBytes, Supplier<HistoryRecord> record) {
         if (!isClosed) {
             writeTasks.addTask(inputBytes, () -> writer.appendRecord(record.get()));
         }

@@ -53,7 +53,7 @@ final class RoundTripProbe {
                 workerId -> targets.computeIfAbsent(workerId, Target::new).sendPing(nowNanos));
     }
 
-    /** Spreads the selection over the list, because neighbours in it share a machine. */
+    /** Spreads the selection over the list, because adjacent workers share a machine. */
     private List<NodeId> selectWorkers() {
         List<NodeId> liveWorkers = placement.getLiveWorkers();
         int count = Math.min(WORKER_COUNT, liveWorkers.size());

@@ -24,7 +24,7 @@ public final class PortRanges {
     /** A process reserves a block of TCP ports by binding the UDP port with the number of its first. */
     private static final int BLOCK_PORT_COUNT = 64;
 
-    /** Room for nodes that are added to the cluster. */
+    /** Ports for nodes that are added to the cluster. */
     private static final int SPARE_PORT_COUNT = 2 * NodeConfig.PORTS_PER_INDEX;
 
     private static final int MAX_ATTEMPT_COUNT = 200;

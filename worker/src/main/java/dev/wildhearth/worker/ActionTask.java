@@ -119,8 +119,8 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
-    void onFirstTurn() {
-        super.onFirstTurn();
+    void onFirstDispatch() {
+        super.onFirstDispatch();
         if (expiration == null
                 && !isDuplicate
                 && session.largeEdits.isOverloaded()

@@ -98,7 +98,7 @@ final class EditScheduler implements LeaseTable.Listener {
 
     private void advanceEdit(PendingEdit edit) {
         if (edit.waitStartNanos == 0) {
-            edit.onFirstTurn();
+            edit.onFirstDispatch();
         }
         while (areResourcesUsable(edit.getResources())) {
             if (usesBlockedPartition(edit.getResources())) {

@@ -53,7 +53,7 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
             PlayerTask task = request instanceof PlayerRequest.Edit edit
                     ? new ActionTask(session, edit, this, nowNanos)
                     : new ConnectionTask(session, request, this);
-            // A crowd's edits stay undecoded until they are admitted, and a player's later edits until their turn.
+            // A crowd's edits stay undecoded until they are admitted, and a player's later edits until dispatch.
             if (!task.isInHotArea() && (tasks.isEmpty() || tasks.getLast().getPlayerId() != task.getPlayerId())) {
                 firstTasks.add(task);
             }

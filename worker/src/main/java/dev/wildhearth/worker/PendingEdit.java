@@ -48,8 +48,8 @@ abstract class PendingEdit {
     /** Runs with all resources usable. Returns false, with nothing changed, if the resource set has changed. */
     abstract boolean tryExecute();
 
-    /** The edit has its first turn. Under overload it may replace its work with a refusal. */
-    void onFirstTurn() {}
+    /** The edit leaves the run queue, and has not waited yet. Under overload it may replace its work with a refusal. */
+    void onFirstDispatch() {}
 
     /** The edit waits for a resource for the first time. */
     void onWaitStarted() {}

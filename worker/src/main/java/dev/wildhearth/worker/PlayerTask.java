@@ -100,7 +100,7 @@ abstract class PlayerTask extends PendingEdit {
     }
 
     @Override
-    void onFirstTurn() {
+    void onFirstDispatch() {
         if (!isPrefetchedInBacklog) {
             session.players.prefetchBacklog(playerId);
         }

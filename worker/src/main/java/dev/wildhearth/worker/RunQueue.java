@@ -19,8 +19,8 @@ final class RunQueue {
 
     private static final int EDITS_PER_CLOCK_READ = 8;
 
-    /** One slice in this many serves one class first, each in turn, so that overload slows a class but starves none. */
-    private static final int SLICES_PER_TURN = 2;
+    /** One slice in this many boosts one class, in round-robin order, so that overload slows a class but starves none. */
+    private static final int SLICES_PER_BOOST = 2;
 
     private static final List<PendingEdit.Priority> PRIORITIES = List.of(PendingEdit.Priority.values());
 
@@ -36,7 +36,7 @@ final class RunQueue {
     private boolean isSliceScheduled;
     private long sliceCount;
 
-    /** The length of the current player's turn, including the running edit. */
+    /** The current player's consecutive edits, including the running one. */
     private int consecutiveCount;
 
     RunQueue(EventLoop loop, BooleanSupplier isPaused, LargeEditLimiter largeEdits, Consumer<PendingEdit> runner) {
@@ -80,7 +80,7 @@ final class RunQueue {
         }
     }
 
-    /** Returns whether player edits are waiting for their turn. */
+    /** Returns whether player edits are ready to run. */
     boolean hasBacklog() {
         return PRIORITIES.stream()
                 .anyMatch(priority -> priority != PendingEdit.Priority.MACHINE
@@ -118,7 +118,9 @@ final class RunQueue {
         long deadlineNanos = loop.getMonotonicNanos() + SLICE_NANOS;
         sliceCount++;
         PendingEdit.Priority preferred = PRIORITIES.get(
-                sliceCount % SLICES_PER_TURN == 0 ? Math.floorMod(sliceCount / SLICES_PER_TURN, PRIORITIES.size()) : 0);
+                sliceCount % SLICES_PER_BOOST == 0
+                        ? Math.floorMod(sliceCount / SLICES_PER_BOOST, PRIORITIES.size())
+                        : 0);
         for (int count = 1; count <= EDITS_PER_SLICE; count++) {
             PendingEdit.Priority priority = isPaused.getAsBoolean() ? null : selectPriority(preferred);
             if (priority == null) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies a group's {@code client} options to one bot's connections, below the SDK. */
 final class BotTransport implements Transport {
-    /** By default the kernel buffers megabytes for a slow reader, and the gateway never meets back-pressure. */
+    /** By default the kernel buffers megabytes for a slow reader, and no back-pressure reaches the gateway. */
     private static final int SLOW_READER_BUFFER_BYTES = 32 << 10;
 
     private static final int MAX_DUPLICATE_DELAY_MILLIS = 100;

@@ -73,7 +73,7 @@ public final class RuleWatchdog {
         if (ruleThread == null) {
             return;
         }
-        // Reading a stack pauses its thread, so the first check, which meets ordinary runs too, does not.
+        // Reading a stack pauses its thread, so the first check, which also samples short runs, does not.
         if (checkCount > 0 && isLoadingClass(ruleThread) && ++loadingCheckCount <= LOADING_TIMEOUT_CHECKS) {
             return;
         }

@@ -132,7 +132,7 @@ public final class LeaderConnection<Q, R> {
                     onEpochStarted.run();
                 }
             } else if (message instanceof Resignation) {
-                forgetLeadership();
+                clearLeadership();
             } else if (equals(leaderLink)) {
                 onLeaderMessage.accept(message);
             }
@@ -142,10 +142,10 @@ public final class LeaderConnection<Q, R> {
         public void onClose() {
             connection = null;
             hasAnswered = false;
-            forgetLeadership();
+            clearLeadership();
         }
 
-        void forgetLeadership() {
+        void clearLeadership() {
             if (equals(leaderLink)) {
                 leaderLink = null;
             }

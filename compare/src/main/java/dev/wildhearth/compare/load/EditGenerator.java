@@ -8,7 +8,7 @@ import java.util.stream.IntStream;
 /** Draws the edits of {@code town} or {@code spread}: 75% change one chunk, and 25% two to four. Not thread-safe. */
 public final class EditGenerator {
     /** Consecutive edits of one player in {@code spread}. They share an area, so both systems get the same number. */
-    public static final int EDITS_PER_TURN = 16;
+    public static final int CONSECUTIVE_EDIT_COUNT = 16;
 
     /** Cumulative weights of a Zipf distribution with exponent 1. */
     private static final double[] TOWN_WEIGHTS = computeTownWeights();
@@ -25,9 +25,9 @@ public final class EditGenerator {
         this.random = random;
     }
 
-    /** Draws the next edit of a random player, who makes {@link #EDITS_PER_TURN} in a row. */
+    /** Draws the next edit of a random player, who makes {@link #CONSECUTIVE_EDIT_COUNT} in a row. */
     public ChunkEdit generateEdit() {
-        if (editCount++ % EDITS_PER_TURN == 0) {
+        if (editCount++ % CONSECUTIVE_EDIT_COUNT == 0) {
             currentPlayerIndex = random.nextInt(playerCount);
         }
         return generateEdit(currentPlayerIndex);

@@ -71,10 +71,10 @@ public final class EditDriver implements LoadDriver {
                         createLevel(2048, 1),
                         createLevel(4096, 1))
                 : Stream.of(
-                        createLevel(512, EditGenerator.EDITS_PER_TURN),
-                        createLevel(768, EditGenerator.EDITS_PER_TURN),
-                        createLevel(1024, EditGenerator.EDITS_PER_TURN),
-                        createLevel(256, EditGenerator.EDITS_PER_TURN),
+                        createLevel(512, EditGenerator.CONSECUTIVE_EDIT_COUNT),
+                        createLevel(768, EditGenerator.CONSECUTIVE_EDIT_COUNT),
+                        createLevel(1024, EditGenerator.CONSECUTIVE_EDIT_COUNT),
+                        createLevel(256, EditGenerator.CONSECUTIVE_EDIT_COUNT),
                         createLevel(2048, 1),
                         createLevel(4096, 1));
         return levels.distinct().toList();

@@ -44,13 +44,13 @@ class EditGeneratorTest {
     void selectsSpreadChunksUniformly() {
         var generator = new EditGenerator(Workload.SPREAD, PLAYER_COUNT, new SplittableRandom(1));
         Map<Integer, Long> countsByTenth = Stream.generate(generator::generateEdit)
-                .limit((long) EDIT_COUNT * EditGenerator.EDITS_PER_TURN)
+                .limit((long) EDIT_COUNT * EditGenerator.CONSECUTIVE_EDIT_COUNT)
                 .collect(Collectors.groupingBy(edit -> edit.chunkIndexes()[0] / 20_000, Collectors.counting()));
 
         assertThat(countsByTenth.values())
                 .hasSize(10)
                 .allSatisfy(count ->
-                        assertThat(count / EditGenerator.EDITS_PER_TURN).isBetween(9500L, 10_500L));
+                        assertThat(count / EditGenerator.CONSECUTIVE_EDIT_COUNT).isBetween(9500L, 10_500L));
     }
 
     private static List<ChunkEdit> generateEdits(Workload workload) {

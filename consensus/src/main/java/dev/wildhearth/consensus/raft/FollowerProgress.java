@@ -136,7 +136,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     @Override
     public void sendSnapshot(Callable<RaftRequest.InstallSnapshot> encoder) {
-        restartFrom(nextIndex);
+        resetPipeline(nextIndex);
         isCatchingUp = true;
         isSendingSnapshot = true;
         sentCommitIndex = core.getCommitIndex();
@@ -161,7 +161,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
             matchIndex = accepted.matchIndex();
             isCatchingUp &= matchIndex < request.commitIndex();
             if (matchIndex != request.lastIndex()) {
-                restartFrom(matchIndex + 1);
+                resetPipeline(matchIndex + 1);
             }
         }
     }
@@ -170,7 +170,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
         SentRequest request = completeRequest(rejected.sequence());
         if (request != null) {
             matchIndex = 0;
-            restartFrom(Math.min(
+            resetPipeline(Math.min(
                     request.firstIndex() - 1,
                     core.findPossibleMatch(rejected.hint()).index() + 1));
             sendEntries();
@@ -184,7 +184,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
                 ? !isSendingSnapshot && ack.commitIndex() < core.getCommitIndex()
                 : ack.round() > oldest.previousRound();
         if (isMessageLost && !ack.hasPendingWrites()) {
-            restartFrom(Math.max(oldest == null ? nextIndex : oldest.firstIndex(), ack.commitIndex() + 1));
+            resetPipeline(Math.max(oldest == null ? nextIndex : oldest.firstIndex(), ack.commitIndex() + 1));
             sendEntries();
         }
     }
@@ -213,8 +213,8 @@ final class FollowerProgress implements RaftCore.RequestSender {
         return null;
     }
 
-    /** Abandons the requests in flight, whose answers are then ignored. */
-    private void restartFrom(long index) {
+    /** Continues from {@code index}. The answers to the requests in flight are ignored. */
+    private void resetPipeline(long index) {
         inFlightRequests.clear();
         inFlightBytes = 0;
         isSendingSnapshot = false;

@@ -13,7 +13,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The tasks of one I/O thread. An urgent task may overtake ordinary ones; otherwise all run in the order of their
- * submission. Netty would run a queue that never empties for a whole second, so this one lets the thread read its
+ * submission. Netty would run a queue that never empties for 1 s, so this one lets the thread read its
  * sockets after each time slice.
  */
 final class OutputQueue {

@@ -17,7 +17,7 @@ final class PinningPolicy {
 
     private static final double HYSTERESIS = 0.05;
     private static final double SATURATED_LOAD = 0.97;
-    /** Stands for the demand on a saturated CPU, which cannot be measured. */
+    /** The assumed demand on a saturated CPU, which cannot be measured. */
     private static final double SATURATED_DEMAND = 1.25;
 
     private static final double MIN_MOVE_GAIN = 0.12;
