@@ -28,11 +28,11 @@ Scenario files keep their own `_s` and `_ms` fields.
 Left as they are:
 
 - `WorldSettings` has its own range check, since `world` is part of the plug-in API and must not depend on `runtime`.
-- The lock and log clients each have a `LeaderConnection`. Merging them changes the lock protocol.
+- The lock and log clients each had a `LeaderConnection`, until [a later protocol change](failover.md) merged them.
 - `RocksRowStore` deletes directories itself, because it needs the checked exception.
 - The console, the evidence collector and `compare` build their own clients, since they are asynchronous or read every copy.
 - Each server's tests have their own simulated cluster fixture.
-- A trade offer to an unused player id creates a small record that is never deleted. Only the edit rate limits this.
+- A trade offer to an unused player id created a small record that was never deleted. Such offers are now rejected.
 
 ## Caveats in the docs
 
@@ -59,3 +59,46 @@ The fault table stood on two pages and now stands on one.
 
 This review changed one failing test itself. `ChunkViewTest` expects eviction at 128 MiB, but the default cache became a
 third of the heap. Its fixture now sets 128 MiB, and no assertion changed.
+
+## Second review: the speed work after 0.1.0
+
+Another model that wrote none of the code read the production changes since `823ed63`, the names and comments of the new
+tests, and every page of `docs/`. It followed one edit through the changed code: `WebSocketConnection`, `WorkerLink`,
+`PlayerQueues`, `ActionTask`, `CommitPipeline`, `BatchWindow`, `FollowerProgress` and `RecordPages` to `Checkpointer`, and
+back through `FlushScheduler`, `ThreadBridge` and `TlsWriter`. That showed no way to lose or duplicate an edit.
+
+| Finding | Change |
+|---|---|
+| Three classes in two modules linked C functions. Five in three modules set a thread priority, and a fourth module had the JVM options that give it an effect. | `runtime.os`, with `CLibrary` and `BackgroundThreads`. Bots, like nodes, now get those options only on Linux. |
+| `cluster.lock` and `cluster.placement` imported each other. `ArchitectureTest` compared only top-level packages. | `LoadReport` moved to the protocol that carries it. The test now refuses cycles between subpackages. |
+| `GroupPartitioner` held two algorithms, of which only one has state. | `GroupMerger` and `GroupSplitter` |
+| `ShardProcesses` also sized the load, and `PartitionManager` also limited the copy rate. | `ShardSizing` and `CopyThrottle` |
+| The edit protocol's ping and its answer were unnamed empty lists in three classes. | `Requests.PING` and `Replies.READY` |
+| One overload served only a test. Six names and several comments used everyday words, such as `onFirstTurn`. | Removed or renamed |
+
+Simulator seeds 0 to 499 gave the same trace hashes before and after these changes. A hash covers the time of every event
+and the bytes of every message. Speed was not measured; the code that runs per edit changed only in names.
+
+A search for repeated lines found no repeated logic in production code. The real duplication, in the first row above,
+shared too few lines to be found that way.
+
+Reading also found three small faults, which [were fixed](library-review.md): `world generate` left a store at full speed
+for later repairs, a low snapshot rate limit was exceeded, and an oversized port range gave an unclear error.
+
+Left as they are:
+
+- Five classes read different files under `/proc`, and have no parsing in common.
+- `bin/wildhearth` repeats the JVM options of `bots`, because it selects them before any Java code runs.
+- `DeltaCodec`, `ReceivedFrame`, `OutputBatch` and `TlsWriter` bypass a derived codec, Protobuf and Netty for speed. They
+  run for every edit or frame. Tests compare the first two with the code that they bypass.
+- `ActionTask` also decides redirects and priorities, and `LocationIndex` holds its viewers' scratch arrays. Both are on hot
+  paths, where a split needs a benchmark.
+- `LongTable` includes its snapshot encoding, and `Leader` its leadership transfer. At about 355 lines they are the
+  largest classes.
+- `gateway.presence` writes through `gateway.view.FrameBuilder`, which both share.
+- One saturated I/O thread delays the changes of the other's connections too, since `FlushScheduler` has one queue.
+
+In the docs, the settings' defaults, class names and links were current. The README and the runbook still said that any
+blocking rule stalls its worker. The runbook lacked shedding and isolated gateways, the benchmark page lacked eight
+scenarios, and no page listed the worker's metrics. The changelog had the upgrade step in the middle of a list, and said
+that the log's throughput doubled, although the last two runs gained 1.3 and 1.9 times.

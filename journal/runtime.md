@@ -48,4 +48,4 @@ leader. It did show that clients which find no leader made up to 50 handshakes a
 
 The class-data archive is not shipped. It needs a training run of every role and then 7 s to write, for each build and
 JDK, which costs more than it saves on a first `demo`. `jvm.options` can pass `-XX:SharedArchiveFile`.
-Nodes later learned to write it themselves; see journal/failover.md.
+Nodes now write it themselves; see journal/failover.md.
