@@ -32,6 +32,8 @@ public final class JavaCommand {
             // By default the control thread wakes every millisecond, at 2% of a core.
             "-XX:ShenandoahControlIntervalMin=10",
             "-XX:ShenandoahControlIntervalMax=40",
+            // The default of 10% leaves too little room for a cycle that a load peak slows down.
+            "-XX:ShenandoahMinFreeThreshold=20",
             // Pacing delays an allocating event loop by up to 10 ms at a time.
             "-XX:-ShenandoahPacing");
 

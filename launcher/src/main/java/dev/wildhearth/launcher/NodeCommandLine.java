@@ -24,6 +24,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final long MIN_HEAP_MIB = 128;
     private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
     private static final long MAX_INITIAL_HEAP_MIB = 512;
+    /** On saturated cores, fewer low-priority threads fall behind, and the collector then stops the node for seconds. */
+    private static final long HEAP_MIB_PER_COLLECTOR_THREAD = 768;
 
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */
     private static final int MAX_OPTIMIZED_NODES_PER_CORE = 5;
@@ -36,7 +38,14 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         long heapMib = computeHeapMib(nodeId);
         command.add("-Xmx" + heapMib + "m");
         command.addAll(getCollectorOptions(settings.collector()));
+        int collectorThreadCount = Math.clamp(heapMib / HEAP_MIB_PER_COLLECTOR_THREAD, 2, 4);
+        command.add("-XX:ConcGCThreads=" + collectorThreadCount);
+        command.add("-XX:ParallelGCThreads=" + collectorThreadCount);
         command.addAll(BackgroundThreads.getJvmOptions());
+        if (nodeId.role() == Role.GATEWAY || nodeId.role() == Role.CHUNKSTORE) {
+            // These carry the full load only once they are compiled, so a backlog grows while their compilers wait.
+            command.add("-XX:CompilerThreadPriority=0");
+        }
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");
         }
