@@ -77,7 +77,8 @@ back through `FlushScheduler`, `ThreadBridge` and `TlsWriter`. That showed no wa
 | One overload served only a test. Six names and several comments used everyday words, such as `onFirstTurn`. | Removed or renamed |
 
 Simulator seeds 0 to 499 gave the same trace hashes before and after these changes. A hash covers the time of every event
-and the bytes of every message. Speed was not measured; the code that runs per edit changed only in names.
+and the bytes of every message. Speed was not measured; the code that runs per edit changed only in names. One run of
+`smoke.yaml` on 6 cores held all 14 invariants, but was invalid for a generator lag of 8.8 ms; it had no baseline run.
 
 A search for repeated lines found no repeated logic in production code. The real duplication, in the first row above,
 shared too few lines to be found that way.
@@ -88,6 +89,7 @@ for later repairs, a low snapshot rate limit was exceeded, and an oversized port
 Left as they are:
 
 - Five classes read different files under `/proc`, and have no parsing in common.
+- Collector thread counts and the compilers' priority are set in shared options and then overridden; the last option wins.
 - `bin/wildhearth` repeats the JVM options of `bots`, because it selects them before any Java code runs.
 - `DeltaCodec`, `ReceivedFrame`, `OutputBatch` and `TlsWriter` bypass a derived codec, Protobuf and Netty for speed. They
   run for every edit or frame. Tests compare the first two with the code that they bypass.
