@@ -107,7 +107,7 @@ from 90% to 110%, both versions fail 3 of 12 seeds.
 
 ## Second review: the speed work after 0.1.0
 
-This read the changes since commit `823ed63`. It found no way to lose or duplicate an item, to acknowledge an unsaved
+This read the changes from `823ed63` to `ad41917`. It found no way to lose or duplicate an item, to acknowledge an unsaved
 edit, or to show older state.
 
 ### Faults found and fixed
