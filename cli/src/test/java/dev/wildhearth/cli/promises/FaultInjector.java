@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.promises;
 
 import dev.wildhearth.bench.cluster.DataFiles;
+import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.promises.History.Interval;
 import dev.wildhearth.launcher.Cluster;
@@ -11,8 +12,12 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 
@@ -29,18 +34,21 @@ final class FaultInjector {
         ISOLATE_LEADERS,
         DELAY_WORKER_BATCHES,
         WIPE_DISKS,
-        ROLL_BACK_DISKS
+        ROLL_BACK_DISKS,
+        PAUSE_ALL_STORES,
+        OVERLOAD_SLOW_LOG,
+        REPLACE_LEADERS
     }
 
     private final Cluster cluster;
     private final SplittableRandom random;
-    private final List<NodeId> allNodes;
+    private final Workload workload;
     private final List<Interval> lockOutages = new ArrayList<>();
 
-    FaultInjector(Cluster cluster, SplittableRandom random) {
+    FaultInjector(Cluster cluster, Workload workload, SplittableRandom random) {
         this.cluster = cluster;
         this.random = random;
-        allNodes = cluster.getConfig().getAllNodes();
+        this.workload = workload;
     }
 
     List<Interval> getLockOutages() {
@@ -52,13 +60,13 @@ final class FaultInjector {
         NodeId lockLeader = findLeader(Role.LOCK);
         NodeId logLeader = findLeader(Role.COMMITLOG);
         NodeId store = selectNode(Role.CHUNKSTORE);
-        NodeId worker = selectNode(Role.WORKER);
+        NodeId worker = findBusiestWorker();
         NodeId gateway = selectNode(Role.GATEWAY);
         switch (type) {
             case KILL_LEADERS -> killTemporarily(List.of(lockLeader, logLeader, store, worker));
             case KILL_WORKERS_AND_GATEWAY ->
                 killTemporarily(filterNodes(id -> id.role() == Role.WORKER || id.equals(gateway)));
-            case KILL_ALL -> cluster.killNodes(allNodes);
+            case KILL_ALL -> cluster.killNodes(cluster.getConfig().getAllNodes());
             case PAUSE_WORKER -> pauseNodes(List.of(worker));
             case PAUSE_LEADERS -> pauseNodes(List.of(lockLeader, logLeader));
             case PAUSE_STORE_AND_GATEWAY -> pauseNodes(List.of(store, gateway));
@@ -68,13 +76,40 @@ final class FaultInjector {
             case DELAY_WORKER_BATCHES -> delayBatches(worker);
             case WIPE_DISKS -> wipeDisks(List.of(lockLeader, logLeader, store));
             case ROLL_BACK_DISKS -> rollBackDisks(List.of(lockLeader, logLeader, store));
+            case PAUSE_ALL_STORES -> pauseStoresUntilExpiration();
+            case OVERLOAD_SLOW_LOG -> overloadUntilShedding();
+            case REPLACE_LEADERS -> List.of(lockLeader, logLeader).forEach(this::replaceNode);
         }
         startAllNodes();
     }
 
+    void replaceNode(NodeId nodeId) {
+        Path root = cluster.getDirectory().root();
+        String hostName = cluster.getConfig().getNode(nodeId).host().name();
+        CommandResult.runCommand(root, "cluster add --role " + nodeId.role(), "--host", hostName)
+                .assertSuccess();
+        CommandResult.runCommand(root, "cluster remove --id " + nodeId).assertSuccess();
+    }
+
+    private void pauseStoresUntilExpiration() {
+        List<NodeId> stores = cluster.getConfig().getNodes(Role.CHUNKSTORE);
+        cluster.pauseNodes(stores);
+        workload.waitForExpiration("resources were unavailable");
+        cluster.resumeNodes(stores);
+    }
+
+    private void overloadUntilShedding() {
+        List<NodeId> replicas = cluster.getConfig().getNodes(Role.COMMITLOG);
+        replicas.forEach(id -> cluster.getFaults().setSyncDelay(id, Duration.ofMillis(400)));
+        workload.setOverloading(true);
+        workload.waitForExpiration("worker is overloaded");
+        workload.setOverloading(false);
+        replicas.forEach(cluster.getFaults()::clearFaults);
+    }
+
     private void startAllNodes() {
-        cluster.startNodes(allNodes);
-        cluster.waitUntilServing(allNodes, RunningCluster.TIMEOUT);
+        cluster.startNodes(cluster.getConfig().getAllNodes());
+        cluster.waitUntilServing(cluster.getConfig().getAllNodes(), RunningCluster.TIMEOUT);
     }
 
     private void killTemporarily(List<NodeId> nodeIds) throws InterruptedException {
@@ -141,12 +176,28 @@ final class FaultInjector {
         return leaders.getFirst();
     }
 
+    /** The planner can give all sites to one worker, and then a fault of another affects no edit. */
+    private NodeId findBusiestWorker() throws InterruptedException {
+        var stepCounts = new HashMap<NodeId, Double>();
+        cluster.getConfig().getNodes(Role.WORKER).forEach(id -> stepCounts.put(id, fetchStepCount(id)));
+        Thread.sleep(400);
+        stepCounts.replaceAll((id, previousCount) -> fetchStepCount(id) - previousCount);
+        return Collections.max(stepCounts.entrySet(), Map.Entry.comparingByValue())
+                .getKey();
+    }
+
+    private double fetchStepCount(NodeId worker) {
+        return cluster.scrapeMetrics(worker)
+                .map(samples -> samples.getSum("wildhearth_machine_steps_total"))
+                .orElse(0.0);
+    }
+
     private NodeId selectNode(Role role) {
         List<NodeId> nodeIds = cluster.getConfig().getNodes(role);
         return nodeIds.get(random.nextInt(nodeIds.size()));
     }
 
     private List<NodeId> filterNodes(Predicate<NodeId> condition) {
-        return allNodes.stream().filter(condition).toList();
+        return cluster.getConfig().getAllNodes().stream().filter(condition).toList();
     }
 }

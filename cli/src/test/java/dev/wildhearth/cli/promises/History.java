@@ -15,15 +15,20 @@ record History(
         List<MarkerObservation> markerObservations) {
     enum Kind {
         CHEST,
+        CONVEYOR_CHEST,
         CHUNK,
         PLAYER
     }
 
-    /** A versioned object that clients see. {@code index} is a site index or a player id. */
+    /** A versioned object that clients see. {@code index} is a site index, a chunk index or a player id. */
     record Holder(Kind kind, int index) {}
 
-    /** One item in one holder. {@code id} is a unique item's id, a block's index, or 0. */
-    record Account(Holder holder, int type, long id) {}
+    /** One item in one holder. {@code id} is a unique item's id, a block's or a crater shell's index, or 0. */
+    record Account(Holder holder, int type, long id) {
+        Account {
+            holder = Conveyors.getBalanceHolder(holder);
+        }
+    }
 
     /**
      * An action, and its changes to balances if it is saved.
@@ -37,11 +42,12 @@ record History(
     record Request(int clientIndex, EditId id, Operation operation, long timeMillis) {}
 
     /** A final outcome. A resent edit has several replies. */
-    record Reply(int clientIndex, EditId id, Outcome outcome, long timeMillis) {}
+    record Reply(int clientIndex, EditId id, Outcome outcome, String reason, long timeMillis) {}
 
     /** The first {@code Welcome} of a client that was created at {@code startMillis}. */
     record Login(int clientIndex, int playerId, long lastSequenceNumber, long startMillis) {}
 
+    /** A client's copy after a snapshot, a change or a confirmation. */
     record Observation(int clientIndex, Holder holder, long version, long contentHash, long timeMillis) {}
 
     /** The first time that a client saw a marker: a block that one edit places and none removes. */

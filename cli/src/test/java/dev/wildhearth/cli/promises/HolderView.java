@@ -22,6 +22,17 @@ final class HolderView {
         return contentHash;
     }
 
+    boolean containsBlock(Account block) {
+        return itemsByIndex.containsKey((int) block.id());
+    }
+
+    int countItems(int type) {
+        return itemsByIndex.values().stream()
+                .filter(items -> items.getType() == type)
+                .mapToInt(Items::getCount)
+                .sum();
+    }
+
     List<Items> listUniqueItems() {
         return itemsByIndex.values().stream()
                 .filter(items -> items.getUniqueId() != 0)

@@ -31,7 +31,7 @@ final class PromiseChecker {
     enum Check {
         /** Every edit that was answered before the state was read has consumed its sequence number. */
         DURABILITY,
-        /** The state is the initial state plus each saved edit, once. */
+        /** The state is the initial state plus each saved edit, once. Other outcomes and machine steps add nothing. */
         BALANCES,
         /** All replies for one sequence number agree. */
         STABLE_OUTCOME,
@@ -39,7 +39,7 @@ final class PromiseChecker {
         SUPERSESSION,
         /** Dependent edits of one player have the outcomes of a sequential run. */
         SUBMISSION_ORDER,
-        /** A version has the same contents for all clients. */
+        /** A version has the same contents for all clients, also where a gateway confirmed a client's copy. */
         ONE_HISTORY,
         MONOTONIC_VERSIONS,
         /** A new client sees nothing older than what any client saw before it started. */
@@ -106,6 +106,7 @@ final class PromiseChecker {
         streamSavedRequests()
                 .filter(request -> isIncluded.test(request.id()))
                 .forEach(request -> applyChanges(request, balances));
+        Craters.reduceToggles(balances);
         balances.values().removeIf(balance -> balance == 0);
         return balances;
     }
@@ -126,13 +127,18 @@ final class PromiseChecker {
         return "outcomes=%s repeatedReplyCount=%d supersededEditCount=%d loginCount=%d observationCount=%d healthyDeltaCount=%d maxVisibilityMillis=%d"
                 .formatted(
                         firstReplies.values().stream()
-                                .collect(Collectors.groupingBy(Reply::outcome, TreeMap::new, Collectors.counting())),
+                                .collect(Collectors.groupingBy(
+                                        PromiseChecker::formatOutcome, TreeMap::new, Collectors.counting())),
                         history.replies().size() - firstReplies.size(),
                         history.requests().size() - executedRequests.size(),
                         history.logins().size(),
                         history.observations().size(),
                         delaysMillis.getCount(),
                         delaysMillis.getMax());
+    }
+
+    private static String formatOutcome(Reply reply) {
+        return reply.outcome() + (reply.outcome() == Outcome.EXPIRED ? "(" + reply.reason() + ")" : "");
     }
 
     private void checkReplies(WorldState state, long readMillis) {

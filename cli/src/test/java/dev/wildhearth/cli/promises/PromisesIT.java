@@ -6,7 +6,9 @@ import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.promises.FaultInjector.FaultType;
 import dev.wildhearth.cli.promises.History.Account;
+import dev.wildhearth.cli.promises.History.Holder;
 import dev.wildhearth.cli.promises.History.Interval;
+import dev.wildhearth.cli.promises.History.Kind;
 import dev.wildhearth.cli.promises.History.MarkerObservation;
 import dev.wildhearth.cli.promises.History.Observation;
 import dev.wildhearth.cli.promises.History.Reply;
@@ -18,8 +20,11 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -29,7 +34,8 @@ class PromisesIT {
     private static final String LAYOUT_OPTIONS = "--workers 3 --gateways 2 --set jvm.memory_limit_bytes=8000MiB"
             + " --set jvm.options.all=[-XX:TieredStopAtLevel=1] --replicas "
             + Integer.getInteger("promises.replicaCount", 3)
-            + " --set testing.fault_injection=true --base-port " + Integer.getInteger("test.basePort", 0);
+            + " --set testing.fault_injection=true --base-port " + Integer.getInteger("test.basePort", 0)
+            + (" " + System.getProperty("promises.clusterOptions", "")).stripTrailing();
 
     @Test
     void keepsPromisesUnderFaultsAndInBackup(@TempDir Path directory) throws Exception {
@@ -48,13 +54,15 @@ class PromisesIT {
             workload.waitForProgress(10);
 
             var random = new SplittableRandom(SEED);
-            var faults = new FaultInjector(running.getCluster(), random);
+            var faults = new FaultInjector(running.getCluster(), workload, random);
             var schedule = new ArrayList<>(List.of(FaultType.values()));
             Collections.shuffle(schedule, random);
             for (FaultType type : schedule) {
                 System.out.printf("time=%s fault=%s%n", Instant.now(), type);
                 faults.runFault(type);
+                workload.waitForMarkers();
                 workload.waitForProgress(10);
+                workload.waitForMachineSteps();
             }
             backupMillis = System.currentTimeMillis();
             running.runCommand("backup create", "--output", backup).assertSuccess();
@@ -63,15 +71,20 @@ class PromisesIT {
             workload.waitForViews(new PromiseChecker(workload.copyHistory(), initialState).computeBalances(_ -> true));
 
             faults.runFault(FaultType.KILL_ALL);
+            workload.stopMachines();
             WorldState finalState = workload.readWorldState();
             History history = workload.copyHistory();
             checker = new PromiseChecker(history, initialState);
-            System.out.printf("seed=%d %s%n", SEED, checker.formatSummary(healthyInterval));
+            System.out.printf(
+                    "seed=%d confirmationCount=%d %s%n",
+                    SEED, workload.countConfirmations(), checker.formatSummary(healthyInterval));
             assertThat(checker.findViolations(finalState, Long.MAX_VALUE, faults.getLockOutages()))
                     .isEmpty();
             assertThat(new PromiseChecker(corruptHistory(history), initialState)
                             .findViolations(initialState, Long.MAX_VALUE, List.of(healthyInterval)))
                     .containsOnlyKeys(Check.values());
+            assertThat(workload.countConfirmations()).isPositive();
+            assertDetectsWrongEffects(history, initialState, finalState);
         }
 
         Path restored = directory.resolve("restored");
@@ -79,12 +92,36 @@ class PromisesIT {
                 .assertSuccess();
         try (var running = new RunningCluster(restored);
                 var workload = new Workload(running.getCluster(), SEED)) {
+            workload.stopMachines();
             WorldState restoredState = workload.readWorldState();
             assertThat(checker.findViolations(restoredState, backupMillis, List.of()))
                     .isEmpty();
             assertThat(checker.findViolations(restoredState, Long.MAX_VALUE, List.of()))
                     .as("the loss of the edits after the backup is detected")
                     .containsOnlyKeys(Check.DURABILITY, Check.BALANCES);
+        }
+    }
+
+    /** Requires a violation if a conveyor lost one item, a crater has one wrong block, or an expired explosion ran. */
+    static void assertDetectsWrongEffects(History history, WorldState initialState, WorldState finalState) {
+        var expiredIds = history.replies().stream()
+                .filter(reply -> reply.outcome() == Outcome.EXPIRED)
+                .map(Reply::id)
+                .collect(Collectors.toSet());
+        Map<Account, Long> expiredExplosion = history.requests().stream()
+                .filter(request -> expiredIds.contains(request.id()))
+                .map(request -> request.operation().changes())
+                .filter(changes -> changes.keySet().stream().anyMatch(account -> account.type() == Craters.RUBBLE_TYPE))
+                .findFirst()
+                .orElseThrow();
+        var lostItem = Map.of(new Account(new Holder(Kind.CONVEYOR_CHEST, 1), Conveyors.TRACER_TYPE, 0), -1L);
+        var wrongBlock = Map.of(new Account(Sites.getSiteChunk(0), Craters.RUBBLE_TYPE, 1), 1L);
+        var checker = new PromiseChecker(history, initialState);
+        for (Map<Account, Long> changes : List.of(lostItem, wrongBlock, expiredExplosion)) {
+            var state = new WorldState(new HashMap<>(finalState.balances()), finalState.lastSequenceNumbers());
+            changes.forEach((account, change) -> state.balances().merge(account, change, Long::sum));
+            Craters.reduceToggles(state.balances());
+            assertThat(checker.findViolations(state, Long.MAX_VALUE, List.of())).containsOnlyKeys(Check.BALANCES);
         }
     }
 
@@ -97,10 +134,13 @@ class PromisesIT {
                 .orElseThrow();
         int supersededClientIndex = history.logins().getFirst().clientIndex();
         Reply lastReply = history.replies().getLast();
-        copy.replies().addFirst(new Reply(transfer.clientIndex(), transfer.id(), Outcome.REJECTED, 0));
-        copy.replies().add(new Reply(supersededClientIndex, lastReply.id(), lastReply.outcome(), 0));
+        copy.replies().addFirst(new Reply(transfer.clientIndex(), transfer.id(), Outcome.REJECTED, "", 0));
+        copy.replies().add(new Reply(supersededClientIndex, lastReply.id(), lastReply.outcome(), "", 0));
 
         Observation last = copy.observations().removeLast();
+        while (last.version() == 0) {
+            last = copy.observations().removeLast();
+        }
         var stale = new Observation(last.clientIndex(), last.holder(), 0, last.contentHash() + 1, last.timeMillis());
         var forked = new Observation(last.clientIndex(), last.holder(), 0, last.contentHash(), last.timeMillis());
         copy.observations().addAll(List.of(stale, last, forked));

@@ -20,6 +20,7 @@ import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Edit;
@@ -27,6 +28,7 @@ import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Outcome;
 import dev.wildhearth.protocol.PlayerUpdate;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Slot;
 import dev.wildhearth.protocol.Welcome;
@@ -63,10 +65,12 @@ final class RecordingClient implements ClientListener, Transport {
     private final NavigableMap<Long, Edit> inheritedEdits = new TreeMap<>();
 
     private final Map<Holder, HolderView> views = new HashMap<>();
+    private final Map<Position, Holder> chestsByPosition = new HashMap<>();
     private final Set<Account> observedMarkers = new HashSet<>();
     private final @Nullable RecordingClient predecessor;
     private @Nullable Connection connection;
     private boolean hasLoggedIn;
+    private int confirmationCount;
 
     RecordingClient(
             ClientLoop loop,
@@ -80,10 +84,14 @@ final class RecordingClient implements ClientListener, Transport {
         this.clientIndex = clientIndex;
         this.playerId = playerId;
         this.predecessor = predecessor;
-        var settings = ClientSettings.DEFAULTS.withViewRadiusChunks(0).withEditTimeout(Duration.ofHours(1));
+        var settings = ClientSettings.DEFAULTS
+                .withViewRadiusChunks(Sites.VIEW_RADIUS_CHUNKS)
+                .withEditTimeout(Duration.ofHours(1));
         client = new WildhearthClient(loop, this, new SplittableRandom(), () -> token, settings, this);
-        client.moveTo(Sites.getChestPosition(playerId % Sites.COUNT));
-        client.openContainer(Sites.getChestPosition(playerId % Sites.COUNT));
+        List<Holder> chests = Sites.listChests(playerId % Sites.COUNT);
+        chests.forEach(chest -> chestsByPosition.put(Sites.getChestPosition(chest), chest));
+        client.moveTo(Sites.getChestPosition(chests.getFirst()));
+        chestsByPosition.keySet().forEach(client::openContainer);
         client.start();
     }
 
@@ -112,7 +120,11 @@ final class RecordingClient implements ClientListener, Transport {
         client.close();
     }
 
-    /** Returns those of the player's record, the site's chest and the site's chunk that have arrived. */
+    int getConfirmationCount() {
+        return confirmationCount;
+    }
+
+    /** Returns those of the player's record, the site's chests and the chunks in view that have arrived. */
     Map<Holder, HolderView> getViews() {
         return views;
     }
@@ -150,19 +162,25 @@ final class RecordingClient implements ClientListener, Transport {
 
     @Override
     public void onFrame(ServerFrame frame, int frameBytes) {
-        int siteIndex = playerId % Sites.COUNT;
-        var chunk = new Holder(Kind.CHUNK, siteIndex);
         for (ChunkSnapshot snapshot : frame.getChunkSnapshotsList()) {
-            if (Sites.getSiteIndex(snapshot.getChunkX()) == siteIndex) {
-                applyBlocks(chunk, snapshot.getVersion(), true, listBlocks(snapshot));
-            }
+            Holder chunk = Sites.getChunk(snapshot.getChunkX(), snapshot.getChunkZ());
+            applyBlocks(chunk, snapshot.getVersion(), true, listBlocks(snapshot));
+        }
+        for (ChunkVersion confirmed : frame.getConfirmedChunksList()) {
+            confirmationCount++;
+            applyBlocks(
+                    Sites.getChunk(confirmed.getChunkX(), confirmed.getChunkZ()),
+                    confirmed.getVersion(),
+                    false,
+                    List.of());
         }
         for (ChunkDelta delta : frame.getChunkDeltasList()) {
+            Holder chunk = Sites.getChunk(delta.getChunkX(), delta.getChunkZ());
             applyBlocks(chunk, delta.getVersion(), false, delta.getBlockChangesList());
         }
         for (ContainerUpdate update : frame.getContainerUpdatesList()) {
             applySlots(
-                    new Holder(Kind.CHEST, siteIndex),
+                    requireNonNull(chestsByPosition.get(update.getPosition())),
                     update.getVersion(),
                     update.getIsSnapshot(),
                     update.getSlotsList());
@@ -179,7 +197,9 @@ final class RecordingClient implements ClientListener, Transport {
                 unansweredEdits.remove(reply.getSequenceNumber());
                 inheritedEdits.remove(reply.getSequenceNumber());
                 var id = new EditId(playerId, reply.getSequenceNumber());
-                history.replies().add(new Reply(clientIndex, id, reply.getOutcome(), System.currentTimeMillis()));
+                history.replies()
+                        .add(new Reply(
+                                clientIndex, id, reply.getOutcome(), reply.getReason(), System.currentTimeMillis()));
             }
         }
     }
@@ -199,16 +219,24 @@ final class RecordingClient implements ClientListener, Transport {
     }
 
     private void applyBlocks(Holder holder, long version, boolean isSnapshot, List<Integer> blockChanges) {
+        if (!Sites.isInView(playerId % Sites.COUNT, holder)) {
+            // A new player can receive chunks around the spawn point before its first move takes effect.
+            return;
+        }
         var slots = new ArrayList<Slot>();
         for (int change : blockChanges) {
             int index = change & 0xffff;
             int type = change >>> 16;
+            boolean isInCrater = index >= Sites.FIRST_CRATER_BLOCK_INDEX;
             if (index >= Sites.FIRST_CONTENDED_BLOCK_INDEX) {
-                var block = Items.newBuilder().setType(type).setCount(1).setUniqueId(index);
+                var block = Items.newBuilder()
+                        .setType(type)
+                        .setCount(1)
+                        .setUniqueId(isInCrater ? Craters.getShellIndex(index) : index);
                 slots.add(Slot.newBuilder().setIndex(index).setItems(block).build());
             }
             var account = new Account(holder, type, index);
-            if (index >= Sites.FIRST_MARKER_BLOCK_INDEX && observedMarkers.add(account)) {
+            if (index >= Sites.FIRST_MARKER_BLOCK_INDEX && !isInCrater && observedMarkers.add(account)) {
                 history.markerObservations()
                         .add(new MarkerObservation(account, isSnapshot, System.currentTimeMillis()));
             }
