@@ -107,7 +107,7 @@ from 90% to 110%, both versions fail 3 of 12 seeds.
 
 ## Second review: the speed work after 0.1.0
 
-This read the changes from `823ed63` to `ad41917`. It found no way to lose or duplicate an item, to acknowledge an unsaved
+This read the changes from `823ed63` to `863d898`. It found no way to lose or duplicate an item, to acknowledge an unsaved
 edit, or to show older state.
 
 ### Faults found and fixed
@@ -158,6 +158,7 @@ No test was deleted. Changes that only follow a new signature are omitted.
 | `OverloadTest`: 35 explosions instead of 25 | Stricter, since all must still be saved |
 | `EditGeneratorTest` draws 16 times as many edits | Same number of independent draws, and the same bounds |
 | `town-overload.yaml` has a further group under its limit | Stricter |
+| `PromisesIT` adds machines, explosions, confirmations and three faults | Stricter overall, and every old check remains. Half of the chest edits now go to conveyor chests, which are checked only in pairs. |
 | The checker accepts digest 0 for a chunk without stored terrain or block writes | As strict: both the model and the replica must have none |
 | The checker reads generated blocks without decoding them | As strict. Snapshots still pass through its own decoder. |
 | The drain lasts up to 320 s instead of 40 s, while pending edits decrease | Convergence is as strict. A slow drain is now a warning, not an error; latency limits still count it. |
