@@ -130,6 +130,11 @@ class PromisesIT {
         History copy = history.createCopy();
         Request transfer = history.requests().stream()
                 .filter(request -> request.operation().isPrivate())
+                // A false rejection contradicts the order only if the edit was saved, and for its own client.
+                .filter(request -> history.replies().stream()
+                        .anyMatch(reply -> reply.clientIndex() == request.clientIndex()
+                                && reply.id().equals(request.id())
+                                && PromiseChecker.isSaved(reply)))
                 .findFirst()
                 .orElseThrow();
         int supersededClientIndex = history.logins().getFirst().clientIndex();
