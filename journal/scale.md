@@ -1,8 +1,9 @@
 # Separate machines: packets are the bottleneck
 
 The hardware and final tables are in docs/performance-cluster.md. The latency requirement (p99 100 ms, visibility
-200 ms) was missed. Every variant ran once, on noisy machines, and several changes were measured only together. The builds
-predate the last one-machine speed work. Runs 3 and 4 overlapped in time, on different machines, as did 5 and 6.
+200 ms) was missed in runs 1 to 8, before 0.1.0, and met in [run 14](#second-series). Every variant ran once, on noisy
+machines, and several changes were measured only together. Runs 3 and 4 overlapped in time, on different machines, as did
+5 and 6.
 
 ## Runs
 
@@ -45,7 +46,7 @@ takes over 40 ms no longer carries the delayed ACK.
 | D | A new lock leader delays expiries while most workers have not renewed | Killing the leader expired 52 of 60 sessions | Unit-tested only. It does not shorten the reconnection. |
 | | `flush_delay` 50 to 130 ms (a setting) | 29,000 frames/s per gateway | About 27% fewer packets per edit; visibility p99 rose from 141 to about 170 ms |
 
-## Open problems
+## Open problems after run 8
 
 - **One edit of run 6 got no answer for 2 minutes.** 928 sessions were pipelining installations. Gateways repeatedly
   suspended three workers and the next two substitutes of each, although no session expired. Afterwards the lock service
@@ -59,9 +60,88 @@ takes over 40 ms no longer carries the delayed ACK.
   tunnel and having one append in flight per follower. Neither pipelining nor several logs was built.
 - **Gateways do not rebalance.** Shedding players would stall each for up to a second, so it was not built.
 
+## Second series
+
+These runs had default settings and 60 workers, except run 9, and took 138 core-hours. Runs 10 to 14 had 12,000 players.
+
+| | Build | Run | Worst class p99; visibility p99; generator lag p99, ms | Invariants |
+|---|---|---|---|---|
+| 9 | b286681 | Rehearsal: 3,000 players, one gateway, 7 machines, 25 s measured | 146; 102; 6 | 14 of 14 |
+| 10 | 49d0c1c | Standard, 1024 x 1024 stored, 37 machines, 30 s; then a lock leader kill and a zone partition | 109; 151; 15 | 14 of 14 |
+| 11 | 554c5a9 | Standard load, 768 x 768, 32 machines, 30 s; then eight faults | 77; 79; 21 | 14 of 14 |
+| 12 | 010aa2b | Crowd, 768 x 768, 32 machines, 45 s | 117; 138; 32 | 14 of 14 |
+| 13 | 9ae1376 | Full standard, 53 machines | Aborted at second 210 of 390 | Not checked |
+| 14 | b95e5a5 | Full standard, on the machines and the edited world of run 13 | 96; 122; 2 | 14 of 14 |
+| 15 | 4e0a101 | 30,000 players, 1214 x 1214, 52 machines, 45 s | 285; 221; 3 | 14 of 14 |
+
+Only runs 14 and 15 are valid, because only their generator lag is below 5 ms.
+
+**What closed the gap from 780 ms** (run 4's worst class). No change was measured alone. The servers had gained pipelined
+appends, a new gateway output path and an adaptive flush delay. The deployment had 27 stores instead of 119, 5 bot
+machines instead of 100, and selected machines. A gateway still exchanges as many packets as in run 4, so the smaller
+number of peers and the selection probably matter as much as the code. The only change made for this series is the bots'
+heap.
+
+**Where run 14's time goes.** These are upper bounds of histogram buckets over 100 s, except in the last row.
+
+| Interval | p50, ms | p99, ms |
+|---|---|---|
+| Probe of the lock majority | 3 | 10 |
+| Raft commit in the log | 5 | 10 |
+| Batch closed until committed, including both | 10 | 25 |
+| Wait for a lease, if one is missing | 17 | 42 |
+| Arrival at the gateway until its reply | 25 | 50-60 |
+| A builder's block edit, at the client | 32 | 80 |
+
+A distant trade adds a handover, and its median is 49 ms. With round trips of 2 to 3 ms, a p99 of 50 ms needs trades
+without a handover. Anchoring the acceptance at the sender's position would do that, but would reveal the position to the
+recipient, so it was not built.
+
+**Steal time decides the tail.** In run 10, gateways that lost 0.02, 0.16, 0.54 and 1.32 cores had TCP round trips to players
+of 8, 12, 13 and 19 ms. The last two raised their flush delay to 138 ms, and sent 18,000-21,000 frames/s instead of
+25,000-27,000. The start-up test alternates 0.2 ms of sleep with 0.3 ms of work on every core. It predicts poorly: a machine
+with 0.1% lost 18% four minutes later, as a gateway of run 15.
+
+**Generator lag.**
+
+| Guess | Change | Lag p99 |
+|---|---|---|
+| Wrong: 1,500 bots saturate a loop | 800 per loop | 15 to 21 ms |
+| Wrong: the guest's huge pages | Small pages | 32 ms |
+| The host's first touch of guest memory | A fixed heap, touched at start-up | 2 ms |
+
+Run 11's samples showed the cause. Shards stalled for 15-25 ms about five times a second, for 100 s, and rarely before or
+afterwards. That fits a heap that grows beyond its touched part until the first collection.
+
+**Failovers.** The lock leader kill that had expired 52 sessions expired none in runs 10 and 11; the slowest edits took 364
+and 475 ms. The zone partition that had failed 2.4% of edits failed none. Its gateway refused players after 2.5 s, but their
+slowest edit took 8.1 s. Run 11's faults were started 14 s late by mistake, and mostly fell into the following phase.
+
+**Cold start.** 27 of 60 sessions expired in the first 3 s of run 10, with five workers on three cores. Workers now load the
+rules' classes before they open a session. No session expired in runs 14 and 15, but the slowest first edits took 8.4, 1.6
+and 8.9 s in runs 12, 14 and 15.
+
+**Run 13: a stall can overload a gateway's machine for much longer.** The log leader's machine had 7% steal time, so the leader
+was paused for 0.6 s in the warm-up, to move it. A batch's commit fell from 14 to 10 ms. One gateway's machine then
+retransmitted 3,000 segments/s and used 4 cores instead of 2.6, apparently in soft interrupts. Its JVM paused for 14 ms in
+all, and its connections to servers stayed open. All 2,966 of its players logged in elsewhere, and the overload ended after
+20 s. With 4,000 players each, one of the other three gateways had repeated bursts of retransmissions. The run would
+probably have missed the requirement, and was stopped. Run 14 replaced the overloaded machine, and had no pause.
+
+Still open:
+
+- That overload's cause is unconfirmed. The suspect is the burst of delayed replies, whose queue outlasts TCP's timers.
+  Pacing the burst was not built. One gateway of run 11 stalled for 3 s as a lock replica restarted, perhaps in the same way.
+- Nearly half of a gateway's packets to and from players are bare TCP acknowledgements, one per frame.
+- Players neither leave a slow gateway nor return to a recovered one.
+
+**Cost.** Each run was scripted and rehearsed, and machines were released before the audit. The world was generated on 57
+cores in 783 s, with all six replicas on one small machine. Their stopped data directories were then copied to the real
+machines, followed by new addresses in the cluster file and `keys renew`.
+
 ## One million players
 
-This is arithmetic from 12,000 players and the tenfold mix, not a measurement.
+This is arithmetic from runs 1 to 8 and the tenfold mix, not a measurement.
 
 | Quantity | At one million | Consequence |
 |---|---|---|
