@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /** Injects one fault at a time into a local cluster, and repairs it. */
@@ -39,6 +40,9 @@ final class FaultInjector {
         OVERLOAD_SLOW_LOG,
         REPLACE_LEADERS
     }
+
+    /** Twice the default edit deadline. */
+    private static final Duration STORE_PAUSE_LIMIT = Duration.ofSeconds(16);
 
     private final Cluster cluster;
     private final SplittableRandom random;
@@ -91,18 +95,33 @@ final class FaultInjector {
         CommandResult.runCommand(root, "cluster remove --id " + nodeId).assertSuccess();
     }
 
+    /** An edit expires only if its worker has the player's record, which a pause can prevent for every player. */
     private void pauseStoresUntilExpiration() {
         List<NodeId> stores = cluster.getConfig().getNodes(Role.CHUNKSTORE);
-        cluster.pauseNodes(stores);
-        workload.waitForExpiration("resources were unavailable");
-        cluster.resumeNodes(stores);
+        BooleanSupplier hasExpiration = createExpirationCondition("resources were unavailable");
+        Polling.waitUntil(
+                () -> {
+                    workload.waitForProgress(1);
+                    cluster.pauseNodes(stores);
+                    boolean hasExpired = Polling.pollUntil(hasExpiration, STORE_PAUSE_LIMIT);
+                    cluster.resumeNodes(stores);
+                    return hasExpired;
+                },
+                RunningCluster.TIMEOUT,
+                () -> "no edit expired while the stores were paused");
+    }
+
+    private BooleanSupplier createExpirationCondition(String reason) {
+        long initialCount = workload.countExpirations(reason);
+        return () -> workload.countExpirations(reason) > initialCount;
     }
 
     private void overloadUntilShedding() {
         List<NodeId> replicas = cluster.getConfig().getNodes(Role.COMMITLOG);
         replicas.forEach(id -> cluster.getFaults().setSyncDelay(id, Duration.ofMillis(400)));
         workload.setOverloading(true);
-        workload.waitForExpiration("worker is overloaded");
+        Polling.waitUntil(
+                createExpirationCondition("worker is overloaded"), RunningCluster.TIMEOUT, () -> "no edit was shed");
         workload.setOverloading(false);
         replicas.forEach(cluster.getFaults()::clearFaults);
     }

@@ -130,7 +130,8 @@ final class OperationFactory {
     }
 
     private Operation createMarker(Holder player, Holder chunk) {
-        int markerIndex = markerCounts.merge(chunk, 1, Integer::sum) - 1;
+        int markerIndex = (markerCounts.merge(chunk, 1, Integer::sum) - 1)
+                % (Sites.FIRST_CRATER_BLOCK_INDEX - Sites.FIRST_MARKER_BLOCK_INDEX);
         return createBlockEdit(player, chunk, Sites.FIRST_MARKER_BLOCK_INDEX + markerIndex, MARKER_TYPE, true);
     }
 

@@ -103,7 +103,7 @@ class PromisesIT {
     }
 
     /** Requires a violation if a conveyor lost one item, a crater has one wrong block, or an expired explosion ran. */
-    static void assertDetectsWrongEffects(History history, WorldState initialState, WorldState finalState) {
+    private static void assertDetectsWrongEffects(History history, WorldState initialState, WorldState finalState) {
         var expiredIds = history.replies().stream()
                 .filter(reply -> reply.outcome() == Outcome.EXPIRED)
                 .map(Reply::id)
@@ -142,10 +142,12 @@ class PromisesIT {
         copy.replies().addFirst(new Reply(transfer.clientIndex(), transfer.id(), Outcome.REJECTED, "", 0));
         copy.replies().add(new Reply(supersededClientIndex, lastReply.id(), lastReply.outcome(), "", 0));
 
-        Observation last = copy.observations().removeLast();
-        while (last.version() == 0) {
-            last = copy.observations().removeLast();
-        }
+        // FRESH_LOGIN applies only to a client's first observation of a holder.
+        Observation last = history.observations().reversed().stream()
+                .filter(observation -> observation.holder().equals(Sites.getSiteChunk(0)))
+                .findFirst()
+                .orElseThrow();
+        copy.observations().removeIf(observation -> observation.clientIndex() == last.clientIndex());
         var stale = new Observation(last.clientIndex(), last.holder(), 0, last.contentHash() + 1, last.timeMillis());
         var forked = new Observation(last.clientIndex(), last.holder(), 0, last.contentHash(), last.timeMillis());
         copy.observations().addAll(List.of(stale, last, forked));

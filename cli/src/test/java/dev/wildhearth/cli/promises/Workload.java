@@ -126,16 +126,14 @@ final class Workload implements AutoCloseable {
         });
     }
 
-    /** Waits for an {@code EXPIRED} reply with {@code reason}, for an edit that has had no reply. */
-    void waitForExpiration(String reason) {
-        var answeredIds =
-                new HashSet<>(callOnLoop(() -> streamReplies(0).map(Reply::id).toList()));
-        waitUntil(
-                "an EXPIRED reply: reason=" + reason,
-                () -> streamReplies(0)
-                        .anyMatch(reply -> reply.outcome() == Outcome.EXPIRED
-                                && reply.reason().equals(reason)
-                                && !answeredIds.contains(reply.id())));
+    /** Counts the edits that were answered {@code EXPIRED} with {@code reason}. */
+    long countExpirations(String reason) {
+        return callOnLoop(() -> streamReplies(0)
+                .filter(reply ->
+                        reply.outcome() == Outcome.EXPIRED && reply.reason().equals(reason))
+                .map(Reply::id)
+                .distinct()
+                .count());
     }
 
     /** Waits until every player has seen a conveyor move a tracer. */
@@ -230,9 +228,18 @@ final class Workload implements AutoCloseable {
     }
 
     private void saveOwnerEdits(List<Action> actions) {
-        assertThat(actions.stream().map(machineOwner::submitAsync).toList())
-                .map(RunningCluster::awaitResult)
-                .allMatch(EditResult::isSaved);
+        for (Action action : actions) {
+            Polling.waitUntil(
+                    () -> {
+                        EditResult result = RunningCluster.awaitResult(machineOwner.submitAsync(action));
+                        assertThat(result.status())
+                                .as(result.reason())
+                                .isIn(EditResult.Status.SAVED, EditResult.Status.EXPIRED);
+                        return result.isSaved();
+                    },
+                    RunningCluster.TIMEOUT,
+                    () -> "edit expires repeatedly: action=" + action);
+        }
     }
 
     private Stream<Reply> streamReplies(int firstIndex) {
