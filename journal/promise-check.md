@@ -1,53 +1,95 @@
 # Independent promise check
 
 The `checker` module reads the servers' own audit trails and was written with them, so both could share a wrong
-assumption. This check was written from the documents, and judges only what clients send and receive. It found no wrong
-answer. New simulator seeds found one availability defect, which is fixed.
+assumption. This check shares no code with it, and judges only what clients send and receive. **On `4e0a101` it found no
+wrong answer in ten runs with 845,187 saved edits.** On saturated cores, visibility exceeded its 200 ms twice.
 
 ## Method
 
-`PromisesIT` runs 40 SDK clients on eight chunks in eight areas. They move counted and unique items between chests and
-inventories, trade, place and break contended blocks, resend answered edits, change gateway, and log in twice while the
-first client still edits. Each action's effect is independent of the state, and a new login resends its predecessor's
-unanswered edits to learn their outcomes. No outcome stays unknown, so every final balance is determined. New clients
-read the world back after all servers were killed, or lost power, once more.
+`PromisesIT` runs 40 SDK clients at eight sites in eight areas. They move counted and unique items, trade, place and break
+contended blocks, set off explosions, resend answered edits, change gateway, and log in twice while the first client still
+edits. Effects commute, and a new login resends its predecessor's unanswered edits, so the replies determine the final
+state. New clients read it back after all servers were killed, or lost power, once more.
 
-| Run | Commit | Faults | Saved edits | Result |
-|---|---|---|---|---|
-| One machine, 3 replicas, seed 9101 | 285e1ac | All 11 of `FaultType`; backup under load, and restore | 51,941 | Passed |
-| The same, 5 replicas, seed 9102 | a6075df | The same | 55,833 | Passed |
-| The same, 3 replicas, seed 1 | 6c75f8c | The same | 68,519 | Passed |
-| Nine server machines in three zones | a6075df | Power loss of a zone (2) and of all (4, one during recovery); 3 partitions, one of them one-way; a paused zone | 73,092 | Passed |
-| The same | 6c75f8c | Power loss of a zone (1) and of all (3, one during a partition); 3 partitions | 44,547 | Passed |
-| `bench --random-faults 77031`, `smoke.yaml` for 120 s | 285e1ac | Random | | 14 of 14 invariants; exit code 1, because generator lag was 15 ms on shared cores |
-| 1,000 simulator seeds from 7,100,000 | 285e1ac | | | Passed |
-| 100,000 from 8,000,000 | a6075df | | | **One failed**; see below |
-| 100,000 from 8,200,000 | 6c75f8c | | | Passed |
+- **Machines.** 32 conveyors circulate items in four pairs of chests, which players use too. Clients cannot count steps, so
+  a pair has one balance. After each fault, every player must see a step.
+- **Explosions** toggle whole spheres in up to eight chunks, so each observed block's final type is a parity.
+- **`EXPIRED`.** One fault pauses all stores until an edit reaches its deadline. Another slows the log's disks under large
+  explosions until one is shed.
+- **Reconnects.** A player edits one of the 49 chunks in view and reconnects at once. Confirmations count as observations.
+  After each fault, every client must have all such edits, with no further voluntary reconnect that would repair its view.
+- **Membership.** `cluster add` and `cluster remove` replace both leaders under load.
 
-Power loss discarded the virtual machines' unsynced writes. A script outside the repository drove the same workload and
-checker there. Edits resumed 14-17 s after a loss of all machines, of which 3-4 s preceded the restart command.
+## Runs on `4e0a101`
+
+| Seed | Replicas | Faults and settings | Saved edits | Expired | Slowest delta |
+|---|---|---|---|---|---|
+| 41001 | 3 | All 14 of `FaultType`; backup under load, and restore | 90,719 | 372 | 127 ms |
+| 41002 | 5 | The same; a snapshot every 1,000 entries | 86,362 | 445 | 117 ms |
+| 41007 | 3 | As 41001, with the test of `6d46d3e` | 70,994 | 365 | 69 ms |
+| 1 | 3 | As 41001, with servers and clients on 2 cores (6.5 minutes) | 114,605 | 450 | **234 ms** |
+| 41003 | 3 | 97 overlapping faults; a store replaced; 16 partitions | 67,439 | 0 | 96 ms |
+| 41004 | 5 | 102 overlapping faults; a paused worker | 65,854 | 0 | 126 ms |
+| 41005 | 3 | 60 overlapping faults; delayed batches; no lock majority; `random` routing; 1 s deadline | 22,284 | 2,995 | 149 ms |
+| 41006 | 3 | 126 overlapping faults; wiped and rolled-back disks; 19 Raft snapshots installed | 81,372 | 0 | 76 ms |
+| 51003 | 3 | Six machines in three zones. Power loss of each zone, and four times of all (once in a partition, once in recovery). Four partitions, one of them one-way. | 117,017 | 8 | 180 ms |
+| 51005 | 5 | The same machines and faults, at the same time | 128,541 | 9 | 114 ms |
+
+All passed, as did 10,000 simulator seeds from 41,000,000. The last six runs used the same workload and checker from a driver
+outside the repository. Overlapping faults hit up to three nodes at once: kills, stops, pauses, one-way and partial
+partitions, slow and full disks, and clock steps. Runs 41003, 41004, 41006 and 51005 took a snapshot every 200 to 2,000 entries.
+The first attempt at 41003 ended without a verdict, because a process of an aborted run held the new store's port.
+
+Two earlier runs on `5c21f20` passed with 227,367 saved edits. Three clusters shared 8 cores, and the slowest deltas took 167
+and **213 ms**. The third was aborted for time while a store was replaced at 1.5 partitions a second.
 
 ## Promises
 
 | Source | Promise | Evidence |
 |---|---|---|
 | P1 | A saved edit survives any minority, and all workers and gateways | `DURABILITY`, `BALANCES` |
-| P2 | Edits are atomic and applied once; items are conserved | `BALANCES`, for each item type, unique item and block |
-| P3 | One history; no stale write | `ONE_HISTORY` and `BALANCES`, with paused workers and delayed batches |
+| P2 | Edits are atomic and applied once; items are conserved | `BALANCES`, for each item type, unique item, block, crater shell and conveyor ring |
+| P3 | One history; no stale write | `ONE_HISTORY` and `BALANCES`, with the busiest worker paused and its batches delayed |
 | P4 | Versions increase across reconnects; only committed ones are shown | `MONOTONIC_VERSIONS`, `COMMITTED_VIEWS` |
-| P4 | Nearby players see an edit within 200 ms | At most 77-91 ms from reply to delta in four runs, and 129 ms in a fifth that shared its cores with the simulator; 1,500-2,200 deltas each. Printed, not asserted. |
-| P5 | Nothing is saved without a lock majority | `NO_SPECULATION`; none of the 889 edits sent during two real partitions was saved before they ended |
-| Guarantees | `REJECTED` and `EXPIRED` edits are never applied | `BALANCES`; no edit expired in these runs, so `EXPIRED` rests on the simulator |
-| Guarantees, consensus | The cluster resumes by itself after a power loss of all; wiped and rolled-back nodes catch up | Every player saves edits after each local fault, and after each multi-machine schedule |
-| Consensus | Available while a minority is down | Saves never stopped for a second when a zone lost power or was partitioned, but throughput fell by up to 99% for 2 s, and by a third to a half for up to 12 s |
-| Consensus | The next disk may fail once a replica is `SERVING` | **Was broken**; now `RejoinTest.reportsServingOnlyOnceRefilledLogIsDurable` |
-| Protocol | A resend gets the first outcome | `STABLE_OUTCOME`, on about 2,000 repeated replies in each run |
-| Protocol | A login disables earlier connections | `SUPERSESSION`, `BALANCES`; 500-1,600 edits of superseded clients in each run |
-| Protocol | A new login sees nothing stale; snapshots and deltas reproduce the state | `FRESH_LOGIN`; every client's view converges to the computed balances |
+| P4 | Nearby players see an edit within 200 ms | The last column above: from reply to delta, over 1,200-2,500 deltas before the first fault. Printed, not asserted. |
+| P5 | Nothing is saved without a lock majority | `NO_SPECULATION`. With all three zones apart, no edit was saved from 0.7 s after the cut until it ended 12 s later. Clients had full windows then, and sent only one new edit. |
+| Guarantees | `REJECTED` and `EXPIRED` edits are never applied | `BALANCES` and `STABLE_OUTCOME`, with 3,044 edits past their deadline and 1,600 shed |
+| Guarantees | The cluster resumes by itself after a power loss of all | After 21-27 s, of which 3 s preceded the restart command. Up to ten JVMs shared 4 cores, and took 7-13 s to start. |
+| Consensus | Wiped and rolled-back nodes catch up; replicas can be replaced | Every node serves and every player saves edits after each fault |
+| Consensus | Available while a minority is down | In 5 of 12 zone failures, one whole second had no save; none had two. This fits the 1.5 s session term of a worker with all sites. |
+| Rules, worker | Machines continue after failures | A visible step after each fault, or after each schedule of the last six runs |
+| Protocol | A resend gets the first outcome | `STABLE_OUTCOME`, on 31,768 repeated replies |
+| Protocol | A login disables earlier connections | `SUPERSESSION`, `BALANCES`; 14,774 edits of superseded clients |
+| Protocol | A new login sees nothing stale; snapshots and deltas reproduce the state | `FRESH_LOGIN`; views converge to the computed balances |
+| Protocol | A confirmed chunk is current | `ONE_HISTORY` and `waitForMarkers`, on 234,284 confirmations |
 | Protocol, SDK | Edits run in submission order; the SDK reconnects, resends and reopens containers | `SUBMISSION_ORDER`; every edit gets an outcome |
-| Backup | It has every edit saved before the command, and no partial edit | The restored world equals exactly a prefix of each player's edits |
+| Backup | It has every edit saved before the command, and no partial edit | The restored world equals a prefix of each player's edits, although conveyors ran |
 
-## The defect
+## Proof that the check can fail
+
+Each `PromisesIT` run requires all ten checks to fail on a falsified history. It requires `BALANCES` to fail for one lost
+conveyor item, one wrong block and one applied `EXPIRED` explosion, and judges the backup as if it were the final world.
+Servers with deliberate defects gave these results:
+
+| Defect | Result |
+|---|---|
+| A shed edit runs, and is answered `EXPIRED` | `BALANCES` failed |
+| An occasional explosion omits its second chunk | `BALANCES` failed |
+| A conveyor destroys the item in 1 of 20 ticks | `BALANCES` failed |
+| The same in 1 of 200 ticks | Passed. Only one such tick fell within the 20 s of load, and `world census` showed no loss in the types that it counts completely. |
+| Conveyors move nothing | `waitForMachineSteps` timed out |
+| A gateway confirms every copy of version 0 | `waitForMarkers` timed out |
+
+## Mistakes in the check
+
+- Players emptied the conveyor chests, and then each step exchanged one tracer for another, which looked like stopped
+  machines. The audit trail showed the steps. Chests now have a second item type that only conveyors move.
+- The planner gave 98% of the machine steps to one worker, so a fault of a random worker usually hit an idle one. Faults now
+  select the busiest. For the same reason, only the run with `random` routing has sustained lease handovers.
+- One run of the whole suite failed in the self-test, which had falsified a superseded request. A review found four more ways
+  to fail by chance, and `6d46d3e` removes them.
+
+## The defect that the check of 0.1.0 found
 
 Seed 8012849 left all three log replicas `RECOVERING` permanently. Replica 2 was wiped and refilled while its disk became
 full. It applied its rejoin entry from memory and reported `SERVING` with no entry on disk. That allowed the next disk
@@ -58,17 +100,16 @@ operator who replaces disks one at a time could have done the same.
 votes and acknowledgements already wait for all earlier writes, and delaying it would make a replica with a slow disk
 request another rejoin entry at each heartbeat. The regression test fails without the fix, and the seed now passes.
 
-## Proof that the check can fail
-
-Each `PromisesIT` run requires all ten checks to fail on a falsified history and state. It also judges the restored
-backup as if it were the final world, a real loss of saved edits, and requires `DURABILITY` and `BALANCES` to fail.
-
-A build without fsync lost every Raft log back to index 1 in a power loss, so that fault does discard writes. Its
-read-back had not finished a minute later, when the run was stopped, so the checker gave no verdict on it.
-
 ## Not checked here
 
-These rest on the project's own tests: machines and explosions; `NOT_SENT` and `UNKNOWN` after a timeout; token checks,
-rate and size limits, movement and nearby players; `WORLD_RESTORED`, and a store failure during a backup; election
-times, membership changes and corrupt files; and every promise at 12,000 players ([scale](scale.md)). A client cannot
-see whether a stale write reached the log, only that none took effect.
+These rest on the project's own tests:
+
+- every promise at more than 40 players, including lock convoys and failover with 200,000 leases ([scale](scale.md));
+- the number of machine steps, since a lost or repeated whole step keeps a ring's balance; producers, crafting, chain
+  explosions and plug-ins;
+- that small edits are never shed; `NOT_SENT` and `UNKNOWN` after a timeout;
+- token checks, rate and size limits, slow readers, movement and nearby players;
+- `WORLD_RESTORED`, and a store failure during a backup;
+- election times, corrupt files, a failure during a membership change, and growing from 3 to 5 replicas.
+
+A client cannot see whether a stale write reached the log, only that none took effect.
