@@ -57,3 +57,34 @@ One new TLS client on each operations port coincided with a spike of 100-570 ms 
 deoptimization of shared Netty code, so I turned off speculative pruning (`PerMethodTrapLimit=0`,
 `PerBytecodeTrapLimit=0`). That was worse: 47 and 58 ms on 11.2 and 11.8 cores, against 44, 58 and 43 ms on 10.5, 11.4 and
 10.5. A third run without speculation ended during its set-up, and its log was lost. The spike's cause is unconfirmed.
+
+## What the low priorities broke
+
+One of two `tenfold.yaml` runs on 17 server cores collapsed from a cold start, and 64% of its edits failed. A third run
+logged collections, and gave some nodes three collector threads instead of one:
+
+| On saturated cores | One thread | Three threads |
+|---|---|---|
+| A gateway's marking, s | 2.7-8.2 | 0.9-2.7 |
+| Longest pause of a gateway, ms | 2,629 | 25 |
+| Longest pause of a store, ms | 5,592 | 359 |
+
+The heaps filled before a cycle ended, so the collector stopped the node. Nodes now have two to four collector threads,
+and a cycle starts with 20% of the heap free. Gateways and stores compile at normal priority again, because their
+compilers had been getting a sixth of a core. With all three changes, on 26 shared cores, there was no degenerated cycle,
+the longest pause was 24 ms, and none of three runs failed an edit.
+
+## Fewer cores
+
+These are single runs on 12 server cores, before the changes above. The first two were still compiling when the measured
+phase began.
+
+| Variant | Worst p99, ms | Server cores | Compilers' cores, seconds 30-40 |
+|---|---|---|---|
+| Defaults | 188 | 10.3 | 1.4 |
+| The JVM's default inlining | 392 | 10.6 | 3.5 |
+| `gateway.io_thread_count=1` | 64 | 10.1 | 0.7 |
+
+One I/O thread is a lead for small machines; 6,000 players on a gateway need two. On 14 cores only far trades, and once
+explosions, miss the limit. Two untried changes could each take 2-3 ms from them: closing a batch early for an edit that
+has waited for a lease, and reading a player record while its lease is requested.
