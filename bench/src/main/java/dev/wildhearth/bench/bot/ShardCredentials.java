@@ -27,7 +27,7 @@ public record ShardCredentials(List<URI> gateways, String trustedCertificates, M
         TokenIssuer issuer = cluster.createTokenIssuer();
         Instant expiration = Instant.now().plus(VALIDITY_MARGIN).plusSeconds((long)
                 population.getScenario().getDurationSeconds());
-        Map<Long, String> tokens = population.listShardPlayers(shard.index(), shard.count()).stream()
+        Map<Long, String> tokens = population.listShardPlayers(shard.index(), shard.count()).parallelStream()
                 .collect(Collectors.toMap(
                         Player::getId, player -> issuer.issueToken(player.getId(), PERMISSIONS, expiration)));
         return new ShardCredentials(

@@ -2,21 +2,23 @@ package dev.wildhearth.protocol.auth;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.jwk.Curve;
-import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.KeyUse;
-import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * The cluster's own ES256 keys for player tokens, newest first. The newest signs. Gateways receive only
- * {@link #toPublicJson}, and accept tokens of every key in it.
+ * The cluster's own RS256 keys for player tokens, newest first. The newest signs. Gateways receive only
+ * {@link #toPublicJson}, and accept tokens of every key in it. The JDK verifies RS256 many times faster than ES256,
+ * which matters when thousands of players reconnect. See journal/reconnects.md.
  */
 public final class SigningKeys {
+    private static final int KEY_SIZE_BITS = 2048;
+
     private final JWKSet keySet;
 
     private SigningKeys(List<JWK> keys) {
@@ -31,8 +33,8 @@ public final class SigningKeys {
     public static SigningKeys parse(String json) {
         try {
             List<JWK> keys = JWKSet.parse(json).getKeys();
-            if (keys.isEmpty() || !(keys.getFirst() instanceof ECKey key) || !key.isPrivate()) {
-                throw new IllegalArgumentException("the first key of the JWK set must be a private EC key");
+            if (keys.isEmpty() || !(keys.getFirst() instanceof RSAKey key) || !key.isPrivate()) {
+                throw new IllegalArgumentException("the first key of the JWK set must be a private RSA key");
             }
             return new SigningKeys(keys);
         } catch (ParseException e) {
@@ -64,19 +66,19 @@ public final class SigningKeys {
         return keySet.toString(true);
     }
 
-    ECKey getNewestKey() {
-        return keySet.getKeys().getFirst().toECKey();
+    RSAKey getNewestKey() {
+        return keySet.getKeys().getFirst().toRSAKey();
     }
 
-    private static ECKey generateKey() {
+    private static RSAKey generateKey() {
         try {
-            return new ECKeyGenerator(Curve.P_256)
+            return new RSAKeyGenerator(KEY_SIZE_BITS)
                     .keyUse(KeyUse.SIGNATURE)
-                    .algorithm(JWSAlgorithm.ES256)
+                    .algorithm(JWSAlgorithm.RS256)
                     .keyIDFromThumbprint(true)
                     .generate();
         } catch (JOSEException e) {
-            throw new IllegalStateException("cannot generate a P-256 key", e);
+            throw new IllegalStateException("cannot generate an RSA key: size_bits=" + KEY_SIZE_BITS, e);
         }
     }
 }
