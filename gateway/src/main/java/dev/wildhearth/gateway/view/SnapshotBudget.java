@@ -47,6 +47,9 @@ final class SnapshotBudget {
 
     private int undrainedRefillCount;
 
+    /** Until its view is complete again, a connection that has dropped changes keeps no backlog ahead of its replies. */
+    private boolean hasDroppedChanges;
+
     SnapshotBudget(ViewSettings settings, Shared shared) {
         this.shared = shared;
         maxAllowanceBytes = settings.playerSnapshotBytesPerSecond() * LoadScheduler.INTERVAL.toMillis() / 1000;
@@ -78,6 +81,7 @@ final class SnapshotBudget {
     /** The link may be slower by the next load, if only because TCP restarts after an idle period. */
     void finishLoad() {
         allowanceBytes = Math.min(allowanceBytes, INITIAL_ALLOWANCE_BYTES);
+        hasDroppedChanges = false;
     }
 
     /**
@@ -108,7 +112,10 @@ final class SnapshotBudget {
 
     boolean isCongested(long queuedBytes) {
         queuedSnapshotBytes = Math.min(queuedSnapshotBytes, queuedBytes);
-        return queuedBytes > queuedSnapshotBytes + MAX_BACKLOG_BYTES;
+        boolean isCongested =
+                queuedBytes > queuedSnapshotBytes + (hasDroppedChanges ? DRAINED_QUEUE_BYTES : MAX_BACKLOG_BYTES);
+        hasDroppedChanges |= isCongested;
+        return isCongested;
     }
 
     void consume(int byteCount) {

@@ -45,6 +45,18 @@ class SnapshotBudgetTest {
     }
 
     @Test
+    void allowsNoBacklogFromCongestionUntilViewIsComplete() {
+        assertThat(budget.isCongested(20_000)).isFalse();
+        assertThat(budget.isCongested(70_000)).isTrue();
+        assertThat(budget.isCongested(0)).isFalse();
+        assertThat(budget.isCongested(20_000)).isTrue();
+
+        budget.finishLoad();
+
+        assertThat(budget.isCongested(20_000)).isFalse();
+    }
+
+    @Test
     void keepsPlayerRateWhenSnapshotsExceedTheAllowance() {
         ViewSettings defaults = ViewSettings.DEFAULTS;
         int bytesPerSecond = 128 << 10;
