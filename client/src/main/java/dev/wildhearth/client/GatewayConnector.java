@@ -138,11 +138,20 @@ final class GatewayConnector {
         }
     }
 
+    /** Reconnects after a random delay, so that the players of a failed gateway do not all arrive together. */
+    void reconnect(String reason) {
+        replaceAttempt(reason, random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS));
+    }
+
+    void reconnectWithoutJitter(String reason) {
+        replaceAttempt(reason, MIN_RECONNECT_DELAY_MILLIS);
+    }
+
     /**
      * Ends the current attempt. The players of a failed gateway move to random others, which spreads their load; failed
      * attempts then proceed in order, which reaches every gateway.
      */
-    void reconnect(String reason) {
+    private void replaceAttempt(String reason, int delayMillis) {
         if (attempt == null) {
             return;
         }
@@ -151,9 +160,7 @@ final class GatewayConnector {
         closeAttempt();
         handler.onClose(reason);
         gatewayIndex = (gatewayIndex + offset) % gatewayCount;
-        scheduler.schedule(
-                Duration.ofMillis(random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS)),
-                this::connect);
+        scheduler.schedule(Duration.ofMillis(delayMillis), this::connect);
     }
 
     void close() {

@@ -308,10 +308,18 @@ public final class WildhearthClient {
             for (EditReply reply : frame.getEditRepliesList()) {
                 handleReply(reply);
             }
-            if (frame.getDisconnect().getCode() == Disconnect.Code.UNAVAILABLE) {
-                connector.reconnect(frame.getDisconnect().getMessage());
-            } else if (frame.hasDisconnect()) {
-                terminate(frame.getDisconnect());
+            if (frame.hasDisconnect()) {
+                handleDisconnect(frame.getDisconnect());
+            }
+        }
+
+        private void handleDisconnect(Disconnect disconnect) {
+            if (disconnect.getCode() != Disconnect.Code.UNAVAILABLE) {
+                terminate(disconnect);
+            } else if (disconnect.getIsPaced()) {
+                connector.reconnectWithoutJitter(disconnect.getMessage());
+            } else {
+                connector.reconnect(disconnect.getMessage());
             }
         }
 

@@ -185,6 +185,18 @@ class WildhearthClientTest {
     }
 
     @Test
+    void reconnectsWithoutJitterAfterPacedDisconnect() {
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .setDisconnect(Disconnect.newBuilder()
+                        .setCode(Disconnect.Code.UNAVAILABLE)
+                        .setIsPaced(true)));
+
+        network.advanceTime(Duration.ofMillis(101));
+
+        assertThat(network.connections).hasSize(2);
+    }
+
+    @Test
     void triesEveryGatewayWhileNoneAnswers() {
         client.reconnect();
 

@@ -6,23 +6,36 @@ import dev.wildhearth.gateway.presence.PresenceService;
 import dev.wildhearth.gateway.routing.RequestRouter;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
+import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /**
  * Connects players to the cluster: it authenticates them, routes their edits to workers, and shows them committed state
  * and each other. It has no durable state. All methods run on the node's event loop.
  */
 public final class Gateway implements Server {
+    private static final Disconnect STOPPING =
+            RefusalException.createUnavailable("the gateway is stopping").toDisconnect();
+
+    // 600 players per second, which the other gateways can log in without a queue. See journal/reconnects.md.
+    private static final Duration DRAIN_INTERVAL = Duration.ofMillis(10);
+    private static final int MIN_DRAIN_BATCH_SIZE = 6;
+
+    /** With the logouts that follow, this fits the time that a node has to stop. */
+    private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(9);
+
     private final GatewayServices services;
     private final PlacementView placement;
     private final Set<PlayerSession> sessions = new LinkedHashSet<>();
@@ -67,7 +80,7 @@ public final class Gateway implements Server {
         sessions.add(session);
         services.metrics().connections.set(sessions.size());
         if (isStopping) {
-            disconnectForStop(session);
+            session.disconnect(STOPPING);
         } else if (services.router().isIsolated()) {
             disconnectForIsolation(session);
         } else if (sessions.size() > services.settings().maxConnections()) {
@@ -87,13 +100,24 @@ public final class Gateway implements Server {
                 : State.SERVING;
     }
 
-    /** Tells every client to reconnect elsewhere, and waits a few seconds at most for their positions to be saved. */
+    /** Tells the clients to reconnect elsewhere, a few at a time, and waits for their positions to be saved. */
     @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
         stopCallbacks.add(onStopped);
-        List.copyOf(sessions).forEach(Gateway::disconnectForStop);
+        long batchSize = Math.ceilDiv(sessions.size(), MAX_DRAIN_DURATION.dividedBy(DRAIN_INTERVAL));
+        Duration delay = Duration.ZERO;
+        for (List<PlayerSession> batch : sessions.stream()
+                .gather(Gatherers.windowFixed((int) Math.max(MIN_DRAIN_BATCH_SIZE, batchSize)))
+                .toList()) {
+            services.loop().schedule(delay, () -> batch.forEach(Gateway::disconnectForDrain));
+            delay = delay.plus(DRAIN_INTERVAL);
+        }
         completeStopIfIdle();
+    }
+
+    private static void disconnectForDrain(PlayerSession session) {
+        session.disconnect(STOPPING.toBuilder().setIsPaced(true).build());
     }
 
     /** A client cannot detect a partition behind its gateway, which still answers pings. */
@@ -112,9 +136,5 @@ public final class Gateway implements Server {
             stopCallbacks.forEach(services.loop()::execute);
             stopCallbacks.clear();
         }
-    }
-
-    private static void disconnectForStop(PlayerSession session) {
-        session.disconnect(RefusalException.createUnavailable("the gateway is stopping"));
     }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wildhearth.gateway.limit.TokenBucket;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.config.Durations;
 import java.time.Duration;
@@ -99,8 +100,12 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     }
 
     void disconnect(RefusalException refusal) {
+        disconnect(refusal.toDisconnect());
+    }
+
+    void disconnect(Disconnect message) {
         if (!isClosed) {
-            sender.sendDisconnect(refusal.toDisconnect());
+            sender.sendDisconnect(message);
             connection.close();
             onClose();
         }

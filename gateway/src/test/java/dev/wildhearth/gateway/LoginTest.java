@@ -7,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Welcome;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LoginTest {
@@ -96,6 +98,22 @@ class LoginTest {
         assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(5));
         assertThat(client.waitForDisconnect()).isEqualTo(Disconnect.Code.UNAVAILABLE);
         assertThat(client.startLogin(0).waitForDisconnect()).isEqualTo(Disconnect.Code.UNAVAILABLE);
+    }
+
+    @Test
+    void disconnectsPlayersGraduallyWhenStopping() {
+        List<TestClient> clients = IntStream.rangeClosed(1, 120)
+                .mapToObj(playerId -> fixture.logIn(Integer.toString(playerId)))
+                .toList();
+        var isStopped = new AtomicBoolean();
+
+        fixture.gateways.get(0).stop(() -> isStopped.set(true));
+        clients.getFirst().waitForDisconnect();
+        clients.getLast().moveTo(offsetSpawn(5));
+        fixture.waitUntil(isStopped::get);
+
+        assertThat(fixture.log.getPlayer(120).getPosition()).contains(offsetSpawn(5));
+        assertThat(clients).allMatch(client -> client.received.getDisconnect().getIsPaced());
     }
 
     @Test
