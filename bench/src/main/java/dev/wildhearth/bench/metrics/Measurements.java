@@ -1,6 +1,7 @@
 package dev.wildhearth.bench.metrics;
 
 import dev.wildhearth.bench.layout.MachineLabel;
+import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Latencies;
 import dev.wildhearth.bench.result.RunRecord;
 import dev.wildhearth.bench.result.RunResults;
@@ -26,6 +27,9 @@ import java.util.stream.Stream;
 
 /** Merges the samples of all shards and the machine steps of all workers into histograms by time and class. */
 public final class Measurements {
+    /** After a fault, a worker needs this long to reconnect, learn that its session has expired, and be scraped. */
+    private static final double EXPIRY_NOTICE_SECONDS = 2;
+
     private final Scenario scenario;
     private final RunRecord run;
     private final List<String> groupNames;
@@ -114,8 +118,7 @@ public final class Measurements {
                                 scenario.machineSets().get(label.setIndex()).name(),
                                 Action.MACHINE_STEP,
                                 label.chunkCount()))
-                        .flatMap(sampleClass -> findAggregate((long) (sample.getEventSeconds() * 1e6), sampleClass))
-                        .ifPresent(aggregate -> addMachineSteps(steps, aggregate));
+                        .ifPresent(sampleClass -> addMachineSteps(sample, steps, sampleClass));
             }
         }
     }
@@ -166,19 +169,53 @@ public final class Measurements {
         }
     }
 
-    private static void addMachineSteps(ServerSample.MachineSteps steps, Aggregate aggregate) {
+    private void addMachineSteps(ServerSample sample, ServerSample.MachineSteps steps, SampleClass sampleClass) {
+        findAggregate((long) (sample.getEventSeconds() * 1e6), sampleClass)
+                .ifPresent(aggregate -> addFinishedSteps(steps, aggregate));
+        if (steps.missedCount() > 0) {
+            findAggregate((long) Math.ceil(computeMissSeconds(sample) * 1e6), sampleClass)
+                    .ifPresent(aggregate -> {
+                        aggregate
+                                .getLatencies(Latency.ACK)
+                                .recordMicros(Latencies.INFINITE_MICROS, steps.missedCount());
+                        aggregate.scheduledCount += steps.missedCount();
+                        aggregate.failedCount += steps.missedCount();
+                    });
+        }
+    }
+
+    /**
+     * Returns the time at which a worker's missed steps count. A worker that a fault has cost its session reports them
+     * until it learns of that, although its successor runs the machines. Those count at the start of the fault.
+     */
+    private double computeMissSeconds(ServerSample sample) {
+        double reportSeconds = sample.getEventSeconds();
+        return run.faults().stream()
+                .filter(fault -> fault.nodes().contains(sample.node())
+                        && reportSeconds >= fault.startSeconds()
+                        && reportSeconds <= fault.endSeconds() + EXPIRY_NOTICE_SECONDS
+                        && hasExpiredSession(fault))
+                .mapToDouble(FaultEvent::startSeconds)
+                .max()
+                .orElse(reportSeconds);
+    }
+
+    private boolean hasExpiredSession(FaultEvent fault) {
+        return run.serverSamples().stream()
+                .anyMatch(sample -> sample.endSeconds() > fault.startSeconds()
+                        && sample.startSeconds() < fault.endSeconds()
+                        && sample.getValue(ServerSample.Series.EXPIRED_SESSIONS) > 0);
+    }
+
+    private static void addFinishedSteps(ServerSample.MachineSteps steps, Aggregate aggregate) {
         steps.savedCountsByMicros().forEach((micros, count) -> {
             aggregate.getLatencies(Latency.ACK).recordMicros(micros, count);
             aggregate.getLatencies(Latency.OUTCOME).recordMicros(micros, count);
             aggregate.savedCount += count;
             aggregate.scheduledCount += count;
         });
-        if (steps.missedCount() > 0) {
-            aggregate.getLatencies(Latency.ACK).recordMicros(Latencies.INFINITE_MICROS, steps.missedCount());
-        }
-        aggregate.scheduledCount += steps.rejectedCount() + steps.missedCount();
+        aggregate.scheduledCount += steps.rejectedCount();
         aggregate.rejectedCount += steps.rejectedCount();
-        aggregate.failedCount += steps.missedCount();
     }
 
     private void addInterval(Sample.Interval interval) {

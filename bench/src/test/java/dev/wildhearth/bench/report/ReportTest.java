@@ -110,6 +110,22 @@ class ReportTest {
     }
 
     @Test
+    void countsMissedStepsOfReplacedWorkerAtStartOfItsFault() throws IOException {
+        String metric = "failed_fraction, actions: [machine_step]";
+        faults.add(new FaultEvent("partition", List.of("worker-0"), 12, 20, null));
+        addMachineSteps("worker-0", 18, 0, 10);
+        addMachineSteps("worker-1", 18, 28, 1);
+        addMachineSteps("worker-0", 23, 0, 1);
+        assertThat(computeValue(metric + ", exclude_after_fault_s: 3")).isEqualTo(12.0 / 40);
+
+        serverSamples.add(new ServerSample(
+                "lock-0", Role.LOCK, 13, 14, Map.of(ServerSample.Series.EXPIRED_SESSIONS, 1.0), List.of()));
+
+        assertThat(computeValue(metric + ", exclude_after_fault_s: 3")).isEqualTo(2.0 / 30);
+        assertThat(computeValue(metric)).isEqualTo(12.0 / 40);
+    }
+
+    @Test
     void endsUnavailabilityAtASaveFromAnyShard() throws IOException {
         addEdit(11, 5000, 0, Outcome.SAVED);
         addEdit(12.9, 100, 1, Outcome.SAVED);
@@ -186,6 +202,11 @@ class ReportTest {
                 List.of(2L)));
     }
 
+    private void addMachineSteps(String node, int second, long savedCount, long missedCount) {
+        var steps = new ServerSample.MachineSteps("set0_chunks0", Map.of(1000L, savedCount), 0, missedCount);
+        serverSamples.add(new ServerSample(node, Role.WORKER, second, second + 1, Map.of(), List.of(steps)));
+    }
+
     private Double computeValue(String metricAndOptions) throws IOException {
         return createReport("{max: 0, metric: " + metricAndOptions + "}")
                 .limits()
@@ -195,7 +216,9 @@ class ReportTest {
 
     /** Deals the samples to two shards, and reads all results back from their files. */
     private Report createReport(String limits) throws IOException {
-        ScenarioSource source = Scenarios.createSource("pass_criteria: {limits: [" + limits + "]}");
+        ScenarioSource source = Scenarios.createSource(
+                "machines: {timers: {count: 1, region: town, topology: one_per_chunk, period_ticks: 20}}",
+                "pass_criteria: {limits: [" + limits + "]}");
         for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
             Path shardDirectory = Files.createDirectories(directory.resolve(String.valueOf(shardIndex)));
             try (var log = new SampleLog(shardDirectory)) {
