@@ -5,42 +5,28 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cli.plugin.PluginLoader;
 import dev.wildhearth.engine.RuleRegistry;
-import dev.wildhearth.gateway.Gateway;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
 import dev.wildhearth.protocol.auth.JwtVerifier;
 import dev.wildhearth.protocol.auth.TokenIssuer;
-import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URL;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
 record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeContext context) {
-    /** Stops only once the gateway's last frames have left its socket threads. */
-    private record ListeningGateway(Gateway gateway, WebSocketServer sockets, BlockingExecutor executor)
-            implements Server {
-        @Override
-        public State getState() {
-            return gateway.getState();
-        }
-
-        @Override
-        public void stop(Runnable onStopped) {
-            gateway.stop(() -> executor.submit(Executors.callable((Runnable) sockets::close), _ -> onStopped.run()));
-        }
-    }
-
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException, ExecutionException, InterruptedException {
         var assembly = new ServerAssembly(context, settings.world());
@@ -81,13 +67,14 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
                 settings.gateway(), new JwtVerifier(settings.world().instanceId(), keySetFiles));
         var tlsContexts = new TlsContexts(
                 directory.getPlayerCredentialFile(context.nodeId()), directory.getTrustedCertificatesFile());
-        WebSocketServer sockets = WebSocketServer.start(
-                directory.loadConfig().getNode(context.nodeId()).resolvePlayerBindAddress(),
-                tlsContexts.createServerContexts(ClientAuth.NONE),
+        Supplier<SslContext> sslContexts = tlsContexts.createServerContexts(ClientAuth.NONE);
+        InetSocketAddress address =
+                directory.loadConfig().getNode(context.nodeId()).resolvePlayerBindAddress();
+        return new ListeningGateway(
                 context.loop(),
-                settings.gateway(),
-                gateway::acceptPlayer);
-        return new ListeningGateway(gateway, sockets, context.loop().createBlockingExecutor("shutdown", 1));
+                gateway,
+                () -> WebSocketServer.start(
+                        address, sslContexts, context.loop(), settings.gateway(), gateway::acceptPlayer));
     }
 
     private Iterable<GamePlugin> loadPlugins() throws IOException {
