@@ -18,6 +18,12 @@ public final class RequestQueue {
     /** Number of the router's checks after which unanswered requests are sent again. */
     private static final int RESEND_TIMEOUT_CHECKS = 16;
 
+    /** More than a connection ever has outstanding. */
+    private static final int MAX_WINDOW_SIZE = 256;
+
+    /** After this many checks without a retry, the worker has admitted the requests. */
+    private static final int ADMISSION_CHECKS = 3;
+
     private final RequestRouter router;
 
     /** The requests at {@code worker}. All of them precede those in {@code unsent}. */
@@ -28,6 +34,9 @@ public final class RequestQueue {
     private EventLoop.@Nullable Timer backoffTimer;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private int stalledCheckCount;
+
+    /** The limit on {@code sent}. A retry halves it, so that a full worker does not get each backlog again and again. */
+    private int windowSize = MAX_WINDOW_SIZE;
 
     RequestQueue(RequestRouter router) {
         this.router = router;
@@ -54,6 +63,7 @@ public final class RequestQueue {
         boolean isCurrent = reply.requestId() == request.currentRequestId;
         if (reply instanceof PlayerReply.Retry) {
             if (isCurrent) {
+                windowSize = Math.max(1, sent.size() / 2);
                 resendAfterBackoff();
             }
         } else if (reply instanceof PlayerReply.Redirect redirect) {
@@ -92,11 +102,14 @@ public final class RequestQueue {
     void checkProgress() {
         if (!sent.isEmpty() && ++stalledCheckCount >= RESEND_TIMEOUT_CHECKS) {
             resendAfterBackoff();
+        } else if (stalledCheckCount >= ADMISSION_CHECKS && sent.size() >= windowSize) {
+            windowSize = Math.min(MAX_WINDOW_SIZE, 2 * windowSize);
+            sendRequests();
         }
     }
 
     private void sendRequests() {
-        while (backoffTimer == null && !unsent.isEmpty()) {
+        while (backoffTimer == null && !unsent.isEmpty() && sent.size() < windowSize) {
             WorkerLink target = router.selectWorker(unsent.getFirst().anchorChunk);
             if (target == null || (!sent.isEmpty() && !target.equals(worker))) {
                 return;
@@ -124,6 +137,7 @@ public final class RequestQueue {
             requests.removeFirst();
             router.unregisterRequest(first);
             backoffNanos = MIN_BACKOFF_NANOS;
+            windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + 1);
             stalledCheckCount = 0;
             first.onFinalReply(first.finalReply);
         }
