@@ -57,6 +57,10 @@ final class CacheEntry {
         return requireNonNull(resource);
     }
 
+    boolean isLoaded(boolean includesTerrain) {
+        return resource != null && (terrain != null || !includesTerrain);
+    }
+
     long estimateHeapBytes() {
         return OVERHEAD_BYTES
                 + (resource == null ? 0 : resource.estimateHeapBytes())

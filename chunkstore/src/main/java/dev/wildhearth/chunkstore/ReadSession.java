@@ -24,6 +24,9 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     private static final int MAX_LOADING_CALLS = 32;
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
+    /** Custom data up to this size costs less to send than a second read would. */
+    private static final int MAX_UNREQUESTED_CUSTOM_DATA_BYTES = 4 << 10;
+
     /** Only a store that has lagged for long collects this many. It closes the connection, and the worker resends. */
     private static final int MAX_PENDING_CALLS = 1 << 16;
 
@@ -118,7 +121,8 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                         partition,
                         read.resourceId(),
                         includesTerrain(read),
-                        (entry, padding) -> finishCall(pending, encodeResult(entry, includesTerrain(read), padding)));
+                        read.needsCustomData(),
+                        (entry, padding) -> finishCall(pending, encodeResult(entry, read, padding)));
         }
     }
 
@@ -128,11 +132,20 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                 && read.resourceId().isChunk();
     }
 
-    private static ReadProtocol.Result encodeResult(CacheEntry entry, boolean includesTerrain, byte[] padding) {
+    private static ReadProtocol.Result encodeResult(CacheEntry entry, ReadProtocol.ReadResource read, byte[] padding) {
         if (entry.partition.isClosed()) {
             return new ReadProtocol.Unavailable();
         }
-        ResourceImage image = entry.encodeImage(includesTerrain, true);
+        long position = entry.partition.getPosition();
+        int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.id);
+        int customDataBytes = entry.getResource().getCustomDataBytes();
+        if (!read.needsCustomData()
+                && entry.id.isChunk()
+                && (paddedChunkBytes > 0 || customDataBytes > MAX_UNREQUESTED_CUSTOM_DATA_BYTES)) {
+            return new ReadProtocol.Image(
+                    entry.encodeImage(includesTerrain(read), false), customDataBytes + paddedChunkBytes, position);
+        }
+        ResourceImage image = entry.encodeImage(includesTerrain(read), true);
         if (padding.length > 0) {
             // Padding is added to the reply only. It is no part of the replicated state.
             Resource padded = Resource.createInitial(entry.id);
@@ -142,7 +155,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                     .forEach((key, value) -> padded.apply(new Mutation.SetCustomData(key, value)));
             image = new ResourceImage(entry.id, image.state(), image.terrain(), ResourceImage.encodeCustomData(padded));
         }
-        return new ReadProtocol.Image(image, entry.partition.getPosition());
+        return new ReadProtocol.Image(image, 0, position);
     }
 
     private void finishCall(PendingCall pending, ReadProtocol.Result result) {

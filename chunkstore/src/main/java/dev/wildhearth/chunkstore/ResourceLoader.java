@@ -62,10 +62,14 @@ final class ResourceLoader {
         stateQueue.submitRequest(new Request(cache.pinEntry(partition, id), false, 0, callback));
     }
 
-    void loadForWorker(Partition partition, ResourceId id, boolean includesTerrain, Callback callback) {
+    void loadForWorker(
+            Partition partition, ResourceId id, boolean includesTerrain, boolean needsPadding, Callback callback) {
         CacheEntry entry = cache.pinEntry(partition, id);
         entry.isRetained = true;
-        int paddedChunkBytes = partition.generation.plan().getChunkBytes(id);
+        // Padding stands for custom data, which a cache miss reads whether or not the worker needs it.
+        int paddedChunkBytes = needsPadding || !entry.isLoaded(includesTerrain)
+                ? partition.generation.plan().getChunkBytes(id)
+                : 0;
         BatchQueue queue = includesTerrain || paddedChunkBytes > 0 ? workerQueue : stateQueue;
         queue.submitRequest(new Request(entry, includesTerrain, paddedChunkBytes, callback));
     }
@@ -115,9 +119,7 @@ final class ResourceLoader {
         }
 
         void submitRequest(Request request) {
-            CacheEntry entry = request.entry();
-            boolean isCached = entry.resource != null && (entry.terrain != null || !request.includesTerrain());
-            if (isCached && request.paddedChunkBytes() == 0) {
+            if (request.entry().isLoaded(request.includesTerrain()) && request.paddedChunkBytes() == 0) {
                 completeRequest(request, NO_PADDING);
             } else {
                 requests.add(request);

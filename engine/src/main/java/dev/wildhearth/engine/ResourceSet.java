@@ -13,6 +13,7 @@ public final class ResourceSet implements ResourceDeclaration {
     private long[] sortKeys = new long[4];
     private boolean[] needsBlocks = new boolean[4];
     private int size;
+    private boolean needsCustomData;
 
     ResourceSet(WorldSettings world, ResourceId firstResourceId) {
         this.world = world;
@@ -32,6 +33,11 @@ public final class ResourceSet implements ResourceDeclaration {
         return needsBlocks[index];
     }
 
+    /** Returns whether the edit has found a chunk's custom data missing. It then gets that of all its chunks. */
+    public boolean needsCustomData() {
+        return needsCustomData;
+    }
+
     @Override
     public void addChunk(BlockPosition position) {
         addResource(position.getChunkId(), false);
@@ -45,6 +51,10 @@ public final class ResourceSet implements ResourceDeclaration {
     @Override
     public void addPlayer(long playerId) {
         addResource(ResourceId.ofPlayer(playerId), false);
+    }
+
+    void addCustomData() {
+        needsCustomData = true;
     }
 
     void addResource(ResourceId resourceId, boolean withBlocks) {

@@ -100,7 +100,7 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public CustomData getChunkData(BlockPosition position) {
-        return new CustomDataAccess(workingSet, getChunk(position, false));
+        return new CustomDataAccess(workingSet, workingSet.getResourceWithCustomData(position.getChunkId()));
     }
 
     @Override

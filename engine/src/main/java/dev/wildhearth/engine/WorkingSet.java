@@ -57,11 +57,19 @@ final class WorkingSet {
         resources.addResource(resourceId, withBlocks);
         Resource resource = environment.findResource(resourceId);
         if (resource == null || (withBlocks && !((Chunk) resource).hasTerrain())) {
-            isIncomplete = true;
-            throw new RejectionException("a resource is not loaded; the rule will be restarted");
+            throw markIncomplete();
         }
         lastResource = resource;
         hasLastBlocks = withBlocks;
+        return resource;
+    }
+
+    Resource getResourceWithCustomData(ResourceId resourceId) {
+        Resource resource = getResource(resourceId, false);
+        if (!resource.hasCustomData()) {
+            resources.addCustomData();
+            throw markIncomplete();
+        }
         return resource;
     }
 
@@ -113,6 +121,11 @@ final class WorkingSet {
     void rollBack() {
         isClosed = true;
         undoLog.reversed().forEach(entry -> entry.resource().apply(entry.inverse()));
+    }
+
+    private RejectionException markIncomplete() {
+        isIncomplete = true;
+        return new RejectionException("a resource is not loaded; the rule will be restarted");
     }
 
     private static long computeVariableBytes(Reversible mutation) {

@@ -44,7 +44,7 @@ final class EditScheduler implements LeaseTable.Listener {
     /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
     void requestResources(ResourceSet resources) {
         for (int index = 0; index < resources.size(); index++) {
-            leases.requestLease(resources.getResourceId(index), resources.needsBlocks(index));
+            leases.requestLease(resources, index);
         }
     }
 
@@ -134,7 +134,7 @@ final class EditScheduler implements LeaseTable.Listener {
     private boolean areResourcesUsable(ResourceSet resources) {
         for (int index = 0; index < resources.size(); index++) {
             Lease lease = leases.findLease(resources.getResourceId(index));
-            if (lease == null || !lease.isUsable(resources.needsBlocks(index))) {
+            if (lease == null || !lease.isUsable(resources, index)) {
                 return false;
             }
         }
@@ -157,7 +157,7 @@ final class EditScheduler implements LeaseTable.Listener {
         Lease nextPin = null;
         Lease firstUnusable = null;
         for (int index = 0; index < resources.size(); index++) {
-            Lease lease = leases.requestLease(resources.getResourceId(index), resources.needsBlocks(index));
+            Lease lease = leases.requestLease(resources, index);
             if (index == edit.pins.size()) {
                 if (lease.acceptsPins()) {
                     pinLease(edit, lease);
@@ -165,7 +165,7 @@ final class EditScheduler implements LeaseTable.Listener {
                     nextPin = lease;
                 }
             }
-            if (firstUnusable == null && !lease.isUsable(resources.needsBlocks(index))) {
+            if (firstUnusable == null && !lease.isUsable(resources, index)) {
                 firstUnusable = lease;
             }
         }

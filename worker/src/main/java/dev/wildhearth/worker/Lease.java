@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
@@ -43,6 +44,7 @@ final class Lease {
     long minReadPosition = -1;
 
     boolean needsTerrain;
+    boolean needsCustomData;
     boolean isReading;
     /** A read that finished before the fence did, so that it is not yet known to be current. */
     @Nullable
@@ -109,8 +111,13 @@ final class Lease {
         return !isSurrendered || pinCount > 0 ? resource : null;
     }
 
-    boolean isUsable(boolean withTerrain) {
-        return findUsableResource() != null && (!withTerrain || hasTerrain());
+    /** Returns whether an edit that has this resource at {@code index} of {@code resources} may run on it now. */
+    boolean isUsable(ResourceSet resources, int index) {
+        return findUsableResource() != null && hasParts(resources.needsBlocks(index), resources.needsCustomData());
+    }
+
+    boolean hasParts(boolean withTerrain, boolean withCustomData) {
+        return resource != null && (!withTerrain || hasTerrain()) && (!withCustomData || resource.hasCustomData());
     }
 
     boolean hasTerrain() {

@@ -84,16 +84,19 @@ final class LeaseTable {
         prefetchSum += Resource.prefetchContents(resources);
     }
 
-    /** Returns the resource's lease, and starts whatever it lacks: the grant, the contents or the terrain. */
-    Lease requestLease(ResourceId resourceId, boolean needsTerrain) {
+    /** Returns the lease at {@code index} of {@code resources}, and starts whatever it lacks: the grant or some contents. */
+    Lease requestLease(ResourceSet resources, int index) {
+        Lease lease = requestLease(resources.getResourceId(index));
+        loader.requestParts(lease, resources.needsBlocks(index), resources.needsCustomData());
+        return lease;
+    }
+
+    Lease requestLease(ResourceId resourceId) {
         Lease lease = findLease(resourceId);
         if (lease == null) {
             lease = new Lease(resourceId, services.world().getPartition(resourceId));
             leases.put(resourceId.value(), lease);
             services.lockSession().acquireLease(resourceId);
-        }
-        if (needsTerrain) {
-            loader.requestTerrain(lease);
         }
         return lease;
     }

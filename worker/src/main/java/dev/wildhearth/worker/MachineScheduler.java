@@ -57,7 +57,7 @@ final class MachineScheduler {
                 .values()) {
             for (ScheduledMachine machine : machines) {
                 if (!machine.isCancelled && machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS) {
-                    session.leases.requestLease(machine.entry.chunkId(), false);
+                    session.leases.requestLease(machine.entry.chunkId());
                 }
             }
         }

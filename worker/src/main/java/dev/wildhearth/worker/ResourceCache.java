@@ -12,6 +12,10 @@ import java.util.function.Consumer;
  */
 final class ResourceCache {
     private static final int LEASE_HEAP_BYTES = 256;
+    private static final long TYPICAL_TERRAIN_BYTES = 10 << 10;
+
+    /** Terrain keeps this part of a full cache, or else other contents would make every block edit read it again. */
+    private static final double MIN_TERRAIN_FRACTION = 0.25;
 
     private final Services services;
     private final Consumer<Lease> leaseEvictor;
@@ -51,7 +55,7 @@ final class ResourceCache {
     }
 
     void evictResources(long nowNanos) {
-        leasesByTerrainUse.evictLeases(nowNanos, this::isFull, this::evictTerrain);
+        leasesByTerrainUse.evictLeases(nowNanos, () -> isFull() && hasExcessTerrain(), this::evictTerrain);
         leasesByUse.evictLeases(nowNanos, this::isFull, leaseEvictor);
         services.metrics().cachedResources.set(leasesByUse.size());
         services.metrics().cacheBytes.set(totalBytes);
@@ -59,6 +63,11 @@ final class ResourceCache {
 
     private boolean isFull() {
         return totalBytes > services.settings().cacheBytes();
+    }
+
+    private boolean hasExcessTerrain() {
+        return leasesByTerrainUse.size() * TYPICAL_TERRAIN_BYTES
+                > MIN_TERRAIN_FRACTION * services.settings().cacheBytes();
     }
 
     private void evictTerrain(Lease lease) {

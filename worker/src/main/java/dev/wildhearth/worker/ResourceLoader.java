@@ -1,9 +1,9 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
-import dev.wildhearth.world.ResourceImage;
 import java.util.function.Consumer;
 
 /**
@@ -27,8 +27,9 @@ final class ResourceLoader {
         readMissingParts(lease);
     }
 
-    void requestTerrain(Lease lease) {
-        lease.needsTerrain = true;
+    void requestParts(Lease lease, boolean needsTerrain, boolean needsCustomData) {
+        lease.needsTerrain |= needsTerrain;
+        lease.needsCustomData |= needsCustomData;
         if (lease.resource != null) {
             readMissingParts(lease);
         }
@@ -44,27 +45,28 @@ final class ResourceLoader {
     }
 
     private void readMissingParts(Lease lease) {
-        if (!lease.isReading && (lease.resource == null || (lease.needsTerrain && !lease.hasTerrain()))) {
+        if (!lease.isReading && !lease.hasParts(lease.needsTerrain, lease.needsCustomData)) {
             lease.isReading = true;
+            var query = new ReadProtocol.ReadResource(
+                    lease.resourceId,
+                    lease.needsTerrain && !lease.hasTerrain(),
+                    lease.needsCustomData && !lease.hasParts(false, true));
             services.resourceReader()
-                    .readResource(
-                            lease.resourceId,
-                            Math.max(0, lease.minReadPosition),
-                            lease.needsTerrain,
-                            (image, position) -> onRead(lease, image, position));
+                    .readImage(query, Math.max(0, lease.minReadPosition), image -> onRead(lease, image));
         }
     }
 
-    private void onRead(Lease lease, ResourceImage image, long position) {
+    private void onRead(Lease lease, ReadProtocol.Image image) {
         if (lease.isAbandoned) {
             return;
         }
         if (lease.minReadPosition < 0) {
-            lease.deferredRead = () -> onRead(lease, image, position);
+            lease.deferredRead = () -> onRead(lease, image);
             return;
         }
         lease.isReading = false;
-        if (position < lease.minReadPosition) {
+        // Only the first read can have been sent before its minimum position was known.
+        if (lease.resource == null && image.position() < lease.minReadPosition) {
             services.metrics().staleReads.increment();
             readMissingParts(lease);
         } else if (installCopy(lease, image.toResource())) {
@@ -75,15 +77,25 @@ final class ResourceLoader {
         }
     }
 
-    /** Returns false if the copy's blocks differ from the cached chunk's, which only a later holder can have caused. */
+    /**
+     * Adds the parts that the cached resource lacks. No uncommitted edit has changed such a part, so only a later holder
+     * can have, and its fence then refuses every batch that uses this lease.
+     *
+     * @return false if the copy's blocks differ from the cached chunk's
+     */
     private static boolean installCopy(Lease lease, Resource copy) {
-        if (lease.resource instanceof Chunk cached && copy instanceof Chunk stored) {
+        if (!(lease.resource instanceof Chunk cached && copy instanceof Chunk stored)) {
+            lease.resource = copy;
+            return true;
+        }
+        if (stored.hasTerrain()) {
             if (cached.getBlockVersion() != stored.getBlockVersion()) {
                 return false;
             }
             cached.takeBlocks(stored);
-        } else {
-            lease.resource = copy;
+        }
+        if (!cached.hasCustomData() && stored.hasCustomData()) {
+            cached.copyCustomData(stored);
         }
         return true;
     }

@@ -27,11 +27,16 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     private final ResourceId id;
     private final SortedIntMap<Container> containers = new SortedIntMap<>();
 
-    final CustomDataTable customData = new CustomDataTable();
+    private final CustomDataTable customData = new CustomDataTable();
     /** Number of edits that have changed this resource; 0 if it was never written. */
     long version;
 
     long contentBytes;
+
+    /** The part of {@link #contentBytes} that is custom data, whether or not that is loaded. */
+    private int customDataBytes;
+
+    private boolean hasCustomData = true;
 
     Resource(ResourceId id) {
         // The copy is adjacent to this object in memory, which saves each edit a miss of the CPU cache.
@@ -69,12 +74,45 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
 
     /** Returns a copy of a value of the custom data, which is empty if {@code key} is absent. */
     public byte[] getCustomValue(String key) {
-        return customData.getValue(key);
+        return getCustomDataTable().getValue(key);
     }
 
     /** Returns the keys of the custom data that start with {@code prefix}, in ascending order. */
     public List<String> listCustomKeys(String prefix) {
-        return customData.listKeys(prefix);
+        return getCustomDataTable().listKeys(prefix);
+    }
+
+    /** Returns whether the custom data is loaded. Otherwise it can be neither read nor changed. */
+    public boolean hasCustomData() {
+        return hasCustomData;
+    }
+
+    public int getCustomDataBytes() {
+        return customDataBytes;
+    }
+
+    /** Records that this copy was decoded without its custom data, whose size is {@code byteCount}. */
+    public void markCustomDataOmitted(int byteCount) {
+        hasCustomData = false;
+        addCustomDataBytes(byteCount);
+    }
+
+    /** Loads the omitted custom data from {@code source}, another copy of this resource. */
+    public void copyCustomData(Resource source) {
+        if (hasCustomData) {
+            throw new IllegalStateException("custom data is already loaded: resourceId=" + id);
+        }
+        SortedMap<String, byte[]> valuesByKey = source.getCustomData();
+        hasCustomData = true;
+        addCustomDataBytes(-customDataBytes);
+        valuesByKey.forEach(this::setCustomData);
+    }
+
+    CustomDataTable getCustomDataTable() {
+        if (!hasCustomData) {
+            throw new IllegalStateException("custom data is not loaded: resourceId=" + id);
+        }
+        return customData;
     }
 
     /** Returns the size of containers, machines and custom data. Blocks have a fixed bound and are not counted. */
@@ -170,8 +208,13 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     }
 
     private void setCustomData(String key, byte[] value) {
-        int previousLength = customData.setValue(key, value);
-        contentBytes += computeEntryBytes(key, value.length) - computeEntryBytes(key, previousLength);
+        int previousLength = getCustomDataTable().setValue(key, value);
+        addCustomDataBytes(computeEntryBytes(key, value.length) - computeEntryBytes(key, previousLength));
+    }
+
+    private void addCustomDataBytes(int byteCount) {
+        customDataBytes += byteCount;
+        contentBytes += byteCount;
     }
 
     private static int computeContainerBytes(ContainerSpec spec) {

@@ -78,7 +78,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     }
 
     public static byte[] encodeCustomData(Resource resource) {
-        return resource.customData.encodeEntries();
+        return resource.getCustomDataTable().encodeEntries();
     }
 
     /** Returns the version without decoding the rest of the state. */

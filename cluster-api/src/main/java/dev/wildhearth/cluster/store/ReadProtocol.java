@@ -4,6 +4,7 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
@@ -12,7 +13,7 @@ import java.util.List;
 /** Reads and machine listings, from a worker to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 1, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 2, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -35,9 +36,14 @@ public final class ReadProtocol {
         int getPartition(WorldSettings world);
     }
 
-    /** Answered by {@link Image}. */
+    /**
+     * Answered by {@link Image}.
+     *
+     * @param needsCustomData if false, the store may omit a chunk's large custom data
+     */
     @Tag(1)
-    public record ReadResource(ResourceId resourceId, boolean includesTerrain) implements Query {
+    public record ReadResource(ResourceId resourceId, boolean includesTerrain, boolean needsCustomData)
+            implements Query {
         @Override
         public int getPartition(WorldSettings world) {
             return world.getPartition(resourceId);
@@ -75,9 +81,21 @@ public final class ReadProtocol {
     /** The result of a query. */
     public sealed interface Result {}
 
-    /** A resource that reflects exactly the log up to {@code position}. */
+    /**
+     * A resource that reflects exactly the log up to {@code position}.
+     *
+     * @param omittedBytes the size of the custom data if {@code image} lacks it, and otherwise 0
+     */
     @Tag(1)
-    public record Image(ResourceImage image, long position) implements Result {}
+    public record Image(ResourceImage image, int omittedBytes, long position) implements Result {
+        public Resource toResource() {
+            Resource resource = image.toResource();
+            if (omittedBytes > 0) {
+                resource.markCustomDataOmitted(omittedBytes);
+            }
+            return resource;
+        }
+    }
 
     /** An area's machines. */
     @Tag(2)

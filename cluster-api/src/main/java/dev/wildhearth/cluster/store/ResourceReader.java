@@ -2,6 +2,7 @@ package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.function.Consumer;
 
 /** Reads committed resources from any chunk store that is recent enough, with retries and hedging. */
 public interface ResourceReader {
@@ -10,11 +11,16 @@ public interface ResourceReader {
         void onRead(ResourceImage image, long position);
     }
 
-    /**
-     * Reads the state and custom data at {@code minPosition} or later, and a chunk's terrain if requested. It retries
-     * until it succeeds, and never calls {@code callback} inside this call.
-     */
-    void readResource(ResourceId resourceId, long minPosition, boolean includesTerrain, Callback callback);
+    /** Reads at {@code minPosition} or later. It retries until it succeeds, and never calls {@code callback} inside this call. */
+    void readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback);
+
+    /** Like {@link #readImage}, for the state and all custom data, and a chunk's terrain if requested. */
+    default void readResource(ResourceId resourceId, long minPosition, boolean includesTerrain, Callback callback) {
+        readImage(
+                new ReadProtocol.ReadResource(resourceId, includesTerrain, true),
+                minPosition,
+                result -> callback.onRead(result.image(), result.position()));
+    }
 
     /** Returns whether a connection to any chunk store is open. */
     boolean isConnected();

@@ -11,7 +11,6 @@ import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.AreaId;
-import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.time.Duration;
@@ -33,7 +32,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private static final Duration HEDGE_CHECK_INTERVAL = Duration.ofMillis(5);
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(15).toNanos();
     private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(200).toNanos();
-    private static final long REFUSAL_BACKOFF_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long MIN_REFUSAL_BACKOFF_NANOS = Duration.ofMillis(50).toNanos();
+    private static final long MAX_REFUSAL_BACKOFF_NANOS = Duration.ofMillis(500).toNanos();
     private static final long SUSPICION_NANOS = Duration.ofSeconds(2).toNanos();
 
     /** A newly connected store may have cold caches and uncompiled code, so it gets its partitions over this time. */
@@ -44,6 +44,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     private static final int LATENCY_SMOOTHING_DIVISOR = 64;
     private static final int HEDGE_LATENCY_MULTIPLIER = 3;
+
+    private static final int MAX_HEDGE_BUDGET = 128;
 
     /** Limit for each partition, so that one whose copies are all down delays no other. */
     private static final int MAX_ACTIVE_CALLS = 64;
@@ -62,6 +64,12 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private long lastCallId;
     private long smoothedLatencyNanos;
 
+    /**
+     * The hedges that may still be sent. Each check adds one, and each hedge that wins adds two. So all calls leave one
+     * slow store quickly, but few are repeated while all stores are overloaded.
+     */
+    private int hedgeBudget = MAX_HEDGE_BUDGET;
+
     public StoreReadClient(NodeContext context, WorldSettings world, PartitionView partitionView) {
         this.world = world;
         loop = context.loop();
@@ -77,11 +85,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     @Override
-    public void readResource(ResourceId resourceId, long minPosition, boolean includesTerrain, Callback callback) {
-        submitCall(new ReadProtocol.ReadResource(resourceId, includesTerrain), minPosition, result -> {
-            var image = (ReadProtocol.Image) result;
-            callback.onRead(image.image(), image.position());
-        });
+    public void readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
+        submitCall(query, minPosition, result -> callback.accept((ReadProtocol.Image) result));
     }
 
     @Override
@@ -121,7 +126,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void activateCall(PendingCall pending) {
         activeCallCounts[pending.partition]++;
         activeCalls.put(pending.call.callId(), pending);
-        sendToNextStore(pending, loop.getMonotonicNanos());
+        pending.startNanos = loop.getMonotonicNanos();
+        sendToNextStore(pending, pending.startNanos);
         hedgePacer.requestRun();
     }
 
@@ -142,6 +148,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         }
         if (!pending.awaitedStores.isEmpty()) {
             hedgedCalls.increment();
+            hedgeBudget--;
         }
         pending.awaitedStores.add(store);
         pending.lastSendNanos = nowNanos;
@@ -160,19 +167,26 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     private void hedgeSlowCalls() {
         long nowNanos = loop.getMonotonicNanos();
+        addHedgeBudget(1);
         for (PendingCall pending : activeCalls.values()) {
             long waitNanos = nowNanos - pending.lastSendNanos;
-            if (waitNanos >= REFUSAL_BACKOFF_NANOS) {
+            long ageNanos = nowNanos - pending.startNanos;
+            if (waitNanos >= Math.clamp(ageNanos / 2, MIN_REFUSAL_BACKOFF_NANOS, MAX_REFUSAL_BACKOFF_NANOS)) {
                 pending.refusingStores.clear();
             }
             if (pending.awaitedStores.isEmpty()
-                    || waitNanos >= computeHedgeDelayNanos(pending.awaitedStores.getLast(), nowNanos)) {
+                    || (hedgeBudget > 0
+                            && waitNanos >= computeHedgeDelayNanos(pending.awaitedStores.getLast(), nowNanos))) {
                 sendToNextStore(pending, nowNanos);
             }
         }
         if (!activeCalls.isEmpty()) {
             hedgePacer.requestRun();
         }
+    }
+
+    private void addHedgeBudget(int hedgeCount) {
+        hedgeBudget = Math.clamp(hedgeBudget + hedgeCount, 1, MAX_HEDGE_BUDGET);
     }
 
     /** The delay follows recent latency while {@code store} replies, so that hedging does not multiply an overload. */
@@ -192,11 +206,13 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             store.suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
             pending.awaitedStores.remove(store);
             pending.refusingStores.add(store);
+            addHedgeBudget(1);
             sendToNextStore(pending, nowNanos);
             return;
         }
         for (Store slowerStore : pending.awaitedStores.subList(0, pending.awaitedStores.indexOf(store))) {
             slowerStore.suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
+            addHedgeBudget(2);
         }
         long latencyNanos = Math.min(nowNanos - pending.lastSendNanos, MAX_HEDGE_DELAY_NANOS);
         smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / LATENCY_SMOOTHING_DIVISOR;
@@ -247,6 +263,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         final List<Store> awaitedStores = new ArrayList<>(1);
 
         final List<Store> refusingStores = new ArrayList<>();
+        long startNanos;
         long lastSendNanos;
 
         PendingCall(Call call, int partition, Consumer<Result> callback) {
