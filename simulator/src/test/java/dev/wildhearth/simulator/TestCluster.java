@@ -40,7 +40,7 @@ import java.util.stream.IntStream;
 
 /** A serving simulated cluster for scripted scenarios, whose history the checker can verify. */
 final class TestCluster implements AutoCloseable {
-    final Simulation simulation = new Simulation(1);
+    final Simulation simulation;
     final SimulatedCluster servers;
     final LinkFaults links;
 
@@ -57,6 +57,14 @@ final class TestCluster implements AutoCloseable {
     }
 
     TestCluster(SimulationSettings settings, BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+        this(new Simulation(1), settings, assemblyFactory);
+    }
+
+    TestCluster(
+            Simulation simulation,
+            SimulationSettings settings,
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory) {
+        this.simulation = simulation;
         servers = new SimulatedCluster(simulation, settings, assemblyFactory);
         links = new LinkFaults(servers);
         evidence = new RunEvidence(servers);

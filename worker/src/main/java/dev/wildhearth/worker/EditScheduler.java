@@ -188,8 +188,9 @@ final class EditScheduler implements LeaseTable.Listener {
      * resource would each surrender it before its load ends.
      */
     private static int countLoadingPins(PendingEdit edit) {
-        return (int)
-                edit.pins.stream().takeWhile(lease -> lease.resource == null).count();
+        return (int) edit.pins.stream()
+                .takeWhile(lease -> lease.resource == null || lease.isReading)
+                .count();
     }
 
     private void pinLease(PendingEdit edit, Lease lease) {

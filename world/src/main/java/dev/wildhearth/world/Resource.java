@@ -121,7 +121,7 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
     }
 
     public long estimateHeapBytes() {
-        return OBJECT_OVERHEAD_BYTES + contentBytes;
+        return OBJECT_OVERHEAD_BYTES + contentBytes - (hasCustomData ? 0 : customDataBytes);
     }
 
     /**
