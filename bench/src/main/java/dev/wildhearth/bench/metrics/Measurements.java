@@ -23,12 +23,16 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Merges the samples of all shards and the machine steps of all workers into histograms by time and class. */
 public final class Measurements {
     /** After a fault, a worker needs this long to reconnect, learn that its session has expired, and be scraped. */
     private static final double EXPIRY_NOTICE_SECONDS = 2;
+
+    /** The faults that keep a running worker from learning of its expiry. */
+    private static final List<String> ISOLATING_FAULT_TYPES = List.of("pause", "partition");
 
     private final Scenario scenario;
     private final RunRecord run;
@@ -191,20 +195,41 @@ public final class Measurements {
     private double computeMissSeconds(ServerSample sample) {
         double reportSeconds = sample.getEventSeconds();
         return run.faults().stream()
-                .filter(fault -> fault.nodes().contains(sample.node())
+                .filter(fault -> ISOLATING_FAULT_TYPES.contains(fault.type())
+                        && fault.nodes().contains(sample.node())
                         && reportSeconds >= fault.startSeconds()
                         && reportSeconds <= fault.endSeconds() + EXPIRY_NOTICE_SECONDS
-                        && hasExpiredSession(fault))
+                        && isReplaced(sample, fault))
                 .mapToDouble(FaultEvent::startSeconds)
                 .max()
                 .orElse(reportSeconds);
     }
 
-    private boolean hasExpiredSession(FaultEvent fault) {
-        return run.serverSamples().stream()
-                .anyMatch(sample -> sample.endSeconds() > fault.startSeconds()
+    /** Returns whether a session expired before {@code report}, its worker has not saved since, and another one saves. */
+    private boolean isReplaced(ServerSample report, FaultEvent fault) {
+        double reportSeconds = report.getEventSeconds();
+        double expirySeconds = run.serverSamples().stream()
+                .filter(sample -> sample.endSeconds() > fault.startSeconds()
                         && sample.startSeconds() < fault.endSeconds()
-                        && sample.getValue(ServerSample.Series.EXPIRED_SESSIONS) > 0);
+                        && sample.getValue(ServerSample.Series.EXPIRED_SESSIONS) > 0)
+                .mapToDouble(ServerSample::endSeconds)
+                .min()
+                .orElse(Double.POSITIVE_INFINITY);
+        return expirySeconds <= reportSeconds
+                && !hasSavedSteps(sample -> sample.node().equals(report.node())
+                        && sample.startSeconds() >= expirySeconds
+                        && sample.startSeconds() < report.startSeconds())
+                && hasSavedSteps(sample -> !fault.nodes().contains(sample.node())
+                        && sample.startSeconds() <= reportSeconds
+                        && sample.endSeconds() >= reportSeconds);
+    }
+
+    private boolean hasSavedSteps(Predicate<ServerSample> filter) {
+        return run.serverSamples().stream()
+                .filter(filter)
+                .flatMap(sample -> sample.machineSteps().stream())
+                .flatMap(steps -> steps.savedCountsByMicros().values().stream())
+                .anyMatch(count -> count > 0);
     }
 
     private static void addFinishedSteps(ServerSample.MachineSteps steps, Aggregate aggregate) {

@@ -126,6 +126,25 @@ class ReportTest {
     }
 
     @Test
+    void countsMissedStepsAtTheirTimeUnlessASuccessorRunsThem() throws IOException {
+        faults.add(new FaultEvent("partition", List.of("worker-0"), 11, 25, null));
+        faults.add(new FaultEvent("power_loss", List.of("worker-2"), 11, 20, null));
+        serverSamples.add(new ServerSample(
+                "lock-0", Role.LOCK, 16, 17, Map.of(ServerSample.Series.EXPIRED_SESSIONS, 1.0), List.of()));
+        addMachineSteps("worker-1", 15, 40, 0);
+        addMachineSteps("worker-1", 21, 40, 0);
+
+        addMachineSteps("worker-0", 15, 0, 1); // No session has expired yet.
+        addMachineSteps("worker-0", 18, 0, 2); // No other worker saves steps.
+        addMachineSteps("worker-0", 20, 5, 0);
+        addMachineSteps("worker-0", 21, 0, 4); // The worker has a new session.
+        addMachineSteps("worker-2", 21, 0, 8); // The worker is a new process.
+
+        assertThat(computeValue("failed_fraction, actions: [machine_step], exclude_after_fault_s: 3"))
+                .isEqualTo(15.0 / 100);
+    }
+
+    @Test
     void endsUnavailabilityAtASaveFromAnyShard() throws IOException {
         addEdit(11, 5000, 0, Outcome.SAVED);
         addEdit(12.9, 100, 1, Outcome.SAVED);
