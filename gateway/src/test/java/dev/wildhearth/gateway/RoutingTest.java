@@ -46,6 +46,36 @@ class RoutingTest {
     }
 
     @Test
+    void shrinksResentBacklogWhileWorkerIsFull() {
+        firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
+        LongStream.rangeClosed(1, 64).forEach(number -> client.sendEdit(number, SPAWN));
+        fixture.runMillis(1500);
+        assertThat(firstWorker.receivedEdits.size()).isBetween(64, 3 * 64);
+
+        firstWorker.interceptor = _ -> null;
+        fixture.runMillis(400);
+
+        assertThat(client.received.getEditRepliesCount()).isEqualTo(64);
+        assertThat(client.waitForReplies(64)).allMatch(reply -> reply.endsWith("SAVED"));
+    }
+
+    @Test
+    void sendsWholeBacklogOnceWorkerStopsAskingForRetries() {
+        firstWorker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
+        client.sendEdit(1, SPAWN);
+        fixture.runMillis(100);
+        firstWorker.node.pause();
+        firstWorker.receivedEdits.clear();
+        LongStream.rangeClosed(2, 64).forEach(number -> client.sendEdit(number, SPAWN));
+        fixture.runMillis(2400);
+
+        firstWorker.node.resume();
+        fixture.runMillis(5);
+
+        assertThat(firstWorker.receivedEdits).anyMatch(edit -> edit.sequenceNumber() == 64);
+    }
+
+    @Test
     void followsRedirectAndResendsSuccessors() {
         firstWorker.interceptor = edit -> edit.sequenceNumber() == 2
                 ? new PlayerReply.Redirect(edit.requestId(), SECOND_WORKER_POSITION.getChunkId())

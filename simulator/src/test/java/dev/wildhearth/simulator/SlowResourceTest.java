@@ -40,6 +40,21 @@ class SlowResourceTest {
     }
 
     @Test
+    void pipelinedEditsOnUnavailableChunksExpireInGroupsAtFullWorker() {
+        try (TestCluster cluster = startCluster(TestCluster.createSettings(Duration.ofMinutes(2), 40))) {
+            PlayerClient player = cluster.logIn(1);
+            chunkLoadDelay = Duration.ofDays(1);
+
+            List<CompletableFuture<EditResult>> results = submitEdits(player, Town.changeAllChunks(), 100);
+            Duration answerTime = cluster.measureDuration(() -> results.forEach(cluster::waitForResult));
+
+            assertThat(results).allMatch(result -> result.join().status() == EditResult.Status.EXPIRED);
+            // The worker admits the 100 edits in three groups.
+            assertThat(answerTime).isLessThan(EDIT_DEADLINE.plusSeconds(1).multipliedBy(3));
+        }
+    }
+
+    @Test
     void loadsSlowerThanStallTimeoutSaveEveryEdit() {
         try (TestCluster cluster = startCluster()) {
             List<PlayerClient> players =
@@ -99,10 +114,14 @@ class SlowResourceTest {
                 .toList();
     }
 
-    /** With fewer workers, a gateway would attribute three stalled ones to a common failure. */
     private TestCluster startCluster() {
+        return startCluster(SimulationSettings.DEFAULTS);
+    }
+
+    /** With fewer workers, a gateway would attribute three stalled ones to a common failure. */
+    private TestCluster startCluster(SimulationSettings settings) {
         return new TestCluster(
-                SimulationSettings.DEFAULTS.withWorkerCount(8),
+                settings.withWorkerCount(8),
                 (context, world) -> new FenceInterceptingAssembly(
                         context,
                         world,

@@ -1,0 +1,152 @@
+package dev.wildhearth.cluster.store;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three fake stores serve every partition. All durations are simulated. */
+class StoreReadClientTest {
+    private static final int CALL_COUNT = 2400;
+    private static final WorldSettings WORLD = new WorldSettings(1, 1, 64 * AreaId.SIDE_CHUNKS, 64, 0, 1);
+
+    private final Simulation simulation = new Simulation(1);
+    private final List<FakeStore> stores =
+            IntStream.range(0, 3).mapToObj(FakeStore::new).toList();
+    private final StoreReadClient client = new StoreReadClient(
+            simulation.addNode(new NodeId(Role.WORKER, 0)).start(), WORLD, new FixedPartitionView());
+    private int resultCount;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void movesAllCallsFromPausedStoresQuickly(int pausedCount) {
+        runMillis(100);
+        stores.subList(0, pausedCount).forEach(store -> store.node.pause());
+
+        submitCalls();
+        runMillis(150);
+
+        assertThat(resultCount).isEqualTo(CALL_COUNT);
+    }
+
+    @Test
+    void sendsFewHedgesWhileAllStoresAreSlowAndThenStillAvoidsOneSlowStore() {
+        runMillis(100);
+        stores.forEach(store -> store.delayMillis = 1000);
+        submitCalls();
+        runMillis(1050);
+        assertThat(resultCount).isEqualTo(CALL_COUNT);
+        assertThat(countReceivedCalls()).isLessThan(CALL_COUNT + 400);
+
+        stores.subList(1, 3).forEach(store -> store.delayMillis = 1);
+        submitCalls();
+        runMillis(150);
+
+        assertThat(resultCount).isEqualTo(2 * CALL_COUNT);
+    }
+
+    @Test
+    void spendsNoBudgetOnRefusedHedges() {
+        runMillis(100);
+        stores.get(0).node.pause();
+        stores.get(1).isRefusing = true;
+        stores.get(2).isRefusing = true;
+        submitCalls();
+        runMillis(3000);
+
+        stores.get(2).isRefusing = false;
+        runMillis(600);
+
+        assertThat(resultCount).isEqualTo(CALL_COUNT);
+    }
+
+    @Test
+    void backsOffWhileAllStoresRefuseAndRecoversWithinMaxBackoff() {
+        runMillis(100);
+        stores.forEach(store -> store.isRefusing = true);
+        submitCalls();
+        runMillis(5000);
+        assertThat(countReceivedCalls()).isLessThan(20 * stores.size() * CALL_COUNT);
+
+        stores.getLast().isRefusing = false;
+        runMillis(550);
+
+        assertThat(resultCount).isEqualTo(CALL_COUNT);
+    }
+
+    private void submitCalls() {
+        for (int index = 0; index < CALL_COUNT; index++) {
+            ResourceId chunkId = ResourceId.ofChunk(index % 64 * AreaId.SIDE_CHUNKS, index / 64 * AreaId.SIDE_CHUNKS);
+            client.listMachines(AreaId.ofChunk(chunkId), 0, _ -> resultCount++);
+        }
+    }
+
+    private int countReceivedCalls() {
+        return stores.stream().mapToInt(store -> store.callCount).sum();
+    }
+
+    private void runMillis(long millis) {
+        simulation.runFor(Duration.ofMillis(millis));
+    }
+
+    private final class FakeStore {
+        final SimulatedNode node;
+        long delayMillis = 1;
+        boolean isRefusing;
+        int callCount;
+
+        FakeStore(int index) {
+            node = simulation.addNode(new NodeId(Role.CHUNKSTORE, index));
+            node.start().network().listen(ReadProtocol.PROTOCOL, this::acceptConnection);
+        }
+
+        private ConnectionHandler<ReadProtocol.Request> acceptConnection(Connection<ReadProtocol.Response> connection) {
+            connection.send(new ReadProtocol.Replies(List.of()));
+            return new ConnectionHandler<>() {
+                @Override
+                public void onMessage(ReadProtocol.Request message) {
+                    ReadProtocol.Result result =
+                            isRefusing ? new ReadProtocol.Unavailable() : new ReadProtocol.Machines(List.of());
+                    List<ReadProtocol.Call> calls = ((ReadProtocol.Calls) message).calls();
+                    var replies = new ReadProtocol.Replies(calls.stream()
+                            .map(call -> new ReadProtocol.Reply(call.callId(), result))
+                            .toList());
+                    callCount += calls.size();
+                    node.getContext().loop().schedule(Duration.ofMillis(delayMillis), () -> connection.send(replies));
+                }
+
+                @Override
+                public void onClose() {}
+            };
+        }
+    }
+
+    private final class FixedPartitionView implements PartitionView {
+        @Override
+        public List<NodeId> getServingStores(int partition) {
+            return simulation.getTopology().getNodes(Role.CHUNKSTORE);
+        }
+
+        @Override
+        public List<NodeId> getJoiningStores(int partition) {
+            return List.of();
+        }
+
+        @Override
+        public void addListener(Runnable listener) {}
+    }
+}
