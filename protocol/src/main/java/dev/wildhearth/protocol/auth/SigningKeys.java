@@ -33,8 +33,10 @@ public final class SigningKeys {
     public static SigningKeys parse(String json) {
         try {
             List<JWK> keys = JWKSet.parse(json).getKeys();
-            if (keys.isEmpty() || !(keys.getFirst() instanceof RSAKey key) || !key.isPrivate()) {
-                throw new IllegalArgumentException("the first key of the JWK set must be a private RSA key");
+            if (keys.isEmpty()
+                    || !keys.getFirst().isPrivate()
+                    || keys.getFirst().getAlgorithm() == null) {
+                throw new IllegalArgumentException("the first key of the JWK set must be private and have an alg");
             }
             return new SigningKeys(keys);
         } catch (ParseException e) {
@@ -66,8 +68,8 @@ public final class SigningKeys {
         return keySet.toString(true);
     }
 
-    RSAKey getNewestKey() {
-        return keySet.getKeys().getFirst().toRSAKey();
+    JWK getNewestKey() {
+        return keySet.getKeys().getFirst();
     }
 
     private static RSAKey generateKey() {

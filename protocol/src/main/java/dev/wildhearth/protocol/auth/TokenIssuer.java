@@ -5,7 +5,7 @@ import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.JWSObject;
 import com.nimbusds.jose.JWSSigner;
-import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.crypto.factories.DefaultJWSSignerFactory;
 import com.nimbusds.jwt.JWTClaimsSet;
 import java.time.Instant;
 import java.util.Date;
@@ -24,12 +24,13 @@ public final class TokenIssuer {
     private final String audience;
 
     public TokenIssuer(SigningKeys keys, long instanceId) {
-        header = new JWSHeader.Builder(JWSAlgorithm.RS256)
+        header = new JWSHeader.Builder(
+                        JWSAlgorithm.parse(keys.getNewestKey().getAlgorithm().getName()))
                 .keyID(keys.getNewestKey().getKeyID())
                 .build();
         audience = formatAudience(instanceId);
         try {
-            signer = new RSASSASigner(keys.getNewestKey());
+            signer = new DefaultJWSSignerFactory().createJWSSigner(keys.getNewestKey());
         } catch (JOSEException e) {
             throw new IllegalArgumentException("key cannot sign: keyId=" + header.getKeyID(), e);
         }
