@@ -109,6 +109,11 @@ class LoginTest {
 
         fixture.gateways.get(0).stop(() -> isStopped.set(true));
         clients.getFirst().waitForDisconnect();
+        fixture.runMillis(100);
+        assertThat(clients.stream()
+                        .filter(client -> client.received.hasDisconnect())
+                        .count())
+                .isBetween(50L, 80L);
         clients.getLast().moveTo(offsetSpawn(5));
         fixture.waitUntil(isStopped::get);
 

@@ -60,16 +60,15 @@ class StoreReadClientTest {
     }
 
     @Test
-    void spendsNoBudgetOnRefusedHedges() {
+    void refusedHedgesDoNotStarveLaterCalls() {
         runMillis(100);
-        stores.get(0).node.pause();
-        stores.get(1).isRefusing = true;
-        stores.get(2).isRefusing = true;
+        stores.getFirst().node.pause();
+        stores.forEach(store -> store.maxRefusedCallId = CALL_COUNT);
         submitCalls();
         runMillis(3000);
 
-        stores.get(2).isRefusing = false;
-        runMillis(600);
+        submitCalls();
+        runMillis(300);
 
         assertThat(resultCount).isEqualTo(CALL_COUNT);
     }
@@ -77,12 +76,12 @@ class StoreReadClientTest {
     @Test
     void backsOffWhileAllStoresRefuseAndRecoversWithinMaxBackoff() {
         runMillis(100);
-        stores.forEach(store -> store.isRefusing = true);
+        stores.forEach(store -> store.maxRefusedCallId = CALL_COUNT);
         submitCalls();
         runMillis(5000);
         assertThat(countReceivedCalls()).isLessThan(20 * stores.size() * CALL_COUNT);
 
-        stores.getLast().isRefusing = false;
+        stores.getLast().maxRefusedCallId = 0;
         runMillis(550);
 
         assertThat(resultCount).isEqualTo(CALL_COUNT);
@@ -106,7 +105,7 @@ class StoreReadClientTest {
     private final class FakeStore {
         final SimulatedNode node;
         long delayMillis = 1;
-        boolean isRefusing;
+        long maxRefusedCallId;
         int callCount;
 
         FakeStore(int index) {
@@ -114,17 +113,23 @@ class StoreReadClientTest {
             node.start().network().listen(ReadProtocol.PROTOCOL, this::acceptConnection);
         }
 
+        private ReadProtocol.Reply createReply(ReadProtocol.Call call) {
+            return new ReadProtocol.Reply(
+                    call.callId(),
+                    call.callId() <= maxRefusedCallId
+                            ? new ReadProtocol.Unavailable()
+                            : new ReadProtocol.Machines(List.of()));
+        }
+
         private ConnectionHandler<ReadProtocol.Request> acceptConnection(Connection<ReadProtocol.Response> connection) {
             connection.send(new ReadProtocol.Replies(List.of()));
             return new ConnectionHandler<>() {
                 @Override
                 public void onMessage(ReadProtocol.Request message) {
-                    ReadProtocol.Result result =
-                            isRefusing ? new ReadProtocol.Unavailable() : new ReadProtocol.Machines(List.of());
+
                     List<ReadProtocol.Call> calls = ((ReadProtocol.Calls) message).calls();
-                    var replies = new ReadProtocol.Replies(calls.stream()
-                            .map(call -> new ReadProtocol.Reply(call.callId(), result))
-                            .toList());
+                    var replies = new ReadProtocol.Replies(
+                            calls.stream().map(FakeStore.this::createReply).toList());
                     callCount += calls.size();
                     node.getContext().loop().schedule(Duration.ofMillis(delayMillis), () -> connection.send(replies));
                 }
