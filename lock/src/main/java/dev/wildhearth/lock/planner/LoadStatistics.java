@@ -27,8 +27,12 @@ record LoadStatistics(RateTable<NodeId> workerRates, RateTable<AreaId> areaRates
         return new AreaComponent(new ArrayList<>(areas), sumAreaRates(areas, nowNanos));
     }
 
+    /** Returns whether handovers could not carry {@code link}, or would delay more edits than its less busy area has. */
     boolean isInseparable(AreaPair link, long nowNanos) {
-        return linkRates.getRate(link, nowNanos) >= INSEPARABLE_LINK_EDITS_PER_SECOND;
+        double lowerAreaRate =
+                Math.min(areaRates.getRate(link.first(), nowNanos), areaRates.getRate(link.second(), nowNanos));
+        return linkRates.getRate(link, nowNanos) >= INSEPARABLE_LINK_EDITS_PER_SECOND
+                || computeLinkWeight(link, nowNanos) >= Math.max(INSEPARABLE_LINK_EDITS_PER_SECOND, lowerAreaRate);
     }
 
     /** Returns the edits per second that cutting {@code link} delays: its own, and those that arrive during a handover. */

@@ -156,6 +156,19 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void keepsMachineChainWithTownThatExceedsLoadCap() {
+        List<AreaId> town = fixture.addSite(6, 6, 32_000);
+        AreaId chainAnchor = fixture.addSite(16, 0, 10).getFirst();
+        fixture.linkRates.put(AreaPair.of(chainAnchor, town.getLast()), 10.0);
+        fixture.runSeconds(35);
+
+        for (int second = 0; second < 10; second++) {
+            fixture.runSeconds(1);
+            assertThat(fixture.getOwner(chainAnchor)).isEqualTo(fixture.getOwner(town.getLast()));
+        }
+    }
+
+    @Test
     void movesAreasToReturningWorkerGradually() {
         fixture.addHomes(2500, 6325);
         fixture.runSeconds(10);
