@@ -2,6 +2,7 @@ package dev.wildhearth.bench.run;
 
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.wildhearth.bench.cluster.CpuAllocation;
+import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Scenario;
 import java.lang.management.ManagementFactory;
@@ -10,6 +11,9 @@ import java.lang.management.ManagementFactory;
 final class ShardSizing {
     private static final int PREFERRED_PLAYERS_PER_SHARD = 500;
     private static final int PREFERRED_EDITS_PER_SHARD_SECOND = 2000;
+
+    /** Viewers decode and hash this many changed blocks in about the time that one edit takes. */
+    private static final double BLOCKS_PER_EDIT_COST = 200;
 
     /** The rest of a process's limit on open files is a margin for reconnections. */
     private static final double MAX_SOCKET_FRACTION = 0.75;
@@ -27,7 +31,8 @@ final class ShardSizing {
                 .mapToDouble(phase -> scenario.groups().values().stream()
                         .mapToDouble(group -> group.playerCount()
                                 * group.arrivals().editsPerSecond().getMean()
-                                * phase.getOverride(group).rateMultiplier())
+                                * phase.getOverride(group).rateMultiplier()
+                                * computeMeanCost(phase.getActions(group)))
                         .sum())
                 .reduce(0, Math::max);
         int preferredCount = Math.max(Math.ceilDiv(scenario.getPlayerCount(), PREFERRED_PLAYERS_PER_SHARD), (int)
@@ -38,6 +43,19 @@ final class ShardSizing {
         return Math.max(
                 computeMinProcessCount(scenario),
                 Math.max(requiredCount, Math.min(preferredCount, cpus.botCpus().size() * 3 / 4)));
+    }
+
+    /** Returns the mean work that an edit causes the bots, as a number of small edits. */
+    private static double computeMeanCost(List<Action> actions) {
+        double totalWeight = actions.stream().mapToDouble(Action::weight).sum();
+        double meanBlockCount = actions.stream()
+                .filter(action -> action.type() == Action.Type.EXPLOSION && action.weight() > 0)
+                .mapToDouble(action -> action.weight()
+                        / totalWeight
+                        * action.chunkCount().getMean()
+                        * action.blocksPerChunk().getMean())
+                .sum();
+        return 1 + meanBlockCount / BLOCKS_PER_EDIT_COST;
     }
 
     private static int countSimultaneousEdits(Scenario scenario) {
