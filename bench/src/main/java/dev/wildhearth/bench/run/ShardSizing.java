@@ -6,6 +6,7 @@ import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Scenario;
 import java.lang.management.ManagementFactory;
+import java.util.List;
 
 /** Computes how many shards and processes a scenario's bots need on this machine. */
 final class ShardSizing {
