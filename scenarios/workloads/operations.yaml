@@ -34,14 +34,15 @@ phases:
   - {name: disk_loss, duration_s: 30}
   - {name: zone_partition, duration_s: 25}
   - {name: zone_power_loss, duration_s: 30}
-  - {name: rolling_restart, duration_s: 80}
+  - {name: rolling_restart, duration_s: 130}
 faults:
   - {phase: slow_disk, offset_s: 1, type: slow_disk, fsync_delay_ms: 200, target: {roles: [lock, storage], selection: leader}, duration_s: 8}
   - {phase: clock_step, offset_s: 1, type: wall_clock_step, step_ms: 3600000, target: {selection: random_zone}, duration_s: 2}
   - {phase: disk_loss, offset_s: 1, type: disk_loss, target: {role: storage, selection: random, count: 1}, duration_s: 2}
   - {phase: zone_partition, offset_s: 1, type: partition, direction: both, target: {selection: zone_of_lock_leader}, duration_s: 8}
   - {phase: zone_power_loss, offset_s: 1, type: power_loss, target: {selection: random_zone}, duration_s: 5}
-  - {phase: rolling_restart, offset_s: 1, type: rolling_restart, batch_size: 1, interval_s: 2, target: {roles: [worker, gateway, lock, storage], selection: all}}
+  - {phase: rolling_restart, offset_s: 1, type: rolling_restart, batch_size: 4, interval_s: 5, target: {role: worker, selection: all}}
+  - {phase: rolling_restart, offset_s: 20, type: rolling_restart, batch_size: 1, interval_s: 5, target: {roles: [lock, storage, gateway], selection: all}}
 pass_criteria:
   invariants: all
   limits:
