@@ -60,7 +60,7 @@ The fault table stood on two pages and now stands on one.
 This review changed one failing test itself. `ChunkViewTest` expects eviction at 128 MiB, but the default cache became a
 third of the heap. Its fixture now sets 128 MiB, and no assertion changed.
 
-## Second review: the speed work after 0.1.0
+## Second review: the speed work after 823ed63
 
 Another model that wrote none of the code read the production changes since `823ed63`, the names and comments of the new
 tests, and every page of `docs/`. It followed one edit through the changed code: `WebSocketConnection`, `WorkerLink`,

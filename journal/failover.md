@@ -1,6 +1,6 @@
 # Failover time
 
-The goal was a longest chunk outage of 500 ms after a leader kill. Release 0.1.0 had 995 ms for the lock service on one
+The goal was a longest chunk outage of 500 ms after a leader kill. Commit 823ed63 had 995 ms for the lock service on one
 machine. On separate machines (journal/scale.md) it expired 52 of 60 sessions, failed 2.4% of edits in a zone partition,
 and needed 33 s after a total power loss.
 
@@ -18,7 +18,7 @@ changes landed between the runs, so a difference between two of them is not the 
 
 | Slowest grant with 2 million leases, ms | Leader killed | Leader paused | A replica returns |
 |---|---|---|---|
-| 0.1.0, 60 sessions | 910; 842 | 929 | 21; 34 |
+| 823ed63, 60 sessions | 910; 842 | 929 | 21; 34 |
 | Changes 1 and 2, 60 sessions, two runs | 319; 230; 283; 300 | 386; 388 | 23 to 35 |
 | With change 3, 240 sessions | 288; 247 | 378 | 41; 26 |
 
@@ -64,7 +64,7 @@ A restart costs processor time, which the running nodes then lack.
 
 | Until a node listens, on 2 cores | Elapsed, s | Processor time, s |
 |---|---|---|
-| 0.1.0 | 1.9 | 3.4-3.6 |
+| 823ed63 | 1.9 | 3.4-3.6 |
 | Only the class-data archive | 1.0-1.4 | 1.9-2.4 |
 | The same with `AOTClassLinking` (rejected) | 1.3-1.5 | 2.3-2.7 |
 | Only key stores without key derivation, on a later build | 1.6-1.7 | 2.9 |
@@ -114,7 +114,7 @@ measured: with 100,000 subscriptions, the last partition's views, and logins tha
 
 The second run predates the limit above. Both had shortened phases; the first had cold caches and a longer warm-up.
 
-| | 0.1.0 | After |
+| | 823ed63 | After |
 |---|---|---|
 | Longest outage: lock leader killed; paused, ms | 551; 606 | 254; 464 |
 | Longest outage: log leader killed; worker paused, ms | 389; 2,230 | 270; 1,713 |

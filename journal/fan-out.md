@@ -4,7 +4,7 @@
 
 In the standard scenario each of 4 gateways has 3,000 players with 169-chunk views: 500,000 pairs of viewer and chunk,
 6,500 edits/s in, and about 7,000 snapshots/s out. The town alone is 2.56 million deliveries a second. The aim was about
-0.75 cores per gateway. **It is missed.** The first version cost about 2 cores, release 0.1.0 1.35 to 1.6, and the
+0.75 cores per gateway. **It is missed.** The first version cost about 2 cores, commit 823ed63 1.35 to 1.6, and the
 [second output path](#the-second-output-path) about 1.1.
 
 ## Design

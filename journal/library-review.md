@@ -105,7 +105,7 @@ from 90% to 110%, both versions fail 3 of 12 seeds.
 - An injected partition holds data and an orderly close, but not a TCP reset. `deliversHeldMessageAndCloseAfterHeal`
   failed once under load, and fails every time if its client closes with unread input. It now reads its echo first.
 
-## Second review: the speed work after 0.1.0
+## Second review: the speed work after 823ed63
 
 This read the changes from `823ed63` to `863d898`. It found no way to lose or duplicate an item, to acknowledge an unsaved
 edit, or to show older state.
@@ -136,7 +136,7 @@ repair; that now ends 30 s after the last request. An oversized port range gave 
 | A standing lock connection delivers a `Resume` or `Subscribe` twice in one term | Events, batches and placements are numbered | Reading |
 | Clients ignore a lock leader whose term has decreased | That needs `force-rejoin` or a restore, after which every node restarts | Reading |
 | `needsTerrain` is false for a lease with terrain, so that evicted terrain is read at an old position | Stores send terrain only on request, and eviction clears both | Reading |
-| Lazily decoded tables or the new delta codec misread old data | 0.1.0 was killed under load, with a snapshot and a log tail. Both versions opened copies, with equal censuses and equal sequence numbers for three players. | One run |
+| Lazily decoded tables or the new delta codec misread old data | 823ed63 was killed under load, with a snapshot and a log tail. Both versions opened copies, with equal censuses and equal sequence numbers for three players. | One run |
 | The thread priority options need a privilege | The JVM starts with them as `nobody` | One run |
 
 Older kernels, containers and ARM were judged from the code only. A refused `sched_setattr`, `sched_setaffinity` or
@@ -163,8 +163,8 @@ No test was deleted. Changes that only follow a new signature are omitted.
 | The checker reads generated blocks without decoding them | As strict. Snapshots still pass through its own decoder. |
 | The drain lasts up to 320 s instead of 40 s, while pending edits decrease | Convergence is as strict. A slow drain is now a warning, not an error; latency limits still count it. |
 | Set-up repeats an expired edit for 2 minutes instead of 5 times | Not measured or checked before either |
-| Bots send a move inside a chunk, without an edit, every 2 s instead of 1 s | A lighter load than in 0.1.0 |
-| `compare` gives the other systems 16 consecutive edits per player | Fairer to them, and not comparable with 0.1.0 |
+| Bots send a move inside a chunk, without an edit, every 2 s instead of 1 s | A lighter load than in 823ed63 |
+| `compare` gives the other systems 16 consecutive edits per player | Fairer to them, and not comparable with 823ed63 |
 
 ### Left unchanged
 

@@ -89,7 +89,7 @@ Servers with deliberate defects gave these results:
 - One run of the whole suite failed in the self-test, which had falsified a superseded request. A review found four more ways
   to fail by chance, and `6d46d3e` removes them.
 
-## The defect that the check of 0.1.0 found
+## The defect that the check of 823ed63 found
 
 Seed 8012849 left all three log replicas `RECOVERING` permanently. Replica 2 was wiped and refilled while its disk became
 full. It applied its rejoin entry from memory and reported `SERVING` with no entry on disk. That allowed the next disk

@@ -1,7 +1,7 @@
 # Separate machines: packets are the bottleneck
 
 The hardware and final tables are in docs/performance-cluster.md. The latency requirement (p99 100 ms, visibility
-200 ms) was missed in runs 1 to 8, before 0.1.0, and met in [run 14](#second-series). Every variant ran once, on noisy
+200 ms) was missed in runs 1 to 8, before 823ed63, and met in [run 14](#second-series). Every variant ran once, on noisy
 machines, and several changes were measured only together. Runs 3 and 4 overlapped in time, on different machines, as did
 5 and 6.
 

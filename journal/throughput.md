@@ -63,12 +63,12 @@ the medians of two runs, with all versions running at once. It started at 5.0 an
 
 ## Second pass
 
-| Edits/s at p99 under 100 ms, 16 cores, 4 workers | 0.1.0 | Without the last two changes | With them |
+| Edits/s at p99 under 100 ms, 16 cores, 4 workers | 823ed63 | Without the last two changes | With them |
 |---|---|---|---|
 | `town` | 205,000 | 319,000 | 324,000 |
 | `spread` | 114,000 | 194,000 | 221,000 |
 
-The new figures are single runs at a load average of 40 or more, with half-size heaps, and did not alternate with 0.1.0.
+The new figures are single runs at a load average of 40 or more, with half-size heaps, and did not alternate with 823ed63.
 `spread` still misses 10 times unbatched PostgreSQL (276,000), and both miss twice its batched rate. One worker loop
 limits both, at 3.1 and 4.5 us per edit. The next limits in `spread` are a store's loop and the 16 cores, both near 300,000.
 

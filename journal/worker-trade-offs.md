@@ -19,11 +19,10 @@ seconds, on 6 server cores, beside two other runs. Differences of 10 ms in a p99
 
 The `random` run also failed the convergence check; the other 13 invariants held. Its backlog outlasted the bots' 40 s
 wait, and the reported viewers were up to 18 versions behind storage. The likely cause is that edits were still being
-saved after the final views were recorded. That was not confirmed from the history, and `bench` does not yet report a
-drain timeout as the reason.
+saved after the final views were recorded. `bench` has since been changed to wait for such a backlog.
 
 ## Overload
 
 `scenarios/town-overload.yaml` offers 9,600 explosions of 800 blocks per second. The town's rate fell to 59% of normal,
 builders' edits failed too, and nothing had recovered 10 s later. Admission counts requests and not their cost, and every
-store applies every block, so a worker's priorities cannot isolate this load. The run was not profiled.
+store applies every block, so a worker's priorities cannot isolate this load. [overload.md](overload.md) has the fix.
