@@ -34,7 +34,7 @@ phases:
   - {name: disk_loss, duration_s: 30}
   - {name: zone_partition, duration_s: 25}
   - {name: zone_power_loss, duration_s: 30}
-  - {name: rolling_restart, duration_s: 130}
+  - {name: rolling_restart, duration_s: 160}
 faults:
   - {phase: slow_disk, offset_s: 1, type: slow_disk, fsync_delay_ms: 200, target: {roles: [lock, storage], selection: leader}, duration_s: 8}
   - {phase: clock_step, offset_s: 1, type: wall_clock_step, step_ms: 3600000, target: {selection: random_zone}, duration_s: 2}
