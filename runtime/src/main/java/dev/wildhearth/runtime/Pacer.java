@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime;
 
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Coalesces requests to run an action, such as sending a batch. An idle pacer adds no delay; a busy one runs the action
@@ -10,8 +11,10 @@ public final class Pacer {
     private final EventLoop loop;
     private final Runnable action;
     private long minIntervalNanos;
+    private long lastRunNanos;
     private long nextRunNanos;
     private boolean isScheduled;
+    private EventLoop.@Nullable Timer timer;
 
     public Pacer(EventLoop loop, Duration minInterval, Runnable action) {
         this.loop = loop;
@@ -32,15 +35,31 @@ public final class Pacer {
         isScheduled = true;
         long delayNanos = nextRunNanos - loop.getMonotonicNanos();
         if (delayNanos > 0) {
-            loop.schedule(Duration.ofNanos(delayNanos), this::runAction);
+            timer = loop.schedule(Duration.ofNanos(delayNanos), this::runAction);
         } else {
             loop.execute(this::runAction);
         }
     }
 
+    /** Like {@link #requestRun}, but shortens the current interval to at most {@code maxInterval}. */
+    public void requestEarlyRun(Duration maxInterval) {
+        long earlyRunNanos = lastRunNanos + maxInterval.toNanos();
+        if (earlyRunNanos < nextRunNanos) {
+            nextRunNanos = earlyRunNanos;
+            if (timer != null) {
+                timer.cancel();
+                timer = null;
+                isScheduled = false;
+            }
+        }
+        requestRun();
+    }
+
     private void runAction() {
+        timer = null;
         isScheduled = false;
-        nextRunNanos = loop.getMonotonicNanos() + minIntervalNanos;
+        lastRunNanos = loop.getMonotonicNanos();
+        nextRunNanos = lastRunNanos + minIntervalNanos;
         action.run();
     }
 }

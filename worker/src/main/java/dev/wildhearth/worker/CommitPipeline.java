@@ -10,6 +10,7 @@ import dev.wildhearth.world.ResourceDelta;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -22,6 +23,9 @@ final class CommitPipeline {
     private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     /** During an outage, further edits join one growing batch instead of forming thousands of small ones. */
     private static final int MAX_SMALL_BATCH_COUNT = 64;
+
+    /** With more batches in flight, commits are slow, and further ones would slow them more. */
+    private static final int MAX_BATCH_COUNT_FOR_EARLY_CLOSE = 3;
 
     /**
      * Limits all workers together to 8,000 batches per second, however many there are. Each batch costs the log's leader
@@ -44,7 +48,7 @@ final class CommitPipeline {
         this.leases = leases;
         openDeltas = new DeltaBuffer(services.world().partitionCount());
         closePacer = new Pacer(services.loop(), services.settings().batchInterval(), () -> {
-            if (closedBatches.size() + submittedBatches.size() < MAX_SMALL_BATCH_COUNT) {
+            if (countUncommittedBatches() < MAX_SMALL_BATCH_COUNT) {
                 closeBatch();
             }
         });
@@ -94,6 +98,8 @@ final class CommitPipeline {
         openBatch.addEdit(edit);
         if (openBatch.getSizeBytes() >= TARGET_BATCH_BYTES) {
             closeBatch();
+        } else if (edit.isDelayed() && countUncommittedBatches() < MAX_BATCH_COUNT_FOR_EARLY_CLOSE) {
+            closePacer.requestEarlyRun(computeMinBatchInterval());
         } else {
             closePacer.requestRun();
         }
@@ -165,7 +171,8 @@ final class CommitPipeline {
         }
         uncommittedBytes += openBatch.getSizeBytes();
         closedBatches.add(takeOpenBatch());
-        closePacer.setMinInterval(computeBatchInterval());
+        closePacer.setMinInterval(
+                Collections.max(List.of(services.settings().batchInterval(), computeMinBatchInterval())));
         submitBatches();
     }
 
@@ -176,10 +183,12 @@ final class CommitPipeline {
         return batch;
     }
 
-    private Duration computeBatchInterval() {
-        return Duration.ofNanos(Math.max(
-                services.settings().batchInterval().toNanos(),
-                BATCH_INTERVAL_NANOS_PER_WORKER
-                        * services.placement().getLiveWorkers().size()));
+    private int countUncommittedBatches() {
+        return closedBatches.size() + submittedBatches.size();
+    }
+
+    private Duration computeMinBatchInterval() {
+        return Duration.ofNanos(BATCH_INTERVAL_NANOS_PER_WORKER
+                * services.placement().getLiveWorkers().size());
     }
 }

@@ -51,6 +51,11 @@ abstract class PendingEdit {
     /** The edit leaves the run queue, and has not waited yet. Under overload it may replace its work with a refusal. */
     void onFirstDispatch() {}
 
+    /** Returns whether a player has already waited for this edit's resources, so that its batch should close early. */
+    boolean isDelayed() {
+        return false;
+    }
+
     /** The edit waits for a resource for the first time. */
     void onWaitStarted() {}
 

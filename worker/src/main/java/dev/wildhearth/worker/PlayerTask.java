@@ -107,6 +107,11 @@ abstract class PlayerTask extends PendingEdit {
     }
 
     @Override
+    boolean isDelayed() {
+        return waitStartNanos != 0;
+    }
+
+    @Override
     void onWaitStarted() {
         session.players.requestBacklogResources(playerId);
     }

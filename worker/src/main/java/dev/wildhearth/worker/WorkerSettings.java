@@ -6,7 +6,7 @@ import java.time.Duration;
 /**
  * The {@code worker} section of the cluster file.
  *
- * @param batchInterval least time between batches under load; an idle worker does not wait
+ * @param batchInterval time between batches under load; neither an idle worker nor a delayed edit waits for it
  * @param editDeadline time after which an edit that still waits for leases is recorded as expired
  * @param idleLeaseTimeout time after which an unused lease is released
  * @param maxQueuedRequests player requests beyond this are answered with a retry
