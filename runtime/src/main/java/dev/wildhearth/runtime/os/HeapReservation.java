@@ -1,14 +1,17 @@
 package dev.wildhearth.runtime.os;
 
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
-import java.lang.management.MemoryUsage;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -26,46 +29,67 @@ public final class HeapReservation {
     private static final VarHandle WORD = ValueLayout.JAVA_INT.varHandle();
     private static final long PAGE_BYTES = 4 << 10;
 
+    /** The JVM maps a heap with compressed references below this address, and {@code malloc} maps far above it. */
+    private static final long MAX_END_ADDRESS = 32L << 30;
+
     private HeapReservation() {}
 
     public static void startReservation() {
         BackgroundThreads.startThread("heap-reservation", () -> {
             try {
                 populateHeap();
-            } catch (IOException e) {
+            } catch (IOException | RuntimeException e) {
                 LOGGER.warn("cannot reserve the heap, so its pages are committed on first use: cause={}", e.toString());
             }
         });
     }
 
     @SuppressWarnings("restricted")
-    private static void populateHeap() throws IOException {
-        MemoryUsage usage = ManagementFactory.getMemoryMXBean().getHeapMemoryUsage();
+    static void populateHeap() throws IOException {
+        long minBytes = readSizeOption("MinHeapSize");
+        long maxBytes = readSizeOption("MaxHeapSize");
         // Touching a page that a shrinking heap has unmapped would crash the process.
-        if (usage.getInit() < usage.getMax()) {
-            throw new IOException("the heap has no fixed size: initial_bytes=%d max_bytes=%d"
-                    .formatted(usage.getInit(), usage.getMax()));
+        if (minBytes != maxBytes) {
+            throw new IOException(
+                    "the heap has no fixed size: min_bytes=%d max_bytes=%d".formatted(minBytes, maxBytes));
         }
-        long address = findMapping(Files.readString(Path.of("/proc/self/maps")), usage.getInit());
-        MemorySegment heap = MemorySegment.ofAddress(address).reinterpret(usage.getInit());
+        long address = findHeapAddress(Files.readString(Path.of("/proc/self/maps")), maxBytes);
+        MemorySegment heap = MemorySegment.ofAddress(address).reinterpret(maxBytes);
         for (long offset = 0; offset < heap.byteSize(); offset += PAGE_BYTES) {
             int _ = (int) WORD.getAndAdd(heap, offset, 0);
         }
     }
 
-    /** Returns the address of the only writable anonymous mapping of exactly {@code sizeBytes}. */
-    static long findMapping(String mappings, long sizeBytes) throws IOException {
-        List<Long> addresses = ANONYMOUS_MAPPING
-                .matcher(mappings)
-                .results()
-                .filter(mapping -> parseAddress(mapping, 2) - parseAddress(mapping, 1) == sizeBytes)
-                .map(mapping -> parseAddress(mapping, 1))
-                .toList();
+    /**
+     * Returns the address of the only run of adjacent writable anonymous mappings that has exactly {@code sizeBytes} and
+     * ends by {@link #MAX_END_ADDRESS}. Each generation of a heap may have its own mapping.
+     */
+    static long findHeapAddress(String mappings, long sizeBytes) throws IOException {
+        List<Long> addresses = new ArrayList<>();
+        Set<Long> runStartAddresses = new HashSet<>();
+        long endAddress = 0;
+        for (MatchResult mapping : ANONYMOUS_MAPPING.matcher(mappings).results().toList()) {
+            long startAddress = parseAddress(mapping, 1);
+            if (startAddress != endAddress) {
+                runStartAddresses.clear();
+            }
+            runStartAddresses.add(startAddress);
+            endAddress = parseAddress(mapping, 2);
+            if (endAddress <= MAX_END_ADDRESS && runStartAddresses.contains(endAddress - sizeBytes)) {
+                addresses.add(endAddress - sizeBytes);
+            }
+        }
         if (addresses.size() != 1) {
             throw new IOException("cannot identify the heap's mapping: size_bytes=%d match_count=%d"
                     .formatted(sizeBytes, addresses.size()));
         }
         return addresses.getFirst();
+    }
+
+    private static long readSizeOption(String name) {
+        return Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption(name)
+                .getValue());
     }
 
     private static long parseAddress(MatchResult mapping, int group) {
