@@ -117,11 +117,15 @@ final class Lease {
     }
 
     boolean hasParts(boolean withTerrain, boolean withCustomData) {
-        return resource != null && (!withTerrain || hasTerrain()) && (!withCustomData || resource.hasCustomData());
+        return resource != null && (!withTerrain || hasTerrain()) && (!withCustomData || hasCustomData());
     }
 
     boolean hasTerrain() {
         return resource instanceof Chunk chunk && chunk.hasTerrain();
+    }
+
+    boolean hasCustomData() {
+        return resource != null && resource.hasCustomData();
     }
 
     /** See {@link Resource#prefetchContents}. */

@@ -50,7 +50,7 @@ final class ResourceLoader {
             var query = new ReadProtocol.ReadResource(
                     lease.resourceId,
                     lease.needsTerrain && !lease.hasTerrain(),
-                    lease.needsCustomData && !lease.hasParts(false, true));
+                    lease.needsCustomData && !lease.hasCustomData());
             services.resourceReader()
                     .readImage(query, Math.max(0, lease.minReadPosition), image -> onRead(lease, image));
         }

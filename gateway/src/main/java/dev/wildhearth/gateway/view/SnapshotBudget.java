@@ -110,7 +110,8 @@ final class SnapshotBudget {
         return undrainedRefillCount > 2;
     }
 
-    boolean isCongested(long queuedBytes) {
+    /** Returns whether changes must be dropped at {@code queuedBytes}, and records it if so. */
+    boolean detectCongestion(long queuedBytes) {
         queuedSnapshotBytes = Math.min(queuedSnapshotBytes, queuedBytes);
         boolean isCongested =
                 queuedBytes > queuedSnapshotBytes + (hasDroppedChanges ? DRAINED_QUEUE_BYTES : MAX_BACKLOG_BYTES);

@@ -90,7 +90,7 @@ public final class Viewer {
 
     /** Writes all unsent changes. If the connection is congested, they are dropped and later replaced by snapshots. */
     public void writeChanges(FrameBuilder frame, long queuedBytes) {
-        boolean isCongested = budget.isCongested(queuedBytes);
+        boolean isCongested = budget.detectCongestion(queuedBytes);
         needsChunks |= !chunks.drainChanges(frame, isCongested);
         if (hasOpenContainers) {
             containers.writeUpdates(frame, actor, isCongested);

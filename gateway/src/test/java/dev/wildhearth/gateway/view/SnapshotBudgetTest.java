@@ -46,14 +46,14 @@ class SnapshotBudgetTest {
 
     @Test
     void allowsNoBacklogFromCongestionUntilViewIsComplete() {
-        assertThat(budget.isCongested(20_000)).isFalse();
-        assertThat(budget.isCongested(70_000)).isTrue();
-        assertThat(budget.isCongested(0)).isFalse();
-        assertThat(budget.isCongested(20_000)).isTrue();
+        assertThat(budget.detectCongestion(20_000)).isFalse();
+        assertThat(budget.detectCongestion(70_000)).isTrue();
+        assertThat(budget.detectCongestion(0)).isFalse();
+        assertThat(budget.detectCongestion(20_000)).isTrue();
 
         budget.finishLoad();
 
-        assertThat(budget.isCongested(20_000)).isFalse();
+        assertThat(budget.detectCongestion(20_000)).isFalse();
     }
 
     @Test
