@@ -18,8 +18,12 @@ import java.util.stream.Stream;
 record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collection<NodeId> machineNodes) {
     private static final String MAIN_CLASS = "dev.wildhearth.cli.node.NodeMain";
     private static final double DEFAULT_MEMORY_FRACTION = 0.75;
-    /** The rest of a node's share is for code, thread stacks, socket buffers and RocksDB. */
-    private static final double HEAP_FRACTION = 0.55;
+    /** A node's code, metadata and thread stacks. */
+    private static final long FIXED_MIB_PER_NODE = 160;
+    /** The rest of the remaining memory is for the collector, socket buffers and RocksDB. */
+    private static final double HEAP_FRACTION = 0.8;
+    /** Heaps get at least this part of the whole budget, since a small cluster does not use its fixed allowance. */
+    private static final double MIN_HEAP_FRACTION = 0.55;
 
     private static final long MIN_HEAP_MIB = 128;
     private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
@@ -106,12 +110,11 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                         * (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                                         .getTotalMemorySize()
                                 >> 20);
+        double totalHeapMib = Math.max(
+                MIN_HEAP_FRACTION * budgetMib, HEAP_FRACTION * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
         int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();
         int weight = getMemoryWeight(nodeId);
-        return Math.clamp(
-                (long) (HEAP_FRACTION * budgetMib * weight / totalWeight),
-                MIN_HEAP_MIB,
-                MAX_HEAP_MIB_PER_WEIGHT * weight);
+        return Math.clamp((long) (totalHeapMib * weight / totalWeight), MIN_HEAP_MIB, MAX_HEAP_MIB_PER_WEIGHT * weight);
     }
 
     private int getMemoryWeight(NodeId nodeId) {
