@@ -86,5 +86,19 @@ phase began.
 | `gateway.io_thread_count=1` | 64 | 10.1 | 0.7 |
 
 One I/O thread is a lead for small machines; 6,000 players on a gateway need two. On 14 cores only far trades, and once
-explosions, miss the limit. Two untried changes could each take 2-3 ms from them: closing a batch early for an edit that
-has waited for a lease, and reading a player record while its lease is requested.
+explosions, miss the limit.
+
+## Early batches and smaller checkpoints
+
+One run on 13 server cores switched two changes every 8 s, six times for each combination. These are the medians, in ms.
+
+| | Builders' block edits: p50, p99 | Their trades: p50, p99 | Server cores |
+|---|---|---|---|
+| Neither | 19.3, 74 | 28.4, 90 | 10.5 |
+| Stores flush in 60 groups instead of 12 | 19.0, 65 | 28.4, 80 | 10.9 |
+| A batch closes early for an edit that waited | 16.9, 62 | 22.5, 75 | 10.4 |
+| Both | 18.0, 85 | 25.4, 94 | 10.8 |
+
+The p99 of one combination varied by a factor of four, so only the distance between the two medians is informative. Early
+closing cuts it from 9 ms to 6 or 7, and is kept, within the cluster's limit on batches. The flush groups are unchanged,
+although at twice the population each of the 12 keeps a store's loop busy for 80 to 100 ms.

@@ -56,3 +56,19 @@ A group of 500 edits/s now keeps its worker, since lowering that worker's share 
 A link counted from its second edit. With 200 far edits/s over 10,000 random pairs, the planner model moved 962 of
 1,121 areas in a minute, to save 10 of 180 cross-worker edits/s. Distant links now need five edits and a sustained rate,
 and 24 areas moved.
+
+## Load peaks at full size
+
+`surges.yaml` has 12,000 players and 4,900 machine chains on 16 server cores. Each column is one run, and no player edit failed.
+
+| Players' worst p99, ms | First run | With the [hedge budget](cold-world.md) and inseparable links |
+|---|---|---|
+| 2,000 withdrawals from one container in 50 ms | 157 | 187 |
+| A quarter of the builders' edits are far transfers | 304 | 131 |
+| 15% are trades, with a Zipf skew | 216 | At most 100 |
+| The town at ten times its rate | 434 | At most 100 |
+| Everyone at five times, 120,000 edits/s | 1,320 | 638 |
+
+At 32,000 edits/s the town exceeded the load cap by itself, so the planner cut every chain that crossed it. 120 handovers a
+second then delayed 3,500 edits a second. A link is now inseparable if a cut would delay more edits than it moves away.
+The busiest merchant gets more than 100 offers a second, so the gateway's rate limit delays its acceptances for seconds.

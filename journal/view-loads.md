@@ -52,3 +52,12 @@ Readers of 30 KB/s in the town, which needs more, timed out on so many edits tha
 0.32. Two changes together cut it to at most 0.00002, in three runs: the gateway drops changes above a backlog of 64 KiB,
 and slow bots have a 32 KiB receive buffer, without which the kernel hides their backlog from the gateway. Their `ack` p99
 is still 8.5 s, including stalls of 3 s.
+
+## At full size
+
+On 32 shared cores, `view-loads.yaml` had a worst `ack` p99 of 38 ms and loaded views in 146 ms. It missed one limit:
+visibility in the moving crowd of 2,400, at 154 ms. On 9 server cores it had failed, with chunk loads of 29 s.
+
+`unreliable-clients.yaml` missed one limit, because 0.08% of the slow readers' edits timed out. A connection that has dropped
+changes now keeps a backlog of 8 KiB instead of 64 until its view is complete. The next run passed with no failed edit; the
+slow readers' worst p99 went from 8.6 to 8.0 s.
