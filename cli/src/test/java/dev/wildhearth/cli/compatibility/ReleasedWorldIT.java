@@ -10,6 +10,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.game.Materials;
 import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.NaturalBlocks;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -26,7 +27,10 @@ import org.junit.jupiter.api.io.TempDir;
  */
 class ReleasedWorldIT {
     private static final String ARCHIVE = "/world-0.1.0.zip";
-    private static final long INSTANCE_ID = 411148776415763328L;
+    private static final long INSTANCE_ID = 1254121528542461171L;
+
+    /** Changed after the backup and the last Raft snapshot, just before the nodes were killed. */
+    private static final String LOG_TAIL_COORDINATES = "40,220,40";
 
     @TempDir
     private Path root;
@@ -50,8 +54,9 @@ class ReleasedWorldIT {
             assertThat(cluster.queryJson("audit --player 2")
                             .at("/entries/0/time")
                             .asText())
-                    .isEqualTo("2027-01-08T04:05:30.392Z");
+                    .isEqualTo("2027-01-08T08:42:18.382Z");
             assertReleasedContents(cluster);
+            assertThat(readBlock(cluster, LOG_TAIL_COORDINATES)).isEqualTo(Materials.RUBBLE);
         }
     }
 
@@ -65,6 +70,7 @@ class ReleasedWorldIT {
 
         try (var cluster = new RunningCluster(target)) {
             assertReleasedContents(cluster);
+            assertThat(readBlock(cluster, LOG_TAIL_COORDINATES)).isEqualTo(NaturalBlocks.AIR);
         }
     }
 
