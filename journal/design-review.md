@@ -104,3 +104,24 @@ In the docs, the settings' defaults, class names and links were current. The REA
 blocking rule stalls its worker. The runbook lacked shedding and isolated gateways, the benchmark page lacked eight
 scenarios, and no page listed the worker's metrics. The changelog had the upgrade step in the middle of a list, and said
 that the log's throughput doubled, although the last two runs gained 1.3 and 1.9 times.
+
+## Third review: the changes after 4d7d500
+
+| Finding | Change |
+|---|---|
+| `Measurements` also decided when a worker's machine steps count | That is now `MachineStepAttribution`. |
+| `SnapshotBudget.isCongested` changed state | Renamed to `detectCongestion` |
+| `hasParts(false, true)` hid which part it meant | `Lease.hasCustomData` |
+| `Pacer.requestEarlyRun` had no unit test | `PacerTest`, which fails for each of three mutations of that method |
+
+A search for repeated lines found no repeated logic, and reading found no dead code.
+
+Left as they are:
+
+- `StoreReadClient` keeps its hedge budget in one integer, which does not justify a class.
+- `ReadSession` decides whether to omit custom data, and adds the benchmarks' padding. Both shape the same reply.
+- `RequestQueue.MAX_WINDOW_SIZE` (256) must exceed `EditWindow.SIZE` (128), and a gateway's drain (9 s) and logouts (3 s)
+  must fit a node's handover (15 s). Only comments state these relations.
+
+An earlier commit had written `world-0.1.0.zip`. The code of 5b0afc6 still opened it, and then wrote its replacement from
+a new cluster. `ReleasedWorldIT` now also checks an edit that follows the backup and the last Raft snapshot.

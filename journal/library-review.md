@@ -172,3 +172,34 @@ No test was deleted. Changes that only follow a new signature are omitted.
 - A plug-in that ignores `hasPlayer` can still create records for unknown players. The built-in rules cannot.
 - A saturated I/O thread also delays the changes, but not the replies, of the gateway's other I/O threads.
 - The other warnings in the manual need an explicit flag, or the loss of several disks.
+
+## Third review: the changes after 4d7d500
+
+### Heap reservation
+
+`HeapReservation` writes through a raw address, so it must find the heap and nothing else, and that heap must stay mapped.
+A probe printed the mappings of Temurin 25 under several collectors and sizes. No crash was reproduced, but three
+assumptions were wrong:
+
+| Assumption | Observation | Fix |
+|---|---|---|
+| A heap with `getInit() >= getMax()` cannot shrink | With `-Xms512m -Xmx512m -XX:MinHeapSize=16m`, G1 shrank to 242 MiB. The serial collector's `getMax()` omits a survivor space, so `-Xms500m -Xmx512m` passed too. | Require `MinHeapSize == MaxHeapSize`. |
+| The heap is one mapping | The serial collector has one per generation, so its heap was not reserved. | Accept adjacent mappings. |
+| A sole mapping of the heap's size is the heap | With the serial collector or ZGC, a match could only be native memory, which may be unmapped at any time. | Search only below 32 GiB. |
+
+An unchecked exception in that thread would also have stopped the node, and is now a warning.
+
+After the fix, Shenandoah, G1, and the parallel and serial collectors made heaps of 128, 129, 333, 1,023, 2,048, 2,731 and
+4,096 MiB resident, and so did all 11 nodes of a cluster. Under each of the four, arrays that another thread copied and
+verified during repeated reservations stayed intact. Class-data archives made no difference to Shenandoah or G1.
+
+These cases log a warning and reserve nothing: ZGC, whose heap is shared memory; a heap that does not fit below 32 GiB; an
+`-Xmx` override without an equal `-Xms`; and G1 with `-XX:-UseTransparentHugePages`.
+
+### Assumptions that held
+
+- Nimbus 10.10 marks `RSASSASigner` as thread-safe, which issuing tokens in parallel needs. `DefaultJWSSignerFactory`
+  selects by key type, so a cluster with an ES256 key still signs.
+- A gateway binds its player port twice. `WebSocketServer.close` waits for Netty's threads to end, and the socket has
+  `SO_REUSEADDR`. `LoopPinner` resets the affinity that the second server's threads inherit from a pinned loop.
+- No existing test lost an assertion.
