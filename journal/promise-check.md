@@ -1,8 +1,51 @@
 # Independent promise check
 
 The `checker` module reads the servers' own audit trails and was written with them, so both could share a wrong
-assumption. This check shares no code with it, and judges only what clients send and receive. **On `4e0a101` it found no
-wrong answer in ten runs with 845,187 saved edits.** On saturated cores, visibility exceeded its 200 ms twice.
+assumption. This check shares no code with it, and judges only what clients send and receive. **On `5b0afc6` it found no
+broken promise in six runs with 509,012 saved edits.** The earlier check of `4e0a101` found no wrong answer in ten runs with
+845,187 saved edits, but on saturated cores, visibility exceeded its 200 ms twice.
+
+## Runs on `5b0afc6`
+
+| Seed | Replicas | Faults and settings | Saved edits | Expired | Slowest delta |
+|---|---|---|---|---|---|
+| 61001 | 3 | All 14 of `FaultType`; backup under load, and restore | 85,863 | 424 | 78 ms |
+| 61002 | 5 | The same; a snapshot every 1,000 entries | 86,371 | 426 | 174 ms |
+| 61003 | 3 | 70 faults; worker cache of 512 KiB, queue of 32 requests | 93,472 | 0 | 79 ms |
+| 61004 | 5 | 72 faults; 1 MiB, 8 requests; store cache of 4 MiB; a snapshot every 500 entries | 68,558 | 0 | 109 ms |
+| 61005 | 3 | 77 faults; 512 KiB, 64 requests; `random` routing; 1 s deadline | 39,805 | 1,509 | 120 ms |
+| 61007 | 3 | Three machines with 4 cores, one per zone; 2 MiB, 128 requests. Power loss of each zone, and three times of all (twice under load, one of those in a partition). Three partitions, one of them one-way. | 134,943 | 19 | 157 ms |
+
+All passed, as did 5,000 simulator seeds from 61,000,000. The last four runs used the [same workload and checker](#method)
+from a driver outside the repository. Runs 61003 to 61005 overlapped faults of up to four nodes: kills, stops, pauses, full and
+partial partitions, slow and full disks, and clock steps. Between those, each had delayed batches, a lost lock majority, wiped
+disks and a pause of the busiest worker.
+
+Run 61006 passed on the three machines with 231,247 saved edits, but does not count: its faults were scheduled too late, and
+began after the load had ended. A rehearsal on `02cba95` without faults had a delta of **216 ms** while two clusters shared 6 cores.
+
+| Promise | Result |
+|---|---|
+| P1, P2, P3; the order of P4 | No violation of any check |
+| P4, 200 ms | Held for all 1,101-1,671 deltas of each run's interval before the first fault |
+| P5 | `NO_SPECULATION` held. With all three zones apart for 12 s, clients sent 421 edits, and no edit was answered `SAVED`. |
+| Final outcomes, resends, logins, submission order, confirmations | No violation in 2,378 expired edits, 19,178 repeated replies, 12,818 edits of superseded clients and 164,116 confirmations |
+| Available while a minority is down | Three of the five zone failures stopped all saves for 1.9-2.2 s; the others for less than 0.5 s |
+| The cluster resumes after a power loss of all | After 12 and 14 s, of which 3 and 4 s preceded the restart command |
+| Machines continue; wiped disks catch up | Held in every run with such a fault |
+| Rolled-back disks, replaced replicas, backup | Held in 61001 and 61002 |
+
+| Change since `4e0a101` | How it was exercised |
+|---|---|
+| Gateway drain, and listening only once served | 19 graceful stops and restarts during other faults, and three kills 10-80 ms after SIGTERM |
+| Request window after retries | The small queues; workers counted at least 141,000 retries |
+| Lazy custom data | Half of the sites had `--chunk-bytes 50000`. A plug-in kept one count in a chest and in the custom data of up to two chunks, one of which repeatedly crossed 4 KiB. It adds a surplus item if they disagree, and did not in 59,601 saved edits. |
+| Terrain re-reads and eviction | The small caches, with about 400 chunks in use |
+| Hedged reads | Paused and partitioned stores; at least 1,200 hedged reads |
+| `jvm.reserve_heaps` | On in all runs but 61001, with 4,000-8,000 MiB per machine |
+| Early batch closing, RS256 tokens | Defaults in all runs |
+
+The plug-in's check can fail: with a worker that discards 1 in 100 loads of custom data, `waitForViews` timed out.
 
 ## Method
 
@@ -43,7 +86,7 @@ The first attempt at 41003 ended without a verdict, because a process of an abor
 Two earlier runs on `5c21f20` passed with 227,367 saved edits. Three clusters shared 8 cores, and the slowest deltas took 167
 and **213 ms**. The third was aborted for time while a store was replaced at 1.5 partitions a second.
 
-## Promises
+## Promises and their evidence on `4e0a101`
 
 | Source | Promise | Evidence |
 |---|---|---|
@@ -105,8 +148,9 @@ request another rejoin entry at each heartbeat. The regression test fails withou
 These rest on the project's own tests:
 
 - every promise at more than 40 players, including lock convoys and failover with 200,000 leases ([scale](scale.md));
+- the pace of a gateway's drain, which at 600 players a second takes under 70 ms here, and the limit on hedged reads;
 - the number of machine steps, since a lost or repeated whole step keeps a ring's balance; producers, crafting, chain
-  explosions and plug-ins;
+  explosions and faulty plug-ins;
 - that small edits are never shed; `NOT_SENT` and `UNKNOWN` after a timeout;
 - token checks, rate and size limits, slow readers, movement and nearby players;
 - `WORLD_RESTORED`, and a store failure during a backup;
