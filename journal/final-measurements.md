@@ -4,7 +4,66 @@ The development machine was shared with builds and tests, so these runs used a n
 else: 32 AMD EPYC cores, 125 GiB, Linux 6.18, one ext4 disk, and transparent huge pages on `madvise`. Its host had
 other tenants. Every run is listed.
 
-## Comparison with PostgreSQL, ZooKeeper and etcd
+## The standard scenario at 5b0afc6
+
+Three rounds alternated the tag `baseline` (fa01146) and 5b0afc6, with the command of the earlier series below. Each used
+its own bots. An idle bot of the later commit sends a move every 2 s instead of every second.
+
+| Metric | Baseline 1 | Baseline 2 | Baseline 3 | 5b0afc6 1 | 5b0afc6 2 | 5b0afc6 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| `worst_class_ack_p99_ms` | Infinite | Infinite | Infinite | 41.09 | 38.18 | 41.12 |
+| `ack_p50_ms` | 1,336 | 910 | 3,734 | 12.26 | 12.40 | 12.69 |
+| `visibility_p99_ms` | 974 | 922 | 643 | 73.41 | 71.74 | 74.05 |
+| `chunk_load_p99_ms` | 63,504 | Infinite | 69,206 | 26.56 | 27.15 | 28.35 |
+| `saved_edits_per_s` | 24,271 | 26,121 | 20,592 | 35,441 | 35,440 | 35,440 |
+| `failed_fraction` | 0.39 | 0.33 | 0.53 | 0 | 0 | 0 |
+| `missed_machine_step_count` | 16,706 | 16,746 | 18,055 | 0 | 0 | 0 |
+| `generator_lag_p99_ms` | 2.36 | 1.93 | 2.38 | 1.27 | 1.28 | 1.22 |
+| `server_memory_gib` | 33.05 | 30.68 | 31.89 | 56.07 | 55.88 | 55.92 |
+| `server_cpu_cores` | 14.76 | 14.74 | 14.97 | 10.52 | 10.47 | 10.96 |
+| Seconds that the virtual CPUs waited for the host | 46.03 | 2.92 | 7.91 | 1.10 | 0.89 | 1.78 |
+| Invariants that hold, of 14 | 14 | 13 | 14 | 14 | 14 | 14 |
+| Missed limits | 25 | 21 | 24 | 0 | 0 | 0 |
+
+The baseline's second run failed `convergence`, and its violations were not kept. Its views had not finished loading, which
+probably explains that. Three runs of 6f6a057, between the two series, had a worst p99 of 43.7, 57.7 and 42.9 ms.
+
+## The comparison at 02cba95
+
+The commands and notation are those of the earlier series below, with etcd 3.4.16. PostgreSQL now gets the same 16
+consecutive edits per player. In the servers, later commits changed only names, heap sizes and their reservation.
+
+| Workload | System | Variant | Median | Round 1 | Round 2 | Round 3 |
+|---|---|---|--:|--:|--:|--:|
+| `town` | Wildhearth | `default` | 302,347 | 302,347 (78.6) | 326,688 (93.6) | 288,960 (85.0) |
+| `town` | Wildhearth | `default_unpipelined` | 131,098 | 132,239 (51.2) | 131,098 (51.2) | 120,181 (54.7) |
+| `town` | PostgreSQL | `early_release` | 17,978 | 17,978 (9.6) | 19,231 (8.3) | 17,755 (9.1) |
+| `town` | PostgreSQL | `plain` | 2,344 | 2,653 (16.8) | 2,344 (19.2) | 2,151 (20.8) |
+| `town` | PostgreSQL | `batched_1000` | 264,000 | 153,667\* (130.9) | 290,333 (50.9) | 264,000 (48.0) |
+| `town` | PostgreSQL | `batched_early_release_100` | 123,100 | 120,333 (63.4) | 133,600 (32.3) | 123,100 (37.0) |
+| `town` | PostgreSQL | `batched_early_release_1000` | 467,000 | 205,333\* (145.4) | 516,667 (44.0) | 467,000 (50.0) |
+| `town` | PostgreSQL | `batched_coalesced_4000` | 3,437,333 | 3,437,333 (31.4) | 3,790,667 (27.3) | 3,357,333 (29.5) |
+| `spread` | Wildhearth | `default` | 185,725 | 185,725 (94.6) | 204,160 (77.1) | 170,125 (81.9) |
+| `spread` | Wildhearth | `default_unpipelined` | 106,642 | 105,871 (60.5) | 106,642 (62.5) | 111,520 (59.8) |
+| `spread` | PostgreSQL | `plain` | 30,167 | 29,242 (30.5) | 31,716 (12.8) | 30,167 (29.9) |
+| `spread` | PostgreSQL | `early_release` | 29,087 | 28,879 (13.8) | 29,087 (13.8) | 29,132 (14.3) |
+| `spread` | PostgreSQL | `batched_25` | 225,317 | 206,292 (30.9) | 225,317 (27.9) | 230,842 (27.7) |
+| `spread` | PostgreSQL | `batched_100` | 315,833 | 294,500 (28.9) | 317,400 (24.4) | 315,833 (27.5) |
+| `spread` | PostgreSQL | `batched_early_release_25` | 252,925 | 235,733 (21.0) | 255,592 (19.2) | 252,925 (18.6) |
+| `spread` | PostgreSQL | `batched_early_release_100` | 400,333 | 266,033 (74.1) | 400,333 (26.3) | 423,667 (28.4) |
+| `spread` | PostgreSQL | `batched_early_release_400` | 287,200 | 199,200 (71.9) | 287,200 (26.5) | 300,267 (27.6) |
+| `lease_grants` | Wildhearth | `default` | 1,586,517 | 1,586,517 (30.0) | 1,563,648 (55.3) | 1,866,411 (24.0) |
+| `lease_grants` | ZooKeeper | `batched_100` | 101,600 | 101,600 (58.2) | 106,033 (56.5) | 95,267 (61.2) |
+| `lease_grants` | ZooKeeper | `batched_1000` | 139,667 | 152,333 (71.7) | 139,667 (70.7) | 134,333 (84.1) |
+| `lease_grants` | ZooKeeper | `batched_4000` | 148,000\* | 148,000\* (120.1) | 160,000\* (116.5) | 132,000\* (150.4) |
+| `lease_grants` | etcd | `batched_100` | 50,100 | 52,067 (86.5) | 47,833\* (101.4) | 50,100 (87.2) |
+| `lease_grants` | etcd | `batched_500` | 69,667 | 73,167 (94.3) | 69,667 (98.2) | 61,000 (69.2) |
+| `lease_grants` | etcd | `batched_1000` | 58,667 | 57,000 (74.0) | 58,667 (69.4) | 66,000 (60.6) |
+
+Single runs of `spread` had reached 231,000, so a regression was suspected. On the development machine, three alternating
+rounds gave 246,000, 172,000 and 210,000 at 4d7d500, and 273,000, 179,000 and 181,000 at 5b0afc6. The noise exceeds any difference.
+
+## The earlier comparison with PostgreSQL, ZooKeeper and etcd
 
 Three rounds on 16 cores alternated these two commands, in this order:
 
@@ -58,7 +117,7 @@ parentheses, the p99 in ms. An asterisk means that no load level had a p99 of at
 - Several batched PostgreSQL variants were much slower in round 1, and Wildhearth's edit rates fell in each round.
   Neither cause was investigated.
 
-## The standard scenario, before and after the speed work
+## The earlier series of the standard scenario
 
 Three rounds alternated the tag `baseline` (fa01146) and ada227b, in this order. The scenario file is the same in both,
 with 12,000 players and 16 cores for the servers. Each commit used its own bots, and generated its world in round 1.

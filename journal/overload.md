@@ -18,7 +18,7 @@ Runs 1, 2 and 4 had a profiler attached. Gateways, bots and the log also changed
 | 4 | The same | 0.60 | 28 ms | 1.8 s | 70 ms |
 | 5 | The same, with a temporary bot thread for the group `distant` | 0.92 | 34 ms | 971 ms; `distant` 170 ms | 60 ms |
 
-Recovery now passes. The rate and the builders' p99 do not.
+In these runs recovery passes. The rate and the builders' p99 do not.
 
 ## Decisions
 
@@ -39,3 +39,6 @@ In run 4, 33 MB lay unread in the bots' sockets, and their threads were runnable
 every block change that the town's viewers receive, and other players' replies wait on the same threads. Generator lag
 does not show this, because due sends run between frames. On its own thread, `distant` fell from 1.8 s to 170 ms. That
 still misses 100 ms; the cores were nearly saturated, and no run had spare ones.
+
+With more bot threads on 32 cores, the bots' read lag fell to 5 ms. Two runs of 5b0afc6 then had rate ratios of 1.8 and
+2.0, and the other players' p99 was 140 ms beside other tests and 85 ms alone. The gateways' loops were 80% busy with the town's deltas.

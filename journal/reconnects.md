@@ -50,3 +50,13 @@ Deriving misses from the expected step count was rejected, because scrape times 
 
 An independent review found that the first rule also moved real misses, and required a pause or partition, an earlier expiry,
 no step saved since, and steps saved by another worker. It does not verify the successor's rate.
+
+## The whole scenario
+
+| `ack` p99, ms | Before | Before the change to the heap | At 5b0afc6 |
+|---|---|---|---|
+| From 5 s after a zone partition | Infinite | 40 | 177 |
+| From 5 s after a zone's power loss, as its nodes restart | 725 | 175 | 798 |
+| Rolling restart; the first run ended within the gateways | 2,586 | 360 | 410 |
+
+The last two columns differ for an unknown reason. The zone's restart therefore shows no proven gain.
