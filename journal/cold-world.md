@@ -23,7 +23,7 @@ Every figure is from one run on 16 server cores.
 | Custom data above 4 KiB on demand; a quarter of the cache for terrain; a hedge budget; a window after retries | 0 | 61 | 13.7 |
 | Omitted data no longer counts toward the cache; heaps of 16 GiB instead of 13; early batch closing | 0 | 29 | 10.3 |
 
-The changes within a row were not measured separately. Each has a test that fails without it.
+The changes within a row were not measured separately. Each of the first four has a test that fails without it.
 
 - **The store still reads the padding from disk** whenever a worker's read misses its cache, as it does with real custom
   data. Skipping that would have made `chunk_bytes` meaningless.
