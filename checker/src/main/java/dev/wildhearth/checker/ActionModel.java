@@ -77,8 +77,7 @@ final class ActionModel {
                 ExplosionModel.expectChainReaction(IgniteExplosive.parseFrom(payload), inventory, changes);
             case ActionId.CRAFT_ITEMS_VALUE -> expectCrafting(CraftItems.parseFrom(payload));
             case ActionId.LINK_MACHINE_VALUE -> expectLink(LinkMachine.parseFrom(payload));
-            case ActionId.GRANT_ITEMS_VALUE ->
-                expectCreation(inventory, GrantItems.parseFrom(payload).getItemsList());
+            case ActionId.GRANT_ITEMS_VALUE -> expectGrant(GrantItems.parseFrom(payload));
             case ActionId.INSTALL_CONTAINER_VALUE -> expectContainer(InstallContainer.parseFrom(payload));
             case ActionId.INSTALL_MACHINE_VALUE -> expectMachine(InstallMachine.parseFrom(payload));
             case ActionId.TRIGGER_EXPLOSION_VALUE ->
@@ -141,6 +140,12 @@ final class ActionModel {
                         action.getContainersList(),
                         action.getIsRing(),
                         Items.getDefaultInstance()));
+    }
+
+    private void expectGrant(GrantItems action) {
+        expectCreation(
+                action.getRecipientId() == 0 ? inventory : Location.ofInventory(action.getRecipientId()),
+                action.getItemsList());
     }
 
     private void expectContainer(InstallContainer action) {

@@ -109,7 +109,13 @@ public final class Actions {
     }
 
     public static Action grantItems(List<Items> items, int slotCount, int stackLimit) {
+        return grantItems(0, items, slotCount, stackLimit);
+    }
+
+    /** A {@code recipientId} of 0 means the sender. */
+    public static Action grantItems(long recipientId, List<Items> items, int slotCount, int stackLimit) {
         var payload = GrantItems.newBuilder()
+                .setRecipientId(recipientId)
                 .addAllItems(items)
                 .setSlotCount(slotCount)
                 .setStackLimit(stackLimit);

@@ -118,6 +118,7 @@ class GameAgreementTest {
             case LINK_MACHINE -> Actions.linkMachine(selectPosition(), selectPositions(2), random.nextBoolean());
             case GRANT_ITEMS ->
                 Actions.grantItems(
+                        random.nextInt(3),
                         Stream.concat(IntStream.rangeClosed(1, Materials.PLANKS).boxed(), BLOCK_TYPES.stream())
                                 .map(type -> Actions.createItems(type, 4))
                                 .toList(),

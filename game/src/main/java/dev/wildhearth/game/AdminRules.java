@@ -8,6 +8,7 @@ import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.game.ActionId;
@@ -27,7 +28,8 @@ final class AdminRules {
 
     static void registerRules(GameRegistry registry) {
         registry.addAction(
-                ActionId.GRANT_ITEMS_VALUE, createRule(GrantItems.parser(), (_, _) -> {}, AdminRules::grantItems));
+                ActionId.GRANT_ITEMS_VALUE,
+                createRule(GrantItems.parser(), AdminRules::declareRecipient, AdminRules::grantItems));
         registry.addAction(
                 ActionId.INSTALL_CONTAINER_VALUE,
                 createRule(
@@ -42,9 +44,17 @@ final class AdminRules {
                         AdminRules::installMachine));
     }
 
+    private static void declareRecipient(GrantItems action, ResourceDeclaration resources) {
+        if (action.getRecipientId() != 0) {
+            resources.addPlayer(action.getRecipientId());
+        }
+    }
+
     private static void grantItems(GrantItems action, ActionTransaction transaction) {
         transaction.requirePermission(Actor.ADMIN_PERMISSION);
-        Inventory inventory = transaction.getActorInventory();
+        Inventory inventory = action.getRecipientId() == 0
+                ? transaction.getActorInventory()
+                : transaction.getInventory(action.getRecipientId());
         ContainerSpec spec = inventory.getSpec();
         var grownSpec = new ContainerSpec(
                 Math.max(spec.slotCount(), action.getSlotCount()),

@@ -243,6 +243,17 @@ class WildhearthPluginTest {
     }
 
     @Test
+    void grantsItemsToRecipient() {
+        runAction(
+                ADMIN,
+                ActionId.GRANT_ITEMS,
+                GrantItems.newBuilder().setRecipientId(2).addItems(toItems(LOG, 3)));
+
+        assertThat(world.countPlayerItems(2, LOG)).isEqualTo(3);
+        assertThat(world.countPlayerItems(ADMIN.playerId(), LOG)).isZero();
+    }
+
+    @Test
     void refusesPrivilegedActionsOfOrdinaryPlayer() {
         assertThat(List.of(
                         runAction(

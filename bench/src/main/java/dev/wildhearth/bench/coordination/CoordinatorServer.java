@@ -29,11 +29,13 @@ import java.security.cert.CertificateEncodingException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Gives shards their tokens, a reference clock and a start time over HTTPS, and stores the result files that they
@@ -45,7 +47,7 @@ public final class CoordinatorServer implements AutoCloseable {
     private static final int BACKLOG = 2048;
 
     private final RunDefinition definition;
-    private final Function<ShardId, ShardCredentials> credentialIssuer;
+    private final List<CompletableFuture<ShardCredentials>> credentialsByShard;
     private final IntFunction<Path> shardDirectories;
     private final ShardProgress progress;
     private final HttpsServer server;
@@ -63,7 +65,11 @@ public final class CoordinatorServer implements AutoCloseable {
             IntFunction<Path> shardDirectories)
             throws IOException {
         this.definition = definition;
-        this.credentialIssuer = credentialIssuer;
+        // Signing takes about 1 ms per player, so it overlaps the set-up.
+        credentialsByShard = IntStream.range(0, definition.shardCount())
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> credentialIssuer.apply(new ShardId(index, definition.shardCount()))))
+                .toList();
         this.shardDirectories = shardDirectories;
         progress = new ShardProgress(definition.shardCount());
         // Nagle's algorithm would delay replies by 40 ms, and so bias the measured clock offsets.
@@ -144,7 +150,10 @@ public final class CoordinatorServer implements AutoCloseable {
         Optional<ShardProgress.Stage> stage = Names.findConstant(ShardProgress.Stage.class, request.group(3));
         if (request.group(3).equals("credentials")) {
             boolean isReady = isWorldReady;
-            sendReply(exchange, isReady ? HTTP_OK : HTTP_ACCEPTED, isReady ? credentialIssuer.apply(shard) : "");
+            sendReply(
+                    exchange,
+                    isReady ? HTTP_OK : HTTP_ACCEPTED,
+                    isReady ? credentialsByShard.get(shard.index()).join() : "");
         } else if (isPut && request.group(3).equals("files") && request.group(4) != null) {
             Path file = Files.createDirectories(shardDirectories.apply(shard.index()))
                     .resolve(request.group(4));

@@ -27,6 +27,10 @@ import java.util.stream.Stream;
 public record WorldSetup(Population population, PlayerSessions sessions, RunLog log) {
     private static final List<String> PERMISSIONS = List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION);
     private static final int SESSIONS_PER_WORKER = 16;
+
+    /** More sessions only lengthen the queues at the stores, until edits expire. */
+    private static final int MAX_SESSION_COUNT = 512;
+
     private static final int MAX_PIPELINED_EDITS = 1024;
 
     /** Set-up players have ids from here up, far above those of the bots. */
@@ -38,22 +42,13 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
     public void stockWorld() {
         WorldLayout layout = population.getLayout();
         var actions = new SetupActions(population.getScenario(), layout);
-        Parallel.awaitAll(List.of(
-                Parallel.startTask(() -> stockInventories(layout, actions)),
-                Parallel.startTask(() -> installContainersAndMachines(layout, actions))));
-    }
-
-    private void stockInventories(WorldLayout layout, SetupActions actions) {
         log.printProgress(
                 "Stocking %d inventories".formatted(population.getPlayers().size()));
-        processConcurrently(population.getPlayers(), (_, players) -> {
-            for (Player player = players.poll(); player != null; player = players.poll()) {
-                try (PlayerSession session =
-                        sessions.openSession(player.getId(), PERMISSIONS, locateInitially(player))) {
-                    session.saveEdit(actions.createGrant(player, layout.computeInventory(player.index())));
-                }
-            }
-        });
+        installSites(
+                population.getPlayers(),
+                this::locateInitially,
+                player -> actions.createGrant(player, layout.computeInventory(player.index())));
+        installContainersAndMachines(layout, actions);
     }
 
     /** Installs machines last, because they start to run at once. */
@@ -97,7 +92,7 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
     private <T> void processConcurrently(Collection<T> tasks, BiConsumer<Integer, Queue<T>> consumer) {
         var queue = new ConcurrentLinkedQueue<>(tasks);
         int consumerCount = Math.min(
-                tasks.size(),
+                Math.min(tasks.size(), MAX_SESSION_COUNT),
                 SESSIONS_PER_WORKER * population.getScenario().deployment().workerCount());
         Parallel.runForEach(IntStream.range(0, consumerCount).boxed().toList(), index -> {
             try {
