@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Server;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
@@ -27,12 +28,13 @@ final class ListeningGateway implements Server {
     private final SocketOpener opener;
     private @Nullable WebSocketServer sockets;
 
-    ListeningGateway(EventLoop loop, Gateway gateway, SocketOpener opener) throws IOException {
+    /** Throws if {@code address}, on which {@code opener} listens later, cannot be bound. */
+    ListeningGateway(EventLoop loop, Gateway gateway, InetSocketAddress address, SocketOpener opener)
+            throws IOException {
         this.loop = loop;
         this.gateway = gateway;
         this.opener = opener;
-        // An unusable address fails the start.
-        opener.openSockets().close();
+        WebSocketServer.checkAddress(address);
         listenWhenServing();
     }
 

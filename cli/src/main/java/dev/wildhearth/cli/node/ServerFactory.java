@@ -73,6 +73,7 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
         return new ListeningGateway(
                 context.loop(),
                 gateway,
+                address,
                 () -> WebSocketServer.start(
                         address, sslContexts, context.loop(), settings.gateway(), gateway::acceptPlayer));
     }

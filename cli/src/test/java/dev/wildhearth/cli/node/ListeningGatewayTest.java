@@ -17,6 +17,8 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
@@ -24,6 +26,7 @@ import org.junit.jupiter.api.Test;
 /** A gateway with real player sockets, in a simulated cluster whose nodes have not started. */
 class ListeningGatewayTest {
     private static final SimulationSettings SETTINGS = SimulationSettings.DEFAULTS;
+    private static final InetAddress LOOPBACK_ADDRESS = InetAddress.getLoopbackAddress();
 
     private final Simulation simulation = new Simulation(1);
     private final SimulatedCluster cluster = new SimulatedCluster(simulation, SETTINGS, ServerAssembly::new);
@@ -31,13 +34,13 @@ class ListeningGatewayTest {
             cluster.getNodes(Role.GATEWAY).getFirst().getMachine().start();
     private final Gateway gateway = new ServerAssembly(context, SETTINGS.world())
             .createGateway(SETTINGS.gateway(), _ -> fail("unexpected login"));
-    private int bindCount;
+    private int listenCount;
 
     @Test
     void listensOnlyOnceClusterServes() throws IOException {
-        var server = new ListeningGateway(context.loop(), gateway, () -> openSockets(0));
+        var server = createServer(0);
         simulation.runFor(Duration.ofSeconds(2));
-        assertThat(bindCount).as("only the address check has bound").isOne();
+        assertThat(listenCount).isZero();
         assertThat(server.getState()).isEqualTo(Server.State.RECOVERING);
 
         cluster.getNodes().stream()
@@ -45,29 +48,46 @@ class ListeningGatewayTest {
                 .forEach(ClusterNode::ensureRunning);
         simulation.waitUntil(() -> server.getState() == Server.State.SERVING, SimulatedCluster.LIVENESS_TIMEOUT);
 
-        assertThat(bindCount).isEqualTo(2);
+        assertThat(listenCount).isOne();
         stopServer(server);
     }
 
     @Test
     void stopsBeforeItListens() throws IOException {
-        stopServer(new ListeningGateway(context.loop(), gateway, () -> openSockets(0)));
+        stopServer(createServer(0));
 
-        assertThat(bindCount).isOne();
+        assertThat(listenCount).isZero();
     }
 
     @Test
     void failsAtOnceIfAddressIsInUse() throws IOException {
-        try (WebSocketServer other = openSockets(0)) {
-            assertThatThrownBy(() -> new ListeningGateway(context.loop(), gateway, () -> openSockets(other.getPort())))
+        try (var other = new ServerSocket(0, 1, LOOPBACK_ADDRESS)) {
+            assertThatThrownBy(() -> createServer(other.getLocalPort()))
                     .hasMessageContaining("cannot listen for players");
         }
     }
 
-    private WebSocketServer openSockets(int port) throws IOException {
-        bindCount++;
+    @Test
+    void startsWhileConnectionOfPreviousListenerRemains() throws IOException {
+        var previous = new ServerSocket(0, 1, LOOPBACK_ADDRESS);
+        try (previous;
+                var _ = new Socket(LOOPBACK_ADDRESS, previous.getLocalPort());
+                var _ = previous.accept()) {
+            previous.close();
+
+            assertThat(createServer(previous.getLocalPort()).getState()).isEqualTo(Server.State.RECOVERING);
+        }
+    }
+
+    private ListeningGateway createServer(int port) throws IOException {
+        var address = new InetSocketAddress(LOOPBACK_ADDRESS, port);
+        return new ListeningGateway(context.loop(), gateway, address, () -> openSockets(address));
+    }
+
+    private WebSocketServer openSockets(InetSocketAddress address) throws IOException {
+        listenCount++;
         return WebSocketServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                address,
                 () -> fail("unexpected connection"),
                 context.loop(),
                 SETTINGS.gateway(),

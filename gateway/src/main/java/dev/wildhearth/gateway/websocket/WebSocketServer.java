@@ -28,6 +28,7 @@ import io.netty.util.concurrent.Future;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,6 +106,17 @@ public final class WebSocketServer implements Closeable {
         return server;
     }
 
+    /** Throws if {@code address} cannot be bound. It does not listen, so no client can connect during the check. */
+    public static void checkAddress(InetSocketAddress address) throws IOException {
+        try (var socket = new Socket()) {
+            // As in start, the connections of a previous process must not prevent the bind.
+            socket.setReuseAddress(true);
+            socket.bind(address);
+        } catch (IOException e) {
+            throw createBindFailure(address, e);
+        }
+    }
+
     public int getPort() {
         return port;
     }
@@ -133,12 +145,14 @@ public final class WebSocketServer implements Closeable {
         ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
         if (!binding.isSuccess()) {
             close();
-            throw new IOException(
-                    "cannot listen for players: address=%s cause=%s"
-                            .formatted(address, binding.cause().getMessage()),
-                    binding.cause());
+            throw createBindFailure(address, binding.cause());
         }
         port = ((InetSocketAddress) binding.channel().localAddress()).getPort();
+    }
+
+    private static IOException createBindFailure(InetSocketAddress address, Throwable cause) {
+        return new IOException(
+                "cannot listen for players: address=%s cause=%s".formatted(address, cause.getMessage()), cause);
     }
 
     private void initializeChannel(Channel channel) {
