@@ -1,0 +1,88 @@
+package dev.wildhearth.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.OperatingSystemMXBean;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The heap sizes that docs/configuration.md specifies under {@code jvm.memory_limit_bytes}. */
+class NodeCommandLineTest {
+    /** The weights are 2, 4, 8, 8 and 4, which add up to 26. */
+    private static final List<NodeId> ONE_NODE_PER_ROLE = Stream.of(
+                    Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.GATEWAY, Role.WORKER)
+            .map(role -> new NodeId(role, 0))
+            .toList();
+
+    private final ClusterDirectory directory;
+
+    NodeCommandLineTest(@TempDir Path rootDirectory) {
+        directory = new ClusterDirectory(rootDirectory);
+    }
+
+    @Test
+    void dividesEightyPercentOfRemainderByWeight() {
+        // 80% of (4,050 - 5 * 160) is 2,600.
+        assertThat(computeHeapsMib(4050, ONE_NODE_PER_ROLE)).containsExactly(200, 400, 800, 800, 400);
+    }
+
+    @Test
+    void dividesAtLeastFiftyFivePercentOfBudget() {
+        // 55% of 2,000 is 1,100, and 80% of (2,000 - 5 * 160) is only 960.
+        assertThat(computeHeapsMib(2000, createNodeIds(Role.GATEWAY, 5))).containsOnly(220);
+    }
+
+    @Test
+    void halvesWorkerWeightAboveFourWorkers() {
+        assertThat(computeHeapsMib(100_000, createNodeIds(Role.WORKER, 4))).containsOnly(2048);
+        assertThat(computeHeapsMib(100_000, createNodeIds(Role.WORKER, 5))).containsOnly(1024);
+    }
+
+    @Test
+    void limitsHeapTo512MibPerUnitOfWeight() {
+        assertThat(computeHeapsMib(100_000, ONE_NODE_PER_ROLE)).containsExactly(1024, 2048, 4096, 4096, 2048);
+    }
+
+    @Test
+    void givesEachNodeAtLeast128Mib() {
+        // 55% of 1,040 is 22 per unit of weight.
+        assertThat(computeHeapsMib(1040, ONE_NODE_PER_ROLE)).containsExactly(128, 128, 176, 176, 128);
+    }
+
+    @Test
+    void defaultBudgetIsThreeQuartersOfMachineMemory() {
+        long machineMib =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize() >> 20;
+        // With about 2 GiB per gateway, neither bound applies on any machine.
+        List<NodeId> nodeIds = createNodeIds(Role.GATEWAY, Math.toIntExact(Math.ceilDiv(machineMib, 2048)));
+        int expectedMib = computeHeapsMib(machineMib * 3 / 4, nodeIds).getFirst();
+
+        assertThat(computeHeapsMib(0, nodeIds).getFirst()).isBetween(expectedMib, expectedMib + 1);
+    }
+
+    private static List<NodeId> createNodeIds(Role role, int count) {
+        return IntStream.range(0, count)
+                .mapToObj(index -> new NodeId(role, index))
+                .toList();
+    }
+
+    /** Returns the value of {@code -Xmx} in each node's command. */
+    private List<Integer> computeHeapsMib(long budgetMib, List<NodeId> nodeIds) {
+        var settings = new JvmSettings(budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, false, true, Map.of());
+        var commandLine = new NodeCommandLine(directory, settings, nodeIds);
+        return nodeIds.stream()
+                .flatMap(nodeId -> commandLine.createCommand(nodeId).stream())
+                .filter(option -> option.matches("-Xmx\\d+m"))
+                .map(option -> Integer.valueOf(option.replaceAll("\\D", "")))
+                .toList();
+    }
+}
