@@ -5,13 +5,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.AreaId;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +83,41 @@ class PlacementTest {
                 areas.stream().allMatch(area -> subscriber.findOwner(area).equals(cluster.placement.findOwner(area)));
         assertThat(isCurrent.getAsBoolean()).isFalse();
         assertThat(cluster.waitUntil(isCurrent)).isLessThan(Duration.ofSeconds(3));
+    }
+
+    @Test
+    void reportsSlotsOfMovedAreasAndFewOthers() {
+        SimulatedNode referenceNode = cluster.simulation.addNode(new NodeId(Role.GATEWAY, 1));
+        List<AreaId> areas = LongStream.range(0, 100_000).mapToObj(AreaId::new).toList();
+        Map<Integer, List<AreaId>> areasBySlot = areas.stream().collect(Collectors.groupingBy(SlotTable::getSlot));
+        var owners = new HashMap<AreaId, Optional<NodeId>>();
+        Consumer<AreaId> updateOwner = area -> owners.put(area, cluster.placement.findOwner(area));
+        areas.forEach(updateOwner);
+        cluster.placement.addListener(() -> {
+            assertThat(cluster.placement.streamChangedSlots().count()).isLessThan(areasBySlot.size() / 4);
+            cluster.placement
+                    .streamChangedSlots()
+                    .forEach(slot -> areasBySlot.getOrDefault(slot, List.of()).forEach(updateOwner));
+        });
+        List<LoadReport.AreaLink> links = LongStream.range(0, 200)
+                .mapToObj(index -> new LoadReport.AreaLink(new AreaId(2 * index), new AreaId(2 * index + 1), 5))
+                .toList();
+
+        // The links merge areas; then the worker is overloaded and loses share; then it regains it.
+        for (int editCount : new int[] {5, 50_000, 5}) {
+            var previousOwners = new HashMap<>(owners);
+            for (int step = 0; step < 60; step++) {
+                cluster.workers.getFirst().session.reportLoad(new LoadReport(500, editCount, 0, List.of(), links));
+                cluster.runMillis(500);
+            }
+            cluster.runMillis(10_000);
+            var reference = new PlacementClient(referenceNode.start());
+            cluster.waitUntil(() -> !reference.getLiveWorkers().isEmpty());
+
+            assertThat(owners.equals(previousOwners)).isFalse();
+            assertThat(areas).allMatch(area -> reference.findOwner(area).equals(owners.get(area)));
+            referenceNode.crash();
+        }
     }
 
     private void assertTownStaysOn(NodeId owner) {

@@ -1,10 +1,13 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.world.AreaId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +33,8 @@ final class MachineRoster {
         }
     }
 
-    private final Map<AreaId, Area> areas = new LinkedHashMap<>();
+    private final Map<AreaId, Area> areas = new HashMap<>();
+    private final Int2ObjectMap<List<Area>> areasBySlot = new Int2ObjectOpenHashMap<>();
     private final Set<Area> outdatedAreas = new LinkedHashSet<>();
     private final Services services;
     private final MachineIndex index;
@@ -42,7 +46,7 @@ final class MachineRoster {
         this.index = index;
         this.onMachineAdded = onMachineAdded;
         index.watchAreas(this::onAreaChanged);
-        services.placement().addListener(() -> areas.values().forEach(this::updateOwnership));
+        services.placement().addListener(this::onPlacementChanged);
     }
 
     void listOutdatedAreas() {
@@ -58,8 +62,22 @@ final class MachineRoster {
         }
     }
 
+    private void onPlacementChanged() {
+        services.placement()
+                .streamChangedSlots()
+                .forEach(slot -> areasBySlot.getOrDefault(slot, List.of()).forEach(this::updateOwnership));
+    }
+
+    private Area createArea(AreaId areaId) {
+        var area = new Area(areaId);
+        areasBySlot
+                .computeIfAbsent(SlotTable.getSlot(areaId), (int _) -> new ArrayList<>(2))
+                .add(area);
+        return area;
+    }
+
     private void onAreaChanged(AreaId areaId, long position) {
-        Area area = areas.computeIfAbsent(areaId, Area::new);
+        Area area = areas.computeIfAbsent(areaId, this::createArea);
         area.changePosition = Math.max(area.changePosition, position);
         updateOwnership(area);
         if (area.isOwned) {

@@ -11,8 +11,10 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** A {@link PlacementView} that follows the lock service's leader, and keeps its last version while there is none. */
 public final class PlacementClient implements PlacementView {
@@ -20,6 +22,7 @@ public final class PlacementClient implements PlacementView {
     private final Long2ObjectMap<AreaOverride> overrides = new Long2ObjectOpenHashMap<>();
     private final LongSet openSessionIds = new LongOpenHashSet();
     private final List<Runnable> listeners = new ArrayList<>();
+    private final BitSet changedSlots = new BitSet();
     private List<WorkerSession> sessions = List.of();
     private SlotTable slots = new SlotTable(List.of());
     private long lastSessionId;
@@ -60,6 +63,11 @@ public final class PlacementClient implements PlacementView {
     }
 
     @Override
+    public IntStream streamChangedSlots() {
+        return changedSlots.stream();
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -86,12 +94,28 @@ public final class PlacementClient implements PlacementView {
         lastSessionId = update.lastSessionId();
         update.removedOverrides().forEach(areaId -> overrides.remove(areaId.mortonCode()));
         update.overrides().forEach(override -> overrides.put(override.areaId().mortonCode(), override));
+        changedSlots.set(0, SlotTable.SLOT_COUNT, update.isComplete());
+        update.removedOverrides().forEach(areaId -> changedSlots.set(SlotTable.getSlot(areaId)));
+        update.overrides().forEach(override -> changedSlots.set(SlotTable.getSlot(override.areaId())));
         if (!update.sessions().equals(sessions)) {
             sessions = update.sessions();
-            slots = new SlotTable(sessions);
+            slots = slots.withSessions(sessions);
+            markUncomputedSlots();
             openSessionIds.clear();
             sessions.forEach(session -> openSessionIds.add(session.sessionId().value()));
         }
         List.copyOf(listeners).forEach(Runnable::run);
+    }
+
+    /** A slot that has kept its computed owner has not moved, and neither have the overrides that refer to it. */
+    private void markUncomputedSlots() {
+        IntStream.range(0, SlotTable.SLOT_COUNT)
+                .filter(slot -> !slots.hasComputedOwner(slot))
+                .forEach(changedSlots::set);
+        for (AreaOverride override : overrides.values()) {
+            if (!slots.hasComputedOwner(override.slot())) {
+                changedSlots.set(SlotTable.getSlot(override.areaId()));
+            }
+        }
     }
 }

@@ -3,18 +3,20 @@ package dev.wildhearth.cluster.placement;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Rendezvous hashing over one set of sessions. Areas hash to a fixed number of slots, and each slot's owner is computed
  * on first use. A change to one worker's liveness or share moves only slots to or from that worker.
  */
 public final class SlotTable {
-    private static final int SLOT_COUNT = 1 << 14;
+    static final int SLOT_COUNT = 1 << 14;
     private static final long WITHIN_SHARE_BIT = 1L << 62;
 
     private final List<WorkerSession> liveSessions;
@@ -31,6 +33,26 @@ public final class SlotTable {
                 .toList();
         liveWorkers = liveSessions.stream().map(WorkerSession::worker).toList();
         liveWorkerSet = new HashSet<>(liveWorkers);
+    }
+
+    /** Returns the table of {@code sessions}. If only shares differ, it keeps the computed owners that are still valid. */
+    SlotTable withSessions(List<WorkerSession> sessions) {
+        var table = new SlotTable(sessions);
+        if (table.liveWorkers.equals(liveWorkers)) {
+            List<WorkerSession> changedSessions = IntStream.range(0, liveSessions.size())
+                    .filter(index -> liveSessions.get(index).share()
+                            != table.liveSessions.get(index).share())
+                    .mapToObj(table.liveSessions::get)
+                    .toList();
+            Arrays.setAll(
+                    table.ownerNumbers,
+                    slot -> hasComputedOwner(slot) && keepsOwner(slot, changedSessions) ? ownerNumbers[slot] : 0);
+        }
+        return table;
+    }
+
+    boolean hasComputedOwner(int slot) {
+        return ownerNumbers[slot] != 0;
     }
 
     /** Returns the slot of an area that has no override. */
@@ -58,7 +80,7 @@ public final class SlotTable {
         if (liveWorkers.isEmpty()) {
             return Optional.empty();
         }
-        if (ownerNumbers[slot] == 0) {
+        if (!hasComputedOwner(slot)) {
             ownerNumbers[slot] = computeOwnerIndex(slot) + 1;
         }
         return Optional.of(liveWorkers.get(ownerNumbers[slot] - 1));
@@ -69,14 +91,28 @@ public final class SlotTable {
         int ownerIndex = 0;
         long highestScore = -1;
         for (int index = 0; index < liveSessions.size(); index++) {
-            WorkerSession session = liveSessions.get(index);
-            long hash = HashCommon.murmurHash3((session.worker().index() + 1L) * SLOT_COUNT + slot) >>> 2;
-            long score = hash % WorkerSession.FULL_SHARE < session.share() ? hash | WITHIN_SHARE_BIT : hash;
+            long score = computeScore(liveSessions.get(index), slot);
             if (score > highestScore) {
                 highestScore = score;
                 ownerIndex = index;
             }
         }
         return ownerIndex;
+    }
+
+    private boolean keepsOwner(int slot, List<WorkerSession> changedSessions) {
+        WorkerSession owner = liveSessions.get(ownerNumbers[slot] - 1);
+        long ownerScore = computeScore(owner, slot);
+        for (WorkerSession session : changedSessions) {
+            if (session.worker().equals(owner.worker()) || computeScore(session, slot) >= ownerScore) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    private static long computeScore(WorkerSession session, int slot) {
+        long hash = HashCommon.murmurHash3((session.worker().index() + 1L) * SLOT_COUNT + slot) >>> 2;
+        return hash % WorkerSession.FULL_SHARE < session.share() ? hash | WITHIN_SHARE_BIT : hash;
     }
 }
