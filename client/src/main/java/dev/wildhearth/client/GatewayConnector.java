@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class GatewayConnector {
     private static final int MIN_RECONNECT_DELAY_MILLIS = 100;
     private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
+    private static final int MAX_DELAY_DOUBLINGS = 4;
+
     /** Longest interval without an outgoing frame, so that the gateway can detect a half-open connection. */
     private static final long KEEPALIVE_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
 
@@ -24,11 +26,14 @@ final class GatewayConnector {
         long lastSendNanos;
         long pingSendNanos;
         boolean isPingOutstanding;
+        boolean isOpen;
         boolean isLoggedIn;
 
         @Override
         public void onOpen() {
             if (attempt == this) {
+                isOpen = true;
+                handshakeTimeoutCount = 0;
                 handler.onOpen();
             }
         }
@@ -61,6 +66,9 @@ final class GatewayConnector {
     private @Nullable Attempt attempt;
     private int gatewayIndex;
     private boolean isClosed;
+
+    /** The attempts that timed out in their handshake since the last one that completed it. */
+    private int handshakeTimeoutCount;
 
     GatewayConnector(
             Scheduler scheduler,
@@ -124,6 +132,7 @@ final class GatewayConnector {
 
         if (!attempt.isLoggedIn) {
             if (nowNanos - attempt.startNanos >= settings.loginTimeout().toNanos()) {
+                handshakeTimeoutCount += attempt.isOpen ? 0 : 1;
                 reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());
             }
         } else if (attempt.isPingOutstanding) {
@@ -138,9 +147,13 @@ final class GatewayConnector {
         }
     }
 
-    /** Reconnects after a random delay, so that the players of a failed gateway do not all arrive together. */
+    /**
+     * Reconnects after a random delay, so that the players of a failed gateway do not all arrive together. Repeated
+     * handshake timeouts lengthen it, or abandoned handshakes could keep the gateways too busy to complete any.
+     */
     void reconnect(String reason) {
-        replaceAttempt(reason, random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS));
+        int doublingCount = Math.clamp(handshakeTimeoutCount - 1L, 0, MAX_DELAY_DOUBLINGS);
+        replaceAttempt(reason, random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount));
     }
 
     void reconnectWithoutJitter(String reason) {

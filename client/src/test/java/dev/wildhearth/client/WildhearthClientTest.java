@@ -90,6 +90,19 @@ class WildhearthClientTest {
     }
 
     @Test
+    void lengthensReconnectDelayWhileHandshakesTimeOut() {
+        connection.handler.onClose("reset");
+        network.advanceTime(Duration.ofSeconds(1000));
+        assertThat(network.connections).hasSizeBetween(60, 100);
+
+        acceptLogin(LAST_SEQUENCE_NUMBER);
+        connection.handler.onClose("reset");
+        network.advanceTime(Duration.ofSeconds(1));
+
+        assertThat(network.connections.getLast()).isNotSameAs(connection);
+    }
+
+    @Test
     void resumesThroughAnotherGateway() {
         Hello firstHello = connection.frames.getFirst().getHello();
         connection.deliverFrame(ServerFrame.newBuilder()
