@@ -8,13 +8,13 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.TerrainGenerator;
 import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import java.util.function.IntUnaryOperator;
 
 /** A chunk's generated blocks. They are never encoded, since that costs several times as much as generating them. */
 final class GeneratedBlocks implements TerrainBlocks {
     private static final int BLOCK_COUNT =
             TerrainGenerator.MAX_HEIGHT * BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE;
     private static final int SECTION_BLOCKS = 4096;
+    private static final ThreadLocal<int[]> BLOCK_BUFFER = ThreadLocal.withInitial(() -> new int[BLOCK_COUNT]);
 
     private final TerrainGenerator generator;
     private final ResourceId chunkId;
@@ -36,20 +36,22 @@ final class GeneratedBlocks implements TerrainBlocks {
 
     @Override
     public int computeDigest() {
-        IntUnaryOperator blocks = generator.generateBlocks(chunkId);
-        int digest = 0;
-        for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
-            digest += Digests.digestBlock(blockIndex, blocks.applyAsInt(blockIndex));
-        }
-        return digest;
+        return Digests.digestBlocks(generateBlocks());
     }
 
     private char[] generateSection(int sectionIndex) {
-        IntUnaryOperator blocks = generator.generateBlocks(chunkId);
+        int[] blockTypes = generateBlocks();
         char[] section = new char[SECTION_BLOCKS];
         for (int index = 0; index < SECTION_BLOCKS; index++) {
-            section[index] = (char) blocks.applyAsInt(sectionIndex * SECTION_BLOCKS + index);
+            section[index] = (char) blockTypes[sectionIndex * SECTION_BLOCKS + index];
         }
         return section;
+    }
+
+    /** The result is valid until this thread's next call. */
+    private int[] generateBlocks() {
+        int[] blockTypes = BLOCK_BUFFER.get();
+        generator.generateBlocks(chunkId, blockTypes);
+        return blockTypes;
     }
 }

@@ -16,7 +16,6 @@ import static dev.wildhearth.world.TerrainGenerator.SEA_LEVEL;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** Fills one chunk below given surface heights with rock strata, ore veins, caves, soil, water and trees. */
@@ -56,9 +55,16 @@ final class TerrainBuilder {
         return Terrain.ofEncodedSections(this::encodeSection);
     }
 
-    IntUnaryOperator buildBlocks() {
+    /** Only the layers with bedrock or water use the palette, because a loop without a lookup is vectorized. */
+    void buildBlocks(int[] blockTypes) {
         fillBlocks();
-        return blockIndex -> PALETTE[blocks[blockIndex]];
+        for (int index = 0; index < blocks.length; index++) {
+            blockTypes[index] = blocks[index];
+        }
+        Arrays.fill(blockTypes, 0, COLUMN_COUNT, PALETTE[BEDROCK_INDEX]);
+        for (int index = rockHeight * COLUMN_COUNT; index < (SEA_LEVEL + 1) * COLUMN_COUNT; index++) {
+            blockTypes[index] = PALETTE[blocks[index]];
+        }
     }
 
     private void fillBlocks() {

@@ -2,7 +2,6 @@ package dev.wildhearth.world;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
-import java.util.function.IntUnaryOperator;
 
 /**
  * Version 1 of the seeded generator. Its blocks are part of the storage format, because edits to a chunk that was never
@@ -28,9 +27,9 @@ public final class TerrainGenerator {
         return createBuilder(chunkId).build();
     }
 
-    /** Returns the type at each block index below {@link #MAX_HEIGHT}, without the cost of an encoding. */
-    public IntUnaryOperator generateBlocks(ResourceId chunkId) {
-        return createBuilder(chunkId).buildBlocks();
+    /** Stores the type at each block index below {@link #MAX_HEIGHT}, without the cost of an encoding. */
+    public void generateBlocks(ResourceId chunkId, int[] blockTypes) {
+        createBuilder(chunkId).buildBlocks(blockTypes);
     }
 
     private TerrainBuilder createBuilder(ResourceId chunkId) {

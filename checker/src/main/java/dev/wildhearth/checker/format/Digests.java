@@ -20,6 +20,15 @@ public final class Digests {
         return BLOCK_WEIGHTS[blockIndex] * blockType;
     }
 
+    /** Returns the sum of {@link #digestBlock} over the blocks from index 0. */
+    public static int digestBlocks(int[] blockTypes) {
+        int digest = 0;
+        for (int index = 0; index < blockTypes.length; index++) {
+            digest += digestBlock(index, blockTypes[index]);
+        }
+        return digest;
+    }
+
     /** Unlike {@link #digestBlock}, distinguishes a change to air from no change. */
     public static int digestBlockChange(int blockChange) {
         return (int) combineHash(1, blockChange);
