@@ -51,7 +51,7 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
         installContainersAndMachines(layout, actions);
     }
 
-    /** Installs machines last, because they start to run at once. */
+    /** Installs machines last, and conveyors after producers, because they start to run at once. */
     private void installContainersAndMachines(WorldLayout layout, SetupActions actions) {
         List<ContainerSite> containers = Stream.concat(
                         layout.listRegionContainers().stream(), layout.getMachineContainers().stream())
@@ -60,7 +60,15 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
         installSites(containers, ContainerSite::position, actions::createContainerInstallation);
         log.printProgress(
                 "Installing %d machines".formatted(layout.getMachines().size()));
-        installSites(layout.getMachines(), MachineSite::position, SetupActions::createMachineInstallation);
+        Map<Boolean, List<MachineSite>> machinesByIsProducer = layout.getMachines().stream()
+                .collect(Collectors.partitioningBy(
+                        machine -> machine.containers().isEmpty()));
+        for (boolean isProducer : List.of(true, false)) {
+            installSites(
+                    machinesByIsProducer.getOrDefault(isProducer, List.of()),
+                    MachineSite::position,
+                    SetupActions::createMachineInstallation);
+        }
     }
 
     private synchronized BlockPosition locateInitially(Player player) {
