@@ -3,6 +3,9 @@ package dev.wildhearth.chunkstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.cluster.store.StoreReadClient;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
@@ -128,6 +131,30 @@ class ReadTest {
 
         assertThat(Duration.ofNanos(notificationNanos.getLast() - notificationNanos.getFirst()))
                 .isGreaterThanOrEqualTo(Duration.ofMillis(100));
+    }
+
+    @Test
+    void notifiesManyWatchersLessOften() {
+        var notifiedPositions = new ArrayList<Long>();
+        int watcherCount = 100;
+        for (int index = 1; index <= watcherCount; index++) {
+            new StoreReadClient(
+                            cluster.simulation
+                                    .addNode(new NodeId(Role.WORKER, index))
+                                    .start(),
+                            StoreCluster.WORLD,
+                            new MutablePartitionView(0))
+                    .watchAreas((_, position) -> notifiedPositions.add(position));
+        }
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        for (int period = 1; period <= 100; period++) {
+            var machine = new Machine(1, "test", new Machine.Schedule(period, 0), new byte[0]);
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetMachine(9, Optional.of(machine)));
+            cluster.simulation.runFor(Duration.ofMillis(10));
+        }
+
+        assertThat(notifiedPositions.size() / watcherCount).isBetween(5, 33);
     }
 
     private long countPreferredReadsAfter(Duration delay) {
