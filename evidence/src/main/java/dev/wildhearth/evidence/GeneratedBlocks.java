@@ -36,7 +36,7 @@ final class GeneratedBlocks implements TerrainBlocks {
 
     @Override
     public int computeDigest() {
-        return Digests.digestBlocks(generateBlocks());
+        return Digests.digestBlocks(0, generateBlocks());
     }
 
     private char[] generateSection(int sectionIndex) {

@@ -20,11 +20,11 @@ public final class Digests {
         return BLOCK_WEIGHTS[blockIndex] * blockType;
     }
 
-    /** Returns the sum of {@link #digestBlock} over the blocks from index 0. */
-    public static int digestBlocks(int[] blockTypes) {
+    /** Returns the sum of {@link #digestBlock} over consecutive blocks. */
+    public static int digestBlocks(int firstBlockIndex, int[] blockTypes) {
         int digest = 0;
         for (int index = 0; index < blockTypes.length; index++) {
-            digest += digestBlock(index, blockTypes[index]);
+            digest += digestBlock(firstBlockIndex + index, blockTypes[index]);
         }
         return digest;
     }

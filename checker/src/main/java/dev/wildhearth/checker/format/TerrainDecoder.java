@@ -7,6 +7,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.CharBuffer;
 import java.util.Arrays;
 
 /** Reads the player protocol's terrain encoding, independently of the servers' implementation. Not thread-safe. */
@@ -16,6 +17,8 @@ public final class TerrainDecoder implements TerrainBlocks {
     private static final ThreadLocal<ZstdDecompressCtx> DECOMPRESSOR = ThreadLocal.withInitial(ZstdDecompressCtx::new);
     private static final ThreadLocal<byte[]> SECTION_BUFFER =
             ThreadLocal.withInitial(() -> new byte[1 + 2 * SECTION_BLOCKS]);
+
+    private static final ThreadLocal<int[]> TYPE_BUFFER = ThreadLocal.withInitial(() -> new int[SECTION_BLOCKS]);
 
     private final byte[] encoding;
     private final Int2ObjectMap<char[]> cachedSections = new Int2ObjectArrayMap<>();
@@ -28,7 +31,10 @@ public final class TerrainDecoder implements TerrainBlocks {
     public int getBlock(int blockIndex) {
         char[] blockTypes = cachedSections.computeIfAbsent(blockIndex / SECTION_BLOCKS, (int sectionIndex) -> {
             char[] section = new char[SECTION_BLOCKS];
-            decodeSection(sectionIndex, section);
+            int[] decodedTypes = decodeSection(sectionIndex);
+            for (int index = 0; index < decodedTypes.length; index++) {
+                section[index] = (char) decodedTypes[index];
+            }
             return section;
         });
         return blockTypes[blockIndex % SECTION_BLOCKS];
@@ -36,27 +42,22 @@ public final class TerrainDecoder implements TerrainBlocks {
 
     @Override
     public int computeDigest() {
-        char[] blockTypes = new char[SECTION_BLOCKS];
         int digest = 0;
         for (int sectionIndex = 0; sectionIndex < SECTION_COUNT; sectionIndex++) {
-            if (decodeSection(sectionIndex, blockTypes)) {
-                for (int index = 0; index < SECTION_BLOCKS; index++) {
-                    digest += Digests.digestBlock(sectionIndex * SECTION_BLOCKS + index, blockTypes[index]);
-                }
-            }
+            digest += Digests.digestBlocks(sectionIndex * SECTION_BLOCKS, decodeSection(sectionIndex));
         }
         return digest;
     }
 
-    /** Fills {@code blockTypes} and returns true, unless the section is all air. */
-    private boolean decodeSection(int sectionIndex, char[] blockTypes) {
+    /** Returns the block types, which are valid until this thread's next call, or none if all are air. */
+    private int[] decodeSection(int sectionIndex) {
         var sections = new ByteReader(encoding);
         for (int index = 0; index < sectionIndex; index++) {
             sections.skipBytes(sections.readLength());
         }
         int compressedBytes = sections.readLength();
         if (compressedBytes == 0) {
-            return false;
+            return new int[0];
         }
         byte[] buffer = SECTION_BUFFER.get();
         int byteCount = DECOMPRESSOR
@@ -70,16 +71,17 @@ public final class TerrainDecoder implements TerrainBlocks {
             throw new DecodingException(
                     "invalid section: paletteSize=%d byteCount=%d".formatted(palette.length, byteCount));
         }
+        int[] blockTypes = TYPE_BUFFER.get();
         if (palette.length == 0) {
-            ByteBuffer.wrap(buffer, offset, 2 * SECTION_BLOCKS)
+            CharBuffer directTypes = ByteBuffer.wrap(buffer, offset, 2 * SECTION_BLOCKS)
                     .order(ByteOrder.LITTLE_ENDIAN)
-                    .asCharBuffer()
-                    .get(blockTypes);
+                    .asCharBuffer();
+            Arrays.setAll(blockTypes, directTypes::get);
         } else {
             for (int index = 0; index < SECTION_BLOCKS; index++) {
-                blockTypes[index] = (char) palette[buffer[offset + index] & 0xFF];
+                blockTypes[index] = palette[buffer[offset + index] & 0xFF];
             }
         }
-        return true;
+        return blockTypes;
     }
 }
