@@ -90,6 +90,10 @@ final class ActivePlayer {
         sender.attachViews(viewer, presence);
     }
 
+    long getPlayerId() {
+        return movement.getActor().playerId();
+    }
+
     boolean isAdministrator() {
         return movement.getActor().hasPermission(Actor.ADMIN_PERMISSION);
     }

@@ -29,6 +29,11 @@ final class FlushDelay {
     /** The shortest round trip is that of this window and the previous one, so it follows a change of route. */
     private static final int SAMPLES_PER_WINDOW = 1200;
 
+    /** {@code extraNanos} can reach this even with a fixed delay, so that one short round trip ends no congestion. */
+    private static final long MIN_EXTRA_LIMIT_NANOS = Duration.ofMillis(80).toNanos();
+
+    private static final int RECENT_SAMPLE_COUNT = 8;
+
     private final long minDelayNanos;
     private final long maxDelayNanos;
     private final Metrics.Gauge delayGauge;
@@ -36,6 +41,9 @@ final class FlushDelay {
     private long windowMinNanos = Long.MAX_VALUE;
     private long previousWindowMinNanos = Long.MAX_VALUE;
     private long sampleCount;
+
+    /** One bit per recent round trip, which is set if it waited in a queue. */
+    private int recentQueueingBits;
 
     FlushDelay(ViewSettings settings, Metrics metrics) {
         delayGauge =
@@ -45,7 +53,17 @@ final class FlushDelay {
     }
 
     long getDelayNanos() {
-        return minDelayNanos + Math.max(0, extraNanos);
+        return Math.clamp(minDelayNanos + extraNanos, minDelayNanos, maxDelayNanos);
+    }
+
+    /** Returns whether the tolerance is used up. */
+    boolean isCongested() {
+        return extraNanos >= 0;
+    }
+
+    /** Returns whether at most a quarter of the recent round trips have waited. */
+    boolean isCongestionReceding() {
+        return 4 * Integer.bitCount(recentQueueingBits) <= RECENT_SAMPLE_COUNT;
     }
 
     void recordRoundTrip(long roundTripNanos) {
@@ -58,8 +76,11 @@ final class FlushDelay {
         // Within the tolerance the steps are equal, so the delay starts to grow only if most round trips have waited.
         long decreaseNanos = extraNanos > 0 ? DECREASE_NANOS : INCREASE_NANOS;
         long increaseNanos = queueingNanos > SEVERE_QUEUEING_NANOS ? SEVERE_INCREASE_NANOS : INCREASE_NANOS;
-        long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
-        extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, maxDelayNanos - minDelayNanos);
+        boolean hasQueued = queueingNanos > QUEUEING_THRESHOLD_NANOS;
+        recentQueueingBits = ((recentQueueingBits << 1) | (hasQueued ? 1 : 0)) & ((1 << RECENT_SAMPLE_COUNT) - 1);
+        long limitNanos = Math.max(MIN_EXTRA_LIMIT_NANOS, maxDelayNanos - minDelayNanos);
+        long stepNanos = hasQueued ? increaseNanos : -decreaseNanos;
+        extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, limitNanos);
         delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }
 }

@@ -58,7 +58,7 @@ public final class Gateway implements Server {
                 settings,
                 world,
                 new Authenticator(loop, tokenVerifier),
-                new RecentLogins(loop),
+                new RecentPlayers(loop),
                 new RequestRouter(
                         context,
                         placement,
@@ -72,6 +72,10 @@ public final class Gateway implements Server {
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(
                 PlayerSession.CHECK_PERIOD, () -> List.copyOf(sessions).forEach(PlayerSession::checkTimeouts));
+        var loadExchange = new LoadExchange(context, () -> createLoadReport(flushDelay));
+        if (settings.shedLoad()) {
+            new LoadShedder(services, flushDelay, loadExchange, this::listActiveSessions).start();
+        }
     }
 
     /** Starts serving {@code connection}, and returns the handler of its frames. A refusal is sent during the call. */
@@ -114,6 +118,17 @@ public final class Gateway implements Server {
             delay = delay.plus(DRAIN_INTERVAL);
         }
         completeStopIfIdle();
+    }
+
+    private LoadExchange.Report createLoadReport(FlushDelay flushDelay) {
+        boolean hasCapacity = getState() == State.SERVING
+                && !flushDelay.isCongested()
+                && sessions.size() < services.settings().maxConnections();
+        return new LoadExchange.Report(listActiveSessions().size(), hasCapacity);
+    }
+
+    private List<PlayerSession> listActiveSessions() {
+        return sessions.stream().filter(PlayerSession::isActive).toList();
     }
 
     private static void disconnectForDrain(PlayerSession session) {

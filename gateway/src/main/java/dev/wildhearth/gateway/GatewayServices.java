@@ -15,7 +15,7 @@ record GatewayServices(
         GatewaySettings settings,
         WorldSettings world,
         Authenticator authenticator,
-        RecentLogins recentLogins,
+        RecentPlayers recentLogins,
         RequestRouter router,
         ViewService views,
         PresenceService presence,

@@ -14,6 +14,7 @@ import java.time.Duration;
  * @param batchInterval minimum time between batches to one worker; an idle gateway adds no delay
  * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
  * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
+ * @param shedLoad whether a congested gateway tells some players to reconnect elsewhere
  */
 public record GatewaySettings(
         int ioThreadCount,
@@ -26,6 +27,7 @@ public record GatewaySettings(
         int maxEditsPerSecond,
         int maxRequestsPerSecond,
         int maxSpeedBlocksPerSecond,
+        boolean shedLoad,
         ViewSettings views,
         PresenceSettings presence) {
     public static final GatewaySettings DEFAULTS = new GatewaySettings(
@@ -39,6 +41,7 @@ public record GatewaySettings(
             100,
             500,
             20,
+            true,
             ViewSettings.DEFAULTS,
             PresenceSettings.DEFAULTS);
 

@@ -144,7 +144,7 @@ final class LoginAttempt {
         hello = Hello.newBuilder().setClientId(hello.getClientId()).build();
         // Otherwise a player could outrun the speed limit by reconnecting.
         boolean isRepeatedLogin =
-                services.recentLogins().recordLogin(playerRecord.getId().getPlayerId());
+                services.recentLogins().recordPlayer(playerRecord.getId().getPlayerId());
         Duration travelTime = isRepeatedLogin ? result.movement().revokeInitialAllowance() : Duration.ZERO;
         services.loop().schedule(travelTime, () -> {
             if (!isClosed) {

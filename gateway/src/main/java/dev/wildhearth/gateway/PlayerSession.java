@@ -38,6 +38,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private final FrameSender sender;
     private final RequestQueue requests;
     private final TokenBucket requestLimit;
+    private final long openNanos;
 
     /** The frames that arrived before the login completed. */
     private final List<ClientFrame> earlyFrames = new ArrayList<>();
@@ -54,6 +55,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         this.services = services;
         this.connection = connection;
         this.onFinished = onFinished;
+        openNanos = services.loop().getMonotonicNanos();
         sender = new FrameSender(services, connection);
         requests = services.router().createQueue();
         double rate = (double) services.settings().maxRequestsPerSecond()
@@ -97,6 +99,20 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         } else {
             player.logOut(this::finishSession);
         }
+    }
+
+    long getOpenNanos() {
+        return openNanos;
+    }
+
+    /** Returns whether the login has completed and the connection is open. */
+    boolean isActive() {
+        return player != null && !isClosed;
+    }
+
+    /** Requires a completed login. */
+    long getPlayerId() {
+        return requireNonNull(player).getPlayerId();
     }
 
     void disconnect(RefusalException refusal) {

@@ -16,8 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
-/** Two simulated gateways with fake workers and stores. A token is a player id and permissions, separated by spaces. */
+/** Simulated gateways, by default two, with fake workers and stores. A token is a player id and permissions, separated by spaces. */
 final class GatewayFixture {
     static final WorldSettings WORLD = new WorldSettings(1, 1, 192, 16, 0, 77);
 
@@ -37,13 +38,17 @@ final class GatewayFixture {
     }
 
     GatewayFixture(long seed) {
+        this(seed, 2, config -> config);
+    }
+
+    GatewayFixture(long seed, int gatewayCount, UnaryOperator<ClusterConfig> configOverrides) {
         simulation = new Simulation(seed);
         for (int index = 0; index < 3; index++) {
             workers.add(new FakeWorker(simulation, new NodeId(Role.WORKER, index), log));
         }
         placement =
                 new FakePlacement(workers.stream().map(worker -> worker.nodeId).toList());
-        for (int index = 0; index < 2; index++) {
+        for (int index = 0; index < gatewayCount; index++) {
             NodeContext context =
                     simulation.addNode(new NodeId(Role.GATEWAY, index)).start();
             Function<ViewSource.Listener, ViewSource> sourceFactory = listener -> {
@@ -51,7 +56,12 @@ final class GatewayFixture {
                 return viewSources.getLast();
             };
             gateways.add(new Gateway(
-                    context, createSettings(), WORLD, placement, sourceFactory, GatewayFixture::parseToken));
+                    context,
+                    createSettings(configOverrides),
+                    WORLD,
+                    placement,
+                    sourceFactory,
+                    GatewayFixture::parseToken));
         }
     }
 
@@ -85,10 +95,10 @@ final class GatewayFixture {
     }
 
     /** Returns the defaults, with the cache size and flush delay from which the tests derive their values. */
-    private static GatewaySettings createSettings() {
-        return ClusterConfig.create(Path.of("cluster.yaml"), 1, List.of())
+    private static GatewaySettings createSettings(UnaryOperator<ClusterConfig> configOverrides) {
+        ClusterConfig config = ClusterConfig.create(Path.of("cluster.yaml"), 1, List.of())
                 .withField("gateway.views.cache_bytes", "128MiB")
-                .withField("gateway.views.flush_delay", "50ms")
-                .getSettings("gateway", GatewaySettings.DEFAULTS);
+                .withField("gateway.views.flush_delay", "50ms");
+        return configOverrides.apply(config).getSettings("gateway", GatewaySettings.DEFAULTS);
     }
 }

@@ -181,7 +181,11 @@ final class SimulatedConnection<S, M> implements Connection<S> {
     private void receivePacket(byte @Nullable [] bytes) {
         if (!isClosed && !isInputEnded) {
             isInputEnded = bytes == null;
-            inboundPackets.add(new Packet(network.getNowNanos() + network.drawDelayNanos(), bytes));
+            inboundPackets.add(new Packet(
+                    network.getNowNanos()
+                            + network.drawDelayNanos()
+                            + network.getIngressDelayNanos(process.getNodeId()),
+                    bytes));
             scheduleDelivery();
         }
     }

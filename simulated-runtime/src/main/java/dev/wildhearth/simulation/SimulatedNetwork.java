@@ -7,6 +7,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class SimulatedNetwork {
     private final Map<NodeId, SimulatedNode> nodes;
     private final Set<Link> blockedLinks = new HashSet<>();
     private final List<SimulatedConnection<?, ?>> connections = new ArrayList<>();
+    private final Map<NodeId, Long> ingressDelayNanos = new HashMap<>();
     private long minDelayNanos = 100_000;
     private long maxDelayNanos = 1_000_000;
     private double delaySpikeProbability;
@@ -48,6 +50,11 @@ public final class SimulatedNetwork {
     public void setDelay(Duration minDelay, Duration maxDelay) {
         minDelayNanos = minDelay.toNanos();
         maxDelayNanos = maxDelay.toNanos();
+    }
+
+    /** Adds {@code delay} to every message that {@code destination} receives, like a standing queue on its machine. */
+    public void setIngressDelay(NodeId destination, Duration delay) {
+        ingressDelayNanos.put(destination, delay.toNanos());
     }
 
     /** With {@code probability}, delays a message, and those behind it, by up to {@code maxDelay} more. */
@@ -150,6 +157,10 @@ public final class SimulatedNetwork {
     long drawDelayNanos() {
         long spikeNanos = drawEvent(delaySpikeProbability) ? random.nextLong(maxDelaySpikeNanos + 1) : 0;
         return spikeNanos + random.nextLong(minDelayNanos, maxDelayNanos + 1);
+    }
+
+    long getIngressDelayNanos(NodeId destination) {
+        return ingressDelayNanos.getOrDefault(destination, 0L);
     }
 
     boolean drawReset() {

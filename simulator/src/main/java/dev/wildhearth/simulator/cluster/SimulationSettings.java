@@ -185,6 +185,7 @@ public record SimulationSettings(
                 defaults.maxEditsPerSecond(),
                 defaults.maxRequestsPerSecond(),
                 defaults.maxSpeedBlocksPerSecond(),
+                defaults.shedLoad(),
                 defaults.views(),
                 defaults.presence());
     }

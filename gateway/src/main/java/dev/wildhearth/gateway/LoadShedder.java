@@ -1,0 +1,92 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.protocol.Disconnect;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Tells players to reconnect elsewhere while this gateway is congested and most others have capacity. */
+final class LoadShedder {
+    private static final Logger LOG = LoggerFactory.getLogger(LoadShedder.class);
+    private static final Disconnect CONGESTED =
+            RefusalException.createUnavailable("the gateway is congested").toDisconnect().toBuilder()
+                    .setIsPaced(true)
+                    .build();
+
+    private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
+
+    /** 5% of the players per second. */
+    private static final double FRACTION_PER_CHECK = 0.05 * CHECK_PERIOD.toMillis() / 1000;
+
+    private static final Duration MIN_CONGESTION_DURATION = Duration.ofSeconds(3);
+    private static final long MIN_CONNECTION_AGE_NANOS = Duration.ofSeconds(10).toNanos();
+
+    /** The floor is the peers' mean player count divided by this, so a slow route does not empty a gateway. */
+    private static final int FLOOR_DIVISOR = 3;
+
+    private final GatewayServices services;
+    private final FlushDelay flushDelay;
+    private final LoadExchange peers;
+    private final Supplier<List<PlayerSession>> activeSessions;
+
+    /** One of these that has come back may know no other gateway, so it stays. */
+    private final RecentPlayers shedPlayers;
+
+    private long lastUncongestedNanos;
+    private boolean isEpisodeLogged;
+
+    /** The fraction of a player that earlier checks have left over. */
+    private double remainder;
+
+    /** {@code activeSessions} lists the oldest connection first. */
+    LoadShedder(
+            GatewayServices services,
+            FlushDelay flushDelay,
+            LoadExchange peers,
+            Supplier<List<PlayerSession>> activeSessions) {
+        this.services = services;
+        this.flushDelay = flushDelay;
+        this.peers = peers;
+        this.activeSessions = activeSessions;
+        shedPlayers = new RecentPlayers(services.loop());
+    }
+
+    void start() {
+        services.loop().scheduleRepeating(CHECK_PERIOD, this::checkCongestion);
+    }
+
+    private void checkCongestion() {
+        long nowNanos = services.loop().getMonotonicNanos();
+        if (!flushDelay.isCongested()) {
+            lastUncongestedNanos = nowNanos;
+            isEpisodeLogged = false;
+        } else if (nowNanos - lastUncongestedNanos >= MIN_CONGESTION_DURATION.toNanos()
+                && !flushDelay.isCongestionReceding()
+                && peers.hasMajorityWithCapacity(MIN_CONGESTION_DURATION)) {
+            shedBatch(nowNanos);
+        }
+    }
+
+    private void shedBatch(long nowNanos) {
+        List<PlayerSession> sessions = activeSessions.get();
+        int minPlayerCount = (int) Math.ceil(peers.computeMeanPlayerCount() / FLOOR_DIVISOR);
+        double quota = remainder + sessions.size() * FRACTION_PER_CHECK;
+        remainder = quota % 1;
+        List<PlayerSession> batch = sessions.stream()
+                .filter(session -> nowNanos - session.getOpenNanos() >= MIN_CONNECTION_AGE_NANOS
+                        && !shedPlayers.contains(session.getPlayerId()))
+                .limit(Math.clamp((long) sessions.size() - minPlayerCount, 0, (int) quota))
+                .toList();
+        if (!batch.isEmpty() && !isEpisodeLogged) {
+            isEpisodeLogged = true;
+            LOG.warn("congested; shedding players: playerCount={} minPlayerCount={}", sessions.size(), minPlayerCount);
+        }
+        for (PlayerSession session : batch) {
+            shedPlayers.recordPlayer(session.getPlayerId());
+            services.metrics().shedPlayers.increment();
+            session.disconnect(CONGESTED);
+        }
+    }
+}
