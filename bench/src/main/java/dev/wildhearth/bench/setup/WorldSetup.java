@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -27,11 +28,11 @@ import java.util.stream.Stream;
 public record WorldSetup(Population population, PlayerSessions sessions, RunLog log) {
     private static final List<String> PERMISSIONS = List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION);
     private static final int SESSIONS_PER_WORKER = 16;
-
-    /** More sessions only lengthen the queues at the stores, until edits expire. */
     private static final int MAX_SESSION_COUNT = 512;
-
     private static final int MAX_PIPELINED_EDITS = 1024;
+
+    /** Of all sessions. They collect at the slowest store, where more would expire. */
+    private static final int MAX_OUTSTANDING_EDITS = 12_288;
 
     /** Set-up players have ids from here up, far above those of the bots. */
     private static final long FIRST_PLAYER_ID = 1_000_000_000;
@@ -81,6 +82,7 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
         Map<AreaId, List<T>> sitesByArea = sites.stream()
                 .collect(Collectors.groupingBy(
                         site -> AreaId.ofChunk(getPosition.apply(site).getChunkId())));
+        var editPermits = new Semaphore(MAX_OUTSTANDING_EDITS, true);
         processConcurrently(sitesByArea.values(), (sessionIndex, areas) -> {
             try (PlayerSession session = sessions.openSession(
                     FIRST_PLAYER_ID + sessionIndex, PERMISSIONS, getPosition.apply(sites.get(sessionIndex)))) {
@@ -89,11 +91,19 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
                     area.stream()
                             .map(createAction)
                             .gather(Gatherers.windowFixed(MAX_PIPELINED_EDITS))
-                            .forEach(batch -> session.saveEdits(
-                                    batch, result -> result.reason().startsWith(ALREADY_INSTALLED_REASON)));
+                            .forEach(batch -> saveBatch(session, batch, editPermits));
                 }
             }
         });
+    }
+
+    private static void saveBatch(PlayerSession session, List<Action> batch, Semaphore editPermits) {
+        editPermits.acquireUninterruptibly(batch.size());
+        try {
+            session.saveEdits(batch, result -> result.reason().startsWith(ALREADY_INSTALLED_REASON));
+        } finally {
+            editPermits.release(batch.size());
+        }
     }
 
     /** Runs several consumers of one queue of {@code tasks}, and passes each its index. A failure stops them all. */
