@@ -26,6 +26,9 @@ final class LoadShedder {
     /** The floor is the peers' mean player count divided by this, so a slow route does not empty a gateway. */
     private static final int FLOOR_DIVISOR = 3;
 
+    /** Fewer returned players than this, such as tools that use one address, do not suspend shedding. */
+    private static final int MIN_RETURNED_PLAYER_COUNT = 10;
+
     private final GatewayServices services;
     private final FlushDelay flushDelay;
     private final LoadExchange peers;
@@ -71,6 +74,9 @@ final class LoadShedder {
 
     private void shedBatch(long nowNanos) {
         List<PlayerSession> sessions = activeSessions.get();
+        if (haveMostShedPlayersReturned(sessions)) {
+            return;
+        }
         int minPlayerCount = (int) Math.ceil(peers.computeMeanPlayerCount() / FLOOR_DIVISOR);
         double quota = remainder + sessions.size() * FRACTION_PER_CHECK;
         remainder = quota % 1;
@@ -88,5 +94,13 @@ final class LoadShedder {
             services.metrics().shedPlayers.increment();
             session.disconnect(CONGESTED);
         }
+    }
+
+    /** Shedding then only adds logins. The limit is three quarters, because a balancer of two gateways returns half. */
+    private boolean haveMostShedPlayersReturned(List<PlayerSession> sessions) {
+        long returnedCount = sessions.stream()
+                .filter(session -> shedPlayers.contains(session.getPlayerId()))
+                .count();
+        return returnedCount >= MIN_RETURNED_PLAYER_COUNT && 4 * returnedCount > 3L * shedPlayers.size();
     }
 }

@@ -19,6 +19,11 @@ final class RecentPlayers {
         });
     }
 
+    /** Counts a player twice if it was recorded in both rotation periods. */
+    int size() {
+        return currentPlayerIds.size() + previousPlayerIds.size();
+    }
+
     boolean contains(long playerId) {
         return currentPlayerIds.contains(playerId) || previousPlayerIds.contains(playerId);
     }
