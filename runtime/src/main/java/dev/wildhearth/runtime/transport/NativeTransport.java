@@ -1,5 +1,9 @@
 package dev.wildhearth.runtime.transport;
 
+import io.netty.bootstrap.AbstractBootstrap;
+import io.netty.channel.unix.RawUnixChannelOption;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -25,8 +29,18 @@ import java.util.function.Consumer;
 
 /** Selects epoll where it is available, and portable NIO elsewhere. */
 public final class NativeTransport {
+    /**
+     * Some hosts default to BBR, whose pacing delays a burst on a mostly idle connection by milliseconds. Reno does not
+     * pace, and every Linux kernel allows it without privileges. See journal/scale.md.
+     */
+    private static final String CONGESTION_CONTROL = "reno";
+
     /** TCP's option 44, which Linux has from version 6.15. */
     private static final ChannelOption<Integer> TCP_RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
+
+    /** TCP's option 13, whose value is the name of an algorithm. */
+    private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+            new RawUnixChannelOption("TCP_CONGESTION", 6, 13, CONGESTION_CONTROL.length());
 
     private static final boolean HAS_RETRANSMISSION_LIMIT = Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms"));
     private static final int MAX_RETRANSMISSION_MILLIS = 1000;
@@ -47,7 +61,7 @@ public final class NativeTransport {
 
     /** Listens until {@code loop} closes. Blocks until the port is bound, so it must not be called on the loop. */
     public static void bindPort(NettyEventLoop loop, InetSocketAddress address, Consumer<Channel> initializer) {
-        ChannelFuture binding = new ServerBootstrap()
+        ChannelFuture binding = selectCongestionControl(new ServerBootstrap())
                 .group(loop.getNettyLoop())
                 .channel(getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
@@ -63,6 +77,13 @@ public final class NativeTransport {
                                     binding.cause().getMessage()),
                     binding.cause());
         }
+    }
+
+    /** The option must precede the handshake, at which BBR enables pacing. Accepted sockets inherit it. */
+    static <B extends AbstractBootstrap<B, ?>> B selectCongestionControl(B bootstrap) {
+        return Epoll.isAvailable()
+                ? bootstrap.option(TCP_CONGESTION, StandardCharsets.US_ASCII.encode(CONGESTION_CONTROL))
+                : bootstrap;
     }
 
     /** Without a limit, TCP's backoff keeps a connection silent after a partition for almost as long again. */

@@ -108,7 +108,7 @@ public final class NettyNetwork implements Network {
     }
 
     private void openChannel(FrameSocket socket, InetAddress address, int port) {
-        ChannelFuture connecting = new Bootstrap()
+        ChannelFuture connecting = NativeTransport.selectCongestionControl(new Bootstrap())
                 .group(loop.getNettyLoop())
                 .channel(NativeTransport.getChannelClass())
                 .disableResolver()
