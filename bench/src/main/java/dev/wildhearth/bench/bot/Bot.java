@@ -66,7 +66,7 @@ final class Bot implements ClientListener {
         int gatewayIndex = group.login()
                 .gatewayWeights()
                 .map(weights -> weights.drawIndex(random))
-                .orElseGet(() -> random.nextInt(sockets.getGatewayCount()));
+                .orElse(player.index());
         ClientSettings settings = ClientSettings.DEFAULTS
                 .withViewRadiusChunks(viewRadiusChunks)
                 .withEditTimeout(SampleRecorder.EDIT_TIMEOUT)
