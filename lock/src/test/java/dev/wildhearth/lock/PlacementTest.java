@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -103,13 +104,28 @@ class PlacementTest {
                 .mapToObj(index -> new LoadReport.AreaLink(new AreaId(2 * index), new AreaId(2 * index + 1), 5))
                 .toList();
 
-        // The links merge areas; then the worker is overloaded and loses share; then it regains it.
-        for (int editCount : new int[] {5, 50_000, 5}) {
-            var previousOwners = new HashMap<>(owners);
+        IntConsumer reportLoad = editCount -> {
             for (int step = 0; step < 60; step++) {
-                cluster.workers.getFirst().session.reportLoad(new LoadReport(500, editCount, 0, List.of(), links));
+                cluster.workers
+                        .getFirst()
+                        .session
+                        .reportLoad(new LoadReport(
+                                500, editCount, 0, List.of(new LoadReport.AreaLoad(TOWN.getFirst(), 500)), links));
                 cluster.runMillis(500);
             }
+        };
+        Runnable mergeAreas = () -> reportLoad.accept(5);
+        Runnable overloadWorker = () -> reportLoad.accept(50_000);
+        Runnable restoreShare = () -> reportLoad.accept(5);
+        Runnable pauseTownOwner = () -> cluster.simulation
+                .getNode(getTownOwners(cluster.placement).getFirst())
+                .pause();
+        Runnable resumeWorkers =
+                () -> cluster.workers.forEach(worker -> cluster.getNode(worker).resume());
+
+        for (Runnable change : List.of(mergeAreas, overloadWorker, restoreShare, pauseTownOwner, resumeWorkers)) {
+            var previousOwners = new HashMap<>(owners);
+            change.run();
             cluster.runMillis(10_000);
             var reference = new PlacementClient(referenceNode.start());
             cluster.waitUntil(() -> !reference.getLiveWorkers().isEmpty());

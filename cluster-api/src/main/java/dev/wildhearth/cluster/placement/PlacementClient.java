@@ -107,13 +107,13 @@ public final class PlacementClient implements PlacementView {
         List.copyOf(listeners).forEach(Runnable::run);
     }
 
-    /** A slot that has kept its computed owner has not moved, and neither have the overrides that refer to it. */
+    /** A slot that has kept its computed owner has not moved, and neither have its unassigned overrides. */
     private void markUncomputedSlots() {
         IntStream.range(0, SlotTable.SLOT_COUNT)
                 .filter(slot -> !slots.hasComputedOwner(slot))
                 .forEach(changedSlots::set);
         for (AreaOverride override : overrides.values()) {
-            if (!slots.hasComputedOwner(override.slot())) {
+            if (override.assignedWorker().isPresent() || !slots.hasComputedOwner(override.slot())) {
                 changedSlots.set(SlotTable.getSlot(override.areaId()));
             }
         }

@@ -3,13 +3,13 @@ package dev.wildhearth.cluster.placement;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import it.unimi.dsi.fastutil.HashCommon;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.IntStream;
 
 /**
  * Rendezvous hashing over one set of sessions. Areas hash to a fixed number of slots, and each slot's owner is computed
@@ -35,18 +35,23 @@ public final class SlotTable {
         liveWorkerSet = new HashSet<>(liveWorkers);
     }
 
-    /** Returns the table of {@code sessions}. If only shares differ, it keeps the computed owners that are still valid. */
+    /** Returns the table of {@code sessions}, with the computed owners that are still valid. */
     SlotTable withSessions(List<WorkerSession> sessions) {
         var table = new SlotTable(sessions);
-        if (table.liveWorkers.equals(liveWorkers)) {
-            List<WorkerSession> changedSessions = IntStream.range(0, liveSessions.size())
-                    .filter(index -> liveSessions.get(index).share()
-                            != table.liveSessions.get(index).share())
-                    .mapToObj(table.liveSessions::get)
-                    .toList();
-            Arrays.setAll(
-                    table.ownerNumbers,
-                    slot -> hasComputedOwner(slot) && keepsOwner(slot, changedSessions) ? ownerNumbers[slot] : 0);
+        var changedSessions = new ArrayList<WorkerSession>();
+        int[] newOwnerNumbers = new int[liveSessions.size() + 1];
+        for (int index = 0; index < table.liveSessions.size(); index++) {
+            WorkerSession session = table.liveSessions.get(index);
+            int previousIndex = Collections.binarySearch(liveWorkers, session.worker());
+            if (previousIndex >= 0 && liveSessions.get(previousIndex).share() == session.share()) {
+                newOwnerNumbers[previousIndex + 1] = index + 1;
+            } else {
+                changedSessions.add(session);
+            }
+        }
+        for (int slot = 0; slot < SLOT_COUNT; slot++) {
+            int ownerNumber = newOwnerNumbers[ownerNumbers[slot]];
+            table.ownerNumbers[slot] = ownerNumber != 0 && keepsOwner(slot, changedSessions) ? ownerNumber : 0;
         }
         return table;
     }
@@ -101,10 +106,9 @@ public final class SlotTable {
     }
 
     private boolean keepsOwner(int slot, List<WorkerSession> changedSessions) {
-        WorkerSession owner = liveSessions.get(ownerNumbers[slot] - 1);
-        long ownerScore = computeScore(owner, slot);
+        long ownerScore = computeScore(liveSessions.get(ownerNumbers[slot] - 1), slot);
         for (WorkerSession session : changedSessions) {
-            if (session.worker().equals(owner.worker()) || computeScore(session, slot) >= ownerScore) {
+            if (computeScore(session, slot) >= ownerScore) {
                 return false;
             }
         }
