@@ -27,6 +27,12 @@ public final class StoreViewClient implements ViewSource {
     /** A faster move of subscriptions would delay the workers' reads at the remaining stores, and so their edits. */
     private static final int MAX_MOVED_SUBSCRIPTIONS_PER_CHECK = 1024;
 
+    /**
+     * Partitions move together until they have this many subscriptions. Logins that wait for a restarting cluster leave a
+     * few in every partition, and would otherwise wait one round trip per partition. See journal/total-power-loss.md.
+     */
+    private static final int MOVE_BATCH_SUBSCRIPTIONS = 128;
+
     /** One partition returns to its preferred store in this many checks, because that store may have just restarted. */
     private static final int FAILBACK_INTERVAL_CHECKS = 6;
 
@@ -134,7 +140,7 @@ public final class StoreViewClient implements ViewSource {
     }
 
     /**
-     * Moves one partition with subscriptions per message or check. Moving all at once would make those stores lag in
+     * Moves one batch of partitions per message or check. Moving all at once would make those stores lag in
      * turn, and the subscriptions would circulate without end.
      */
     private void moveRoutes() {
@@ -144,10 +150,12 @@ public final class StoreViewClient implements ViewSource {
         int outstandingCount =
                 routes.stream().mapToInt(ViewRoute::countOutstandingRequests).sum();
         int requestCount = 0;
-        while (requestCount == 0 && outstandingCount < MAX_OUTSTANDING_REQUESTS && !routesToMove.isEmpty()) {
+        while (requestCount < MOVE_BATCH_SUBSCRIPTIONS
+                && outstandingCount < MAX_OUTSTANDING_REQUESTS
+                && !routesToMove.isEmpty()) {
             ViewRoute route = routesToMove.removeFirst();
             switchLink(route, selectLink(route));
-            requestCount = route.countOutstandingRequests();
+            requestCount += route.countOutstandingRequests();
         }
         movedCount += requestCount;
     }
