@@ -38,6 +38,7 @@ public final class Gateway implements Server {
 
     private final GatewayServices services;
     private final PlacementView placement;
+    private final RoundTripProbe probe;
     private final Set<PlayerSession> sessions = new LinkedHashSet<>();
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private boolean isStopping;
@@ -52,7 +53,8 @@ public final class Gateway implements Server {
         this.placement = placement;
         EventLoop loop = context.loop();
         var flushDelay = new FlushDelay(settings.views(), context.metrics());
-        new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
+        probe = new RoundTripProbe(context, placement, flushDelay::recordRoundTrip);
+        probe.start();
         services = new GatewayServices(
                 loop,
                 settings,
@@ -99,7 +101,9 @@ public final class Gateway implements Server {
         if (isStopping) {
             return State.STOPPING;
         }
-        return placement.getLiveWorkers().isEmpty() || services.router().isIsolated()
+        return !probe.hasFoundReadyWorker()
+                        || placement.getLiveWorkers().isEmpty()
+                        || services.router().isIsolated()
                 ? State.RECOVERING
                 : State.SERVING;
     }
