@@ -38,7 +38,6 @@ public final class Gateway implements Server {
 
     private final GatewayServices services;
     private final PlacementView placement;
-    private final RoundTripProbe probe;
     private final Set<PlayerSession> sessions = new LinkedHashSet<>();
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private boolean isStopping;
@@ -53,8 +52,7 @@ public final class Gateway implements Server {
         this.placement = placement;
         EventLoop loop = context.loop();
         var flushDelay = new FlushDelay(settings.views(), context.metrics());
-        probe = new RoundTripProbe(context, placement, flushDelay::recordRoundTrip);
-        probe.start();
+        new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
         services = new GatewayServices(
                 loop,
                 settings,
@@ -101,9 +99,7 @@ public final class Gateway implements Server {
         if (isStopping) {
             return State.STOPPING;
         }
-        return !probe.hasFoundReadyWorker()
-                        || placement.getLiveWorkers().isEmpty()
-                        || services.router().isIsolated()
+        return placement.getLiveWorkers().isEmpty() || services.router().isIsolated()
                 ? State.RECOVERING
                 : State.SERVING;
     }

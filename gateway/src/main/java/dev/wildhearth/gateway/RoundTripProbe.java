@@ -31,8 +31,6 @@ final class RoundTripProbe {
     /** When the latest probe that has had an answer was sent. */
     private long answeredProbeNanos;
 
-    private boolean hasFoundReadyWorker;
-
     RoundTripProbe(NodeContext context, PlacementView placement, LongConsumer onRoundTripNanos) {
         this.context = context;
         this.placement = placement;
@@ -41,11 +39,6 @@ final class RoundTripProbe {
 
     void start() {
         context.loop().scheduleRepeating(PERIOD, this::sendProbe);
-    }
-
-    /** Returns whether a worker with a session has ever answered. */
-    boolean hasFoundReadyWorker() {
-        return hasFoundReadyWorker;
     }
 
     private void sendProbe() {
@@ -91,7 +84,6 @@ final class RoundTripProbe {
 
         @Override
         public void onMessage(EditProtocol.Replies replies) {
-            hasFoundReadyWorker |= EditProtocol.Replies.READY.equals(replies);
             if (pingNanos > answeredProbeNanos) {
                 answeredProbeNanos = pingNanos;
                 onRoundTripNanos.accept(context.loop().getMonotonicNanos() - pingNanos);
