@@ -32,7 +32,7 @@ final class FlushDelay {
     /** {@code extraNanos} can reach this even with a fixed delay, so that one short round trip ends no congestion. */
     private static final long MIN_EXTRA_LIMIT_NANOS = Duration.ofMillis(80).toNanos();
 
-    private static final int RECENT_SAMPLE_COUNT = 8;
+    private static final long RECEDING_DECREASE_NANOS = 8 * DECREASE_NANOS;
 
     private final long minDelayNanos;
     private final long maxDelayNanos;
@@ -42,8 +42,8 @@ final class FlushDelay {
     private long previousWindowMinNanos = Long.MAX_VALUE;
     private long sampleCount;
 
-    /** One bit per recent round trip, which is set if it waited in a queue. */
-    private int recentQueueingBits;
+    /** The net decrease of the recent steps. Its bounds discard older ones. */
+    private long recentDecreaseNanos;
 
     FlushDelay(ViewSettings settings, Metrics metrics) {
         delayGauge =
@@ -61,9 +61,9 @@ final class FlushDelay {
         return extraNanos >= 0;
     }
 
-    /** Returns whether at most a quarter of the recent round trips have waited. */
+    /** Returns whether the recent round trips shorten the delay. */
     boolean isCongestionReceding() {
-        return 4 * Integer.bitCount(recentQueueingBits) <= RECENT_SAMPLE_COUNT;
+        return recentDecreaseNanos >= RECEDING_DECREASE_NANOS;
     }
 
     void recordRoundTrip(long roundTripNanos) {
@@ -76,10 +76,9 @@ final class FlushDelay {
         // Within the tolerance the steps are equal, so the delay starts to grow only if most round trips have waited.
         long decreaseNanos = extraNanos > 0 ? DECREASE_NANOS : INCREASE_NANOS;
         long increaseNanos = queueingNanos > SEVERE_QUEUEING_NANOS ? SEVERE_INCREASE_NANOS : INCREASE_NANOS;
-        boolean hasQueued = queueingNanos > QUEUEING_THRESHOLD_NANOS;
-        recentQueueingBits = ((recentQueueingBits << 1) | (hasQueued ? 1 : 0)) & ((1 << RECENT_SAMPLE_COUNT) - 1);
         long limitNanos = Math.max(MIN_EXTRA_LIMIT_NANOS, maxDelayNanos - minDelayNanos);
-        long stepNanos = hasQueued ? increaseNanos : -decreaseNanos;
+        long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
+        recentDecreaseNanos = Math.clamp(recentDecreaseNanos - stepNanos, 0, 2 * RECEDING_DECREASE_NANOS);
         extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, limitNanos);
         delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }

@@ -17,8 +17,10 @@ final class LoadShedder {
 
     private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
 
-    /** 5% of the players per second. */
-    private static final double FRACTION_PER_CHECK = 0.05 * CHECK_PERIOD.toMillis() / 1000;
+    private static final double FRACTION_PER_SECOND = 0.05;
+
+    /** A saturated event loop runs checks late. A batch makes up for at most this much time. */
+    private static final double MAX_BATCH_SECONDS = 0.5;
 
     private static final Duration MIN_CONGESTION_DURATION = Duration.ofSeconds(3);
     private static final long MIN_CONNECTION_AGE_NANOS = Duration.ofSeconds(10).toNanos();
@@ -37,6 +39,7 @@ final class LoadShedder {
     /** One of these that has come back may know no other gateway, so it stays. */
     private final RecentPlayers shedPlayers;
 
+    private long lastCheckNanos;
     private long lastUncongestedNanos;
     private boolean isEpisodeLogged;
 
@@ -70,6 +73,7 @@ final class LoadShedder {
                 && peers.hasMajorityWithCapacity(MIN_CONGESTION_DURATION)) {
             shedBatch(nowNanos);
         }
+        lastCheckNanos = nowNanos;
     }
 
     private void shedBatch(long nowNanos) {
@@ -78,7 +82,8 @@ final class LoadShedder {
             return;
         }
         int minPlayerCount = (int) Math.ceil(peers.computeMeanPlayerCount() / FLOOR_DIVISOR);
-        double quota = remainder + sessions.size() * FRACTION_PER_CHECK;
+        double elapsedSeconds = Math.min(MAX_BATCH_SECONDS, (nowNanos - lastCheckNanos) / 1e9);
+        double quota = remainder + sessions.size() * FRACTION_PER_SECOND * elapsedSeconds;
         remainder = quota % 1;
         List<PlayerSession> batch = sessions.stream()
                 .filter(session -> nowNanos - session.getOpenNanos() >= MIN_CONNECTION_AGE_NANOS

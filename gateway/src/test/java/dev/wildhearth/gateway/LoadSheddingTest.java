@@ -92,6 +92,38 @@ class LoadSheddingTest {
         assertThat(getShedCount()).isPositive();
     }
 
+    @Test
+    void keepsRateIfFewRoundTripsWaitLong() {
+        startGateways(2, true);
+        setQueueMillis(0, 50);
+        fixture.waitUntil(() -> getShedCount() > 0);
+
+        for (int step = 0; step < 20; step++) {
+            setQueueMillis(0, 0);
+            fixture.runMillis(400);
+            setQueueMillis(0, 50);
+            fixture.runMillis(100);
+        }
+
+        assertThat(getShedCount()).isBetween(38L, 42L);
+    }
+
+    @Test
+    void keepsRateWhileEventLoopStalls() {
+        startGateways(2, true);
+        setQueueMillis(0, 50);
+        fixture.waitUntil(() -> getShedCount() > 0);
+
+        for (int step = 0; step < 50; step++) {
+            getGatewayNode(0).pause();
+            fixture.runMillis(190);
+            getGatewayNode(0).resume();
+            fixture.runMillis(10);
+        }
+
+        assertThat(getShedCount()).isBetween(38L, 42L);
+    }
+
     @ParameterizedTest
     @CsvSource({"1, 1, false", "3, 3, false", "3, 2, false", "4, 2, true"})
     void shedsOnlyIfMostPeersAreNotCongested(int gatewayCount, int congestedCount, boolean isSheddingExpected) {
