@@ -3,9 +3,12 @@ package dev.wildhearth.runtime.config;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import org.slf4j.LoggerFactory;
 
 /** The layout of a cluster directory: the cluster file, keys, data and logs. */
 public record ClusterDirectory(Path root) {
@@ -108,6 +111,26 @@ public record ClusterDirectory(Path root) {
     }
 
     /**
+     * Syncs the files that an operator has copied here, so that the node can start again after a power loss. A failure
+     * is only logged, because a read-only file system may not support syncing.
+     */
+    public void syncConfiguration(NodeId nodeId) {
+        var files = new ArrayList<>(List.of(
+                getConfigFile(), getWorldIdentityFile(), getCredentialFile(nodeId), getPlayerCredentialFile(nodeId)));
+        files.addAll(listPluginJars());
+        DurableFiles.listDirectory(root.resolve("keys")).stream()
+                .filter(file -> !file.toString().endsWith(".pem"))
+                .forEach(files::add);
+        for (Path file : files) {
+            try {
+                DurableFiles.syncRecursively(file);
+            } catch (UncheckedIOException e) {
+                LoggerFactory.getLogger(ClusterDirectory.class).warn("{}", e.getMessage());
+            }
+        }
+    }
+
+    /**
      * Takes exclusive ownership of a data directory and creates it. The first call moves the bootstrap directory
      * into place, so a replica that later loses its data cannot bootstrap a second time.
      */
@@ -122,6 +145,8 @@ public record ClusterDirectory(Path root) {
         try {
             Path bootstrapDirectory = getBootstrapDirectory(nodeId);
             if (Files.exists(bootstrapDirectory) && DurableFiles.isAbsentOrEmpty(dataDirectory)) {
+                // The operator's copy to this host may still be only in the page cache.
+                DurableFiles.syncRecursively(bootstrapDirectory);
                 DurableFiles.moveDirectory(bootstrapDirectory, dataDirectory);
             }
             DurableFiles.deleteRecursively(bootstrapDirectory);

@@ -44,7 +44,7 @@ public final class DurableFiles {
                 channel.force(true);
             }
             Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
-            syncDirectory(directory);
+            syncPath(directory);
         } catch (IOException e) {
             throw createFailure("write", file, e);
         }
@@ -69,8 +69,8 @@ public final class DurableFiles {
             deleteRecursively(source);
         }
         try {
-            syncDirectory(getParent(target));
-            syncDirectory(getParent(source));
+            syncPath(getParent(target));
+            syncPath(getParent(source));
         } catch (IOException e) {
             throw createFailure("move", source, e);
         }
@@ -92,7 +92,7 @@ public final class DurableFiles {
     public static void renameDirectory(Path source, Path target) {
         try {
             Files.move(source, target, StandardCopyOption.ATOMIC_MOVE);
-            syncDirectory(getParent(target));
+            syncPath(getParent(target));
         } catch (IOException e) {
             throw createFailure("rename", source, e);
         }
@@ -103,7 +103,7 @@ public final class DurableFiles {
             createDirectories(getParent(directory));
             try {
                 Files.createDirectories(directory);
-                syncDirectory(getParent(directory));
+                syncPath(getParent(directory));
             } catch (IOException e) {
                 throw createFailure("create", directory, e);
             }
@@ -117,9 +117,23 @@ public final class DurableFiles {
                 for (Path descendant : descendants.toList().reversed()) {
                     Files.delete(descendant);
                 }
-                syncDirectory(getParent(path));
+                syncPath(getParent(path));
             } catch (IOException e) {
                 throw createFailure("delete", path, e);
+            }
+        }
+    }
+
+    /** Syncs {@code path} if it exists, its descendants and its directory entry. Another program may have written them. */
+    public static void syncRecursively(Path path) {
+        if (Files.exists(path)) {
+            try (Stream<Path> descendants = Files.walk(path)) {
+                for (Path descendant : descendants.toList()) {
+                    syncPath(descendant);
+                }
+                syncPath(getParent(path));
+            } catch (IOException e) {
+                throw createFailure("sync", path, e);
             }
         }
     }
@@ -143,8 +157,8 @@ public final class DurableFiles {
         return requireNonNull(path.toAbsolutePath().getParent());
     }
 
-    static void syncDirectory(Path directory) throws IOException {
-        try (var channel = FileChannel.open(directory)) {
+    static void syncPath(Path path) throws IOException {
+        try (var channel = FileChannel.open(path)) {
             channel.force(true);
         }
     }

@@ -53,7 +53,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void syncDirectory() throws IOException {
-        DurableFiles.syncDirectory(directory);
+        DurableFiles.syncPath(directory);
     }
 
     private record ChannelFile(Path path, FileChannel channel) implements File {
