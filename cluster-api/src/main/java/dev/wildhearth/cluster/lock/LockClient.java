@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.lock;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
+import dev.wildhearth.cluster.leader.RequestInterval;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.FencingToken;
@@ -23,7 +24,6 @@ public final class LockClient implements LockSession {
     private static final Logger LOGGER = LoggerFactory.getLogger(LockClient.class);
     private static final int VALID_TERM_PERCENT = 90;
     private static final int RENEWALS_PER_TERM = 8;
-    private static final Duration BATCH_INTERVAL = Duration.ofMillis(1);
     private static final Duration OPEN_RETRY_INTERVAL = Duration.ofSeconds(1);
 
     /** After this, {@link #close} leaves an unreachable lock service to expire the session. */
@@ -60,8 +60,10 @@ public final class LockClient implements LockSession {
         this.listener = listener;
         processId = context.random().nextLong();
         prober = new MajorityProber(context, listener::onProbeConfirmed);
-        requestPacer =
-                new Pacer(context.loop(), BATCH_INTERVAL, () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
+        requestPacer = new Pacer(
+                context.loop(),
+                RequestInterval.computeInterval(context.topology()),
+                () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
         leaseConnection = LeaderMessage.openConnection(
                 context,
                 LeaseProtocol.PROTOCOL,

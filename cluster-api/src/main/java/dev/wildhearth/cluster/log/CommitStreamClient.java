@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
+import dev.wildhearth.cluster.leader.RequestInterval;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
@@ -26,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each request until it is answered, and resends in each new epoch. The caller bounds its unanswered batches. */
 public final class CommitStreamClient implements CommitStream {
-    private static final Duration FENCE_INTERVAL = Duration.ofMillis(1);
 
     /**
      * A retirement waits one to two periods. Evicting a recent token would raise its bucket's floor above tokens whose
@@ -63,7 +63,7 @@ public final class CommitStreamClient implements CommitStream {
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
         unansweredBatches = new BatchWindow(leader::send);
-        fencePacer = new Pacer(context.loop(), FENCE_INTERVAL, this::sendFences);
+        fencePacer = new Pacer(context.loop(), RequestInterval.computeInterval(context.topology()), this::sendFences);
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
     }
 
