@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.config.ConfigurationException;
 import io.netty.bootstrap.AbstractBootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -39,8 +40,11 @@ public final class NativeTransport {
     private static final ChannelOption<Integer> TCP_RTO_MAX_MS = new IntegerUnixChannelOption("TCP_RTO_MAX_MS", 6, 44);
 
     /** TCP's option 13, whose value is the name of an algorithm. */
-    private static final ChannelOption<ByteBuffer> TCP_CONGESTION =
+    static final ChannelOption<ByteBuffer> TCP_CONGESTION =
             new RawUnixChannelOption("TCP_CONGESTION", 6, 13, CONGESTION_CONTROL.length());
+
+    /** Netty closes a channel whose bootstrap option fails, and a sandbox may refuse this one. */
+    private static final boolean HAS_CONGESTION_CONTROL = supportsCongestionControl(CONGESTION_CONTROL);
 
     private static final boolean HAS_RETRANSMISSION_LIMIT = Files.exists(Path.of("/proc/sys/net/ipv4/tcp_rto_max_ms"));
     private static final int MAX_RETRANSMISSION_MILLIS = 1000;
@@ -79,11 +83,30 @@ public final class NativeTransport {
         }
     }
 
-    /** The option must precede the handshake, at which BBR enables pacing. Accepted sockets inherit it. */
+    /**
+     * The option must precede the handshake, at which BBR enables pacing. Accepted sockets inherit it. Netty consumes the
+     * option's buffer, so {@code bootstrap} can open only one channel.
+     */
     static <B extends AbstractBootstrap<B, ?>> B selectCongestionControl(B bootstrap) {
-        return Epoll.isAvailable()
+        return HAS_CONGESTION_CONTROL
                 ? bootstrap.option(TCP_CONGESTION, StandardCharsets.US_ASCII.encode(CONGESTION_CONTROL))
                 : bootstrap;
+    }
+
+    /** Tries {@code algorithm}, which must be as long as {@link #CONGESTION_CONTROL}, on an unconnected socket. */
+    static boolean supportsCongestionControl(String algorithm) {
+        if (!Epoll.isAvailable()) {
+            return false;
+        }
+        var channel = new EpollSocketChannel();
+        try {
+            return channel.config().setOption(TCP_CONGESTION, StandardCharsets.US_ASCII.encode(algorithm));
+        } catch (ChannelException _) {
+            return false;
+        } finally {
+            // Channel.close requires an event loop.
+            channel.unsafe().closeForcibly();
+        }
     }
 
     /** Without a limit, TCP's backoff keeps a connection silent after a partition for almost as long again. */
