@@ -58,7 +58,7 @@ public final class NodeMain {
         var _ = directory.lockDataDirectory(node.id());
         ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(node.id()));
         Logging.startNodeLogging(directory.getLogFile(node.id()), !flags.contains("--quiet"));
-        directory.syncConfiguration(node.id());
+        directory.syncConfiguration(node.id(), settings.tokens().issuers().values());
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltAfterFailure(failure));
         var runtime = new NodeRuntime(directory, node.id(), NodeMain::haltAfterFailure);
         Server server = runtime.submitTask(new ServerFactory(directory, settings, runtime.getContext())::createServer)

@@ -1,12 +1,14 @@
 package dev.wildhearth.runtime.config;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import org.slf4j.LoggerFactory;
 
@@ -111,16 +113,23 @@ public record ClusterDirectory(Path root) {
     }
 
     /**
-     * Syncs the files that an operator has copied here, so that the node can start again after a power loss. A failure
+     * Syncs the copied files that {@code nodeId} reads, so that it can start again after a power loss. A failed sync
      * is only logged, because a read-only file system may not support syncing.
+     *
+     * @param issuerFiles the key sets of token issuers, relative to {@code root}
      */
-    public void syncConfiguration(NodeId nodeId) {
+    public void syncConfiguration(NodeId nodeId, Collection<String> issuerFiles) {
         var files = new ArrayList<>(List.of(
-                getConfigFile(), getWorldIdentityFile(), getCredentialFile(nodeId), getPlayerCredentialFile(nodeId)));
-        files.addAll(listPluginJars());
-        DurableFiles.listDirectory(root.resolve("keys")).stream()
-                .filter(file -> !file.toString().endsWith(".pem"))
-                .forEach(files::add);
+                getConfigFile(),
+                getWorldIdentityFile(),
+                getTrustedCertificatesFile(),
+                getTokenPublicKeysFile(),
+                getCredentialFile(nodeId),
+                getPlayerCredentialFile(nodeId)));
+        issuerFiles.forEach(file -> files.add(root.resolve(file)));
+        if (nodeId.role() == Role.WORKER) {
+            files.addAll(listPluginJars());
+        }
         for (Path file : files) {
             try {
                 DurableFiles.syncRecursively(file);

@@ -9,6 +9,7 @@ import java.io.UncheckedIOException;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.FileVisitOption;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -124,12 +125,17 @@ public final class DurableFiles {
         }
     }
 
-    /** Syncs {@code path} if it exists, its descendants and its directory entry. Another program may have written them. */
+    /**
+     * Syncs {@code path} if it exists, its descendants and its directory entry. It follows symbolic links, and skips
+     * dangling ones and special files, because opening a named pipe would block.
+     */
     public static void syncRecursively(Path path) {
         if (Files.exists(path)) {
-            try (Stream<Path> descendants = Files.walk(path)) {
+            try (Stream<Path> descendants = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
                 for (Path descendant : descendants.toList()) {
-                    syncPath(descendant);
+                    if (Files.isRegularFile(descendant) || Files.isDirectory(descendant)) {
+                        syncPath(descendant);
+                    }
                 }
                 syncPath(getParent(path));
             } catch (IOException e) {

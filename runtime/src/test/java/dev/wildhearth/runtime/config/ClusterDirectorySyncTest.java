@@ -1,0 +1,85 @@
+package dev.wildhearth.runtime.config;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.runtime.NodeId;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import jdk.jfr.Recording;
+import jdk.jfr.consumer.RecordingFile;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Observes syncs through the JDK's flight recorder. */
+class ClusterDirectorySyncTest {
+    private final Path root;
+    private final ClusterDirectory directory;
+
+    ClusterDirectorySyncTest(@TempDir Path root) {
+        this.root = root;
+        directory = new ClusterDirectory(root);
+    }
+
+    @Test
+    void syncsOnlyFilesThatNodeReads() throws IOException {
+        createFiles("cluster.yaml", "world-identity", "keys/ca.crt", "keys/worker-0.pem", "plugins/game.jar");
+        createFiles("keys/worker-1.pem", "keys/authority.pem", "keys/token-signing-keys.json");
+
+        assertThat(recordSyncedPaths(() -> directory.syncConfiguration(NodeId.parse("worker-0"), List.of())))
+                .containsOnly(
+                        "",
+                        "cluster.yaml",
+                        "world-identity",
+                        "keys",
+                        "keys/ca.crt",
+                        "keys/worker-0.pem",
+                        "plugins",
+                        "plugins/game.jar");
+    }
+
+    @Test
+    void syncsGatewayKeysAlthoughPluginsCannotBeListed() throws IOException {
+        createFiles("keys/gateway-0-players.pem", "keys/token-public-keys.json", "issuer.json", "plugins");
+
+        assertThat(recordSyncedPaths(
+                        () -> directory.syncConfiguration(NodeId.parse("gateway-0"), List.of("issuer.json"))))
+                .containsOnly("", "issuer.json", "keys", "keys/gateway-0-players.pem", "keys/token-public-keys.json");
+    }
+
+    @Test
+    void syncsBootstrapStateThroughSymbolicLinks() throws IOException {
+        var nodeId = NodeId.parse("lock-0");
+        createFiles("volume/state");
+        Path bootstrapDirectory = Files.createDirectories(directory.getBootstrapDirectory(nodeId));
+        Files.createSymbolicLink(bootstrapDirectory.resolve("raft"), root.resolve("volume"));
+        Files.createSymbolicLink(bootstrapDirectory.resolve("dangling"), root.resolve("absent"));
+
+        assertThat(recordSyncedPaths(() -> directory.lockDataDirectory(nodeId).close()))
+                .contains("bootstrap/lock-0/raft/state");
+    }
+
+    private void createFiles(String... relativePaths) throws IOException {
+        for (String relativePath : relativePaths) {
+            Path file = root.resolve(relativePath);
+            Files.createDirectories(file.getParent());
+            Files.createFile(file);
+        }
+    }
+
+    private List<String> recordSyncedPaths(Runnable action) throws IOException {
+        Path recordingFile = root.resolve("syncs.jfr");
+        try (var recording = new Recording()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.start();
+            action.run();
+            recording.dump(recordingFile);
+        }
+        return RecordingFile.readAllEvents(recordingFile).stream()
+                .map(event -> Path.of(event.getString("path")))
+                .filter(path -> path.startsWith(root))
+                .map(path -> root.relativize(path).toString())
+                .toList();
+    }
+}
