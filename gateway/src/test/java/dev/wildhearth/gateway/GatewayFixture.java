@@ -18,7 +18,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
-/** Simulated gateways, by default two, with fake workers and stores. A token is a player id and permissions, separated by spaces. */
+/** Simulated gateways with fake workers and stores. A token is a player id and permissions, separated by spaces. */
 final class GatewayFixture {
     static final WorldSettings WORLD = new WorldSettings(1, 1, 192, 16, 0, 77);
 

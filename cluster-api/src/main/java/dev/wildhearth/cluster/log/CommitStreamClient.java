@@ -27,7 +27,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Keeps each request until it is answered, and resends in each new epoch. The caller bounds its unanswered batches. */
 public final class CommitStreamClient implements CommitStream {
-
     /**
      * A retirement waits one to two periods. Evicting a recent token would raise its bucket's floor above tokens whose
      * fences are still in flight.
