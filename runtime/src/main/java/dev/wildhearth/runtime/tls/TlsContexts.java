@@ -3,6 +3,8 @@ package dev.wildhearth.runtime.tls;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.ReloadingValue;
 import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
+import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
@@ -10,16 +12,18 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.X509Certificate;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLPeerUnverifiedException;
 import javax.net.ssl.SSLSession;
+import javax.net.ssl.TrustManager;
 import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509ExtendedTrustManager;
 
 /**
  * Builds TLS contexts from one credential file and the trusted certificates. Each supplier checks the files when it is
@@ -30,6 +34,10 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
 
     /** Key stores stay in memory, so they use the format that has no slow key derivation. */
     private static final String KEY_STORE_TYPE = "JKS";
+
+    /** By default Netty compresses the certificate in every handshake. */
+    private static final OpenSslCertificateCompressionConfig NO_COMPRESSION =
+            OpenSslCertificateCompressionConfig.newBuilder().build();
 
     /** Returns contexts for a node's outgoing connections. The transport verifies the node id, not the host name. */
     public Supplier<SslContext> createClientContexts() {
@@ -58,14 +66,8 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
                     credential.chain().toArray(X509Certificate[]::new));
             var keyManagers = KeyManagerFactory.getInstance(KeyManagerFactory.getDefaultAlgorithm());
             keyManagers.init(keyStore, password);
-            KeyStore trustStore = createKeyStore();
-            for (X509Certificate certificate : Credential.loadCertificates(trustedCertificatesFile)) {
-                trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
-            }
-            var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
-            trustManagers.init(trustStore);
             var context = SSLContext.getInstance(TLS_VERSION);
-            context.init(keyManagers.getKeyManagers(), trustManagers.getTrustManagers(), null);
+            context.init(keyManagers.getKeyManagers(), new TrustManager[] {createTrustManager()}, null);
             return context;
         } catch (GeneralSecurityException | IOException e) {
             throw createFailure(e);
@@ -88,12 +90,23 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
                 return builderFactory
                         .apply(Credential.load(credentialFile))
                         .keyStoreType(KEY_STORE_TYPE)
-                        .trustManager(Credential.loadCertificates(trustedCertificatesFile))
+                        .trustManager(new CachingTrustManager(createTrustManager(), InstantSource.system()))
+                        .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, NO_COMPRESSION)
                         .build();
-            } catch (SSLException e) {
+            } catch (GeneralSecurityException | IOException e) {
                 throw createFailure(e);
             }
         });
+    }
+
+    X509ExtendedTrustManager createTrustManager() throws GeneralSecurityException, IOException {
+        KeyStore trustStore = createKeyStore();
+        for (X509Certificate certificate : Credential.loadCertificates(trustedCertificatesFile)) {
+            trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
+        }
+        var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        trustManagers.init(trustStore);
+        return (X509ExtendedTrustManager) trustManagers.getTrustManagers()[0];
     }
 
     private ConfigurationException createFailure(Exception cause) {

@@ -7,6 +7,7 @@ import static dev.wildhearth.runtime.node.TestNodes.SERVER_ID;
 import static dev.wildhearth.runtime.node.TestNodes.connectAndSend;
 import static dev.wildhearth.runtime.node.TestNodes.exchangeGreeting;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeId;
@@ -14,6 +15,7 @@ import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.tls.CertificateAuthority;
+import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import java.io.IOException;
 import java.net.URI;
@@ -102,6 +104,30 @@ class TransportTest {
     void refusesClientOfForeignAuthority() throws InterruptedException {
         nodes.issueCredential(CertificateAuthority.generate(), CLIENT_ID, CLIENT_ID.toString());
         assertRefusal(client, PROTOCOL);
+    }
+
+    @Test
+    void refusesKnownClientAfterItsAuthorityIsRemoved() throws InterruptedException {
+        assertThat(exchangeGreeting(client, PROTOCOL)).isEqualTo("hello");
+        var newAuthority = CertificateAuthority.generate();
+        Credential.saveCertificates(
+                nodes.directory.getTrustedCertificatesFile(),
+                newAuthority.credential().chain());
+        nodes.issueCredential(newAuthority, SERVER_ID, SERVER_ID.toString());
+        assertThat(exchangeGreeting(client, PROTOCOL)).isEqualTo(CLOSED);
+        nodes.issueCredential(newAuthority, CLIENT_ID, CLIENT_ID.toString());
+        assertThat(exchangeGreeting(client, PROTOCOL)).isEqualTo("hello");
+    }
+
+    /** Uses the JDK client, because BoringSSL does not load a key that mismatches its certificate. */
+    @Test
+    void refusesKnownCertificateWithWrongKey() throws Exception {
+        Path file = nodes.directory.getCredentialFile(CLIENT_ID);
+        var tls = new TlsContexts(file, nodes.directory.getTrustedCertificatesFile());
+        assertThat(fetchPath(tls, "/metrics").statusCode()).isEqualTo(200);
+        new Credential(CertificateAuthority.generate().credential().privateKey(), Credential.loadCertificates(file))
+                .save(file);
+        assertThatThrownBy(() -> fetchPath(tls, "/metrics")).isInstanceOf(IOException.class);
     }
 
     @Test
