@@ -125,3 +125,25 @@ Left as they are:
 
 An earlier commit had written `world-0.1.0.zip`. The code of 5b0afc6 still opened it, and then wrote its replacement from
 a new cluster. `ReleasedWorldIT` now also checks an edit that follows the backup and the last Raft snapshot.
+
+## Fourth review: the changes after 0.1.0
+
+Reading found no way to stop a machine, lose a subscription, or lose or repeat an edit:
+
+| Change | Why it holds |
+|---|---|
+| Workers recheck only changed slots | A slot counts as changed unless its computed owner is kept. An override marks its area's own slot, and a complete update marks all. |
+| Stores notify less often | Changed areas accumulate until they are sent. Every change to the index clears the cached area list. |
+| Subscriptions move in batches | Each health check rebuilds the queue of partitions to move. |
+| Load shedding | It uses the drain's disconnect, after which clients resend with the same sequence numbers. |
+| Vectorized digests | Bedrock and water occur only in the layers that still use the palette. `ViewRecordingTest` compares every block of 64 chunks with the independent decoder. |
+
+Two changes could stop a node from starting; see the [library review](library-review.md#changes-after-010).
+`ListeningGatewayTest` is the only test whose assertions changed. It expects one listener fewer, because the address check no
+longer opens one.
+
+Left as they are:
+
+- A worker computes `RequestInterval` at start-up, so added workers lengthen it only after a restart. This affects only speed.
+- `ClusterDirectory.syncConfiguration` and `HostExporter` list similar files, for one node and for one host.
+- Every pair of gateways exchanges load reports, which is quadratic, at one message a second.

@@ -203,3 +203,17 @@ These cases log a warning and reserve nothing: ZGC, whose heap is shared memory;
 - A gateway binds its player port twice. `WebSocketServer.close` waits for Netty's threads to end, and the socket has
   `SO_REUSEADDR`. `LoopPinner` resets the affinity that the second server's threads inherit from a pinned loop.
 - No existing test lost an assertion.
+
+## Changes after 0.1.0
+
+| Assumption | What happens | Fix |
+|---|---|---|
+| A failed socket option is harmless | Netty 4.2.21's `AbstractBootstrap.setChannelOption` rethrows. With an algorithm that the kernel lacks, the bind failed with `setsockopt() failed`. | Try the option once on an unconnected socket. `TransportTest` then passed with that algorithm. |
+| `Files.walk` and `FileChannel.open` treat links alike | Only the second follows them. A linked directory's files were not synced, and a dangling link in the bootstrap state failed the start. | Follow links, and sync only regular files and directories. |
+| Every node can list `keys/` and `plugins/` | A failed listing stopped nodes that never needed it. Issuers' key sets outside `keys/` were not synced. | Name the files that the node reads. |
+
+These held: an accepted socket inherits the listener's algorithm, on a host that defaults to BBR; and `Socket.setRawOpt`
+accepts a heap buffer. It also consumes the buffer, which is safe because each bootstrap opens one channel.
+
+`NativeTransportTest` fails without the option, except on a host that defaults to Reno. `ClusterDirectorySyncTest` observes
+syncs as `jdk.FileForce` events.
