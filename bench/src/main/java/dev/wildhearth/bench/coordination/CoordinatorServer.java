@@ -74,6 +74,8 @@ public final class CoordinatorServer implements AutoCloseable {
         progress = new ShardProgress(definition.shardCount());
         // Nagle's algorithm would delay replies by 40 ms, and so bias the measured clock offsets.
         System.setProperty("sun.net.httpserver.nodelay", "true");
+        // Above the default of 200, each poll of a shard would need a new TLS handshake.
+        System.setProperty("sun.net.httpserver.maxIdleConnections", String.valueOf(BACKLOG));
         server = HttpsServer.create(address, BACKLOG);
         byte[] certificate = configureTls(address.getHostString(), accessFile.resolveSibling("coordinator.pem"));
         access = new CoordinatorAccess(
