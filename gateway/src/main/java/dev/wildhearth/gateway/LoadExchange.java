@@ -40,14 +40,16 @@ final class LoadExchange {
         context.loop().scheduleRepeating(REPORT_PERIOD, this::sendReports);
     }
 
-    /** Returns whether more than half of the other gateways have had capacity throughout the last {@code duration}. */
-    boolean hasMajorityWithCapacity(Duration duration) {
+    int countPeers() {
+        return listPeers().size();
+    }
+
+    /** Counts the other gateways that have had capacity throughout the last {@code duration}. */
+    long countPeersWithCapacity(Duration duration) {
         long nowNanos = context.loop().getMonotonicNanos();
-        List<Peer> peers = listPeers();
-        long peerCount = peers.stream()
+        return listPeers().stream()
                 .filter(peer -> peer.hasCapacity(nowNanos) && nowNanos - peer.capacityStartNanos >= duration.toNanos())
                 .count();
-        return 2 * peerCount > peers.size();
     }
 
     /** Returns the mean over the other gateways whose report has not expired. */

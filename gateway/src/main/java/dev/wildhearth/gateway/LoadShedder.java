@@ -7,7 +7,7 @@ import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Tells players to reconnect elsewhere while this gateway is congested and most others have capacity. */
+/** Tells players to reconnect elsewhere while this gateway is congested and two thirds of the others have capacity. */
 final class LoadShedder {
     private static final Logger LOG = LoggerFactory.getLogger(LoadShedder.class);
     private static final Disconnect CONGESTED =
@@ -18,6 +18,9 @@ final class LoadShedder {
     private static final Duration CHECK_PERIOD = Duration.ofMillis(50);
 
     private static final double FRACTION_PER_SECOND = 0.05;
+
+    /** Limits the sum of all gateways' fractions, because the stores serve a whole view for each player that moves. */
+    private static final double TOTAL_FRACTION_PER_SECOND = 0.1;
 
     /** A saturated event loop runs checks late. A batch makes up for at most this much time. */
     private static final double MAX_BATCH_SECONDS = 0.5;
@@ -69,21 +72,24 @@ final class LoadShedder {
             lastUncongestedNanos = nowNanos;
             isEpisodeLogged = false;
         } else if (nowNanos - lastUncongestedNanos >= MIN_CONGESTION_DURATION.toNanos()
-                && !flushDelay.isCongestionReceding()
-                && peers.hasMajorityWithCapacity(MIN_CONGESTION_DURATION)) {
-            shedBatch(nowNanos);
+                && !flushDelay.isCongestionReceding()) {
+            int peerCount = peers.countPeers();
+            long unavailableCount = peerCount - peers.countPeersWithCapacity(MIN_CONGESTION_DURATION);
+            if (peerCount > 0 && 3 * unavailableCount <= peerCount) {
+                shedBatch(nowNanos, Math.min(FRACTION_PER_SECOND, TOTAL_FRACTION_PER_SECOND / (unavailableCount + 1)));
+            }
         }
         lastCheckNanos = nowNanos;
     }
 
-    private void shedBatch(long nowNanos) {
+    private void shedBatch(long nowNanos, double fractionPerSecond) {
         List<PlayerSession> sessions = activeSessions.get();
         if (haveMostShedPlayersReturned(sessions)) {
             return;
         }
         int minPlayerCount = (int) Math.ceil(peers.computeMeanPlayerCount() / FLOOR_DIVISOR);
         double elapsedSeconds = Math.min(MAX_BATCH_SECONDS, (nowNanos - lastCheckNanos) / 1e9);
-        double quota = remainder + sessions.size() * FRACTION_PER_SECOND * elapsedSeconds;
+        double quota = remainder + sessions.size() * fractionPerSecond * elapsedSeconds;
         remainder = quota % 1;
         List<PlayerSession> batch = sessions.stream()
                 .filter(session -> nowNanos - session.getOpenNanos() >= MIN_CONNECTION_AGE_NANOS

@@ -125,8 +125,8 @@ class LoadSheddingTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"1, 1, false", "3, 3, false", "3, 2, false", "4, 2, true"})
-    void shedsOnlyIfMostPeersAreNotCongested(int gatewayCount, int congestedCount, boolean isSheddingExpected) {
+    @CsvSource({"1, 1, false", "3, 3, false", "3, 2, false", "4, 2, true", "6, 3, false"})
+    void shedsOnlyIfTwoThirdsOfPeersHaveCapacity(int gatewayCount, int congestedCount, boolean isSheddingExpected) {
         startGateways(gatewayCount, true);
 
         for (int index = 0; index < congestedCount; index++) {
@@ -135,6 +135,20 @@ class LoadSheddingTest {
         fixture.runMillis(20_000);
 
         assertThat(getShedCount() > 0).isEqualTo(isSheddingExpected);
+    }
+
+    @Test
+    void dividesTotalRateAmongCongestedGateways() {
+        startGateways(13, true);
+        for (int index = 0; index < 5; index++) {
+            setQueueMillis(index, 50);
+        }
+
+        fixture.waitUntil(() -> getShedCount() > 0);
+        fixture.runMillis(10_000);
+
+        // Ten seconds at 2% of the remaining players, after the first one.
+        assertThat(getShedCount()).isBetween(18L, 20L);
     }
 
     @ParameterizedTest
