@@ -12,6 +12,7 @@ import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.CraftItems;
 import dev.wildhearth.protocol.game.ExchangeItems;
 import dev.wildhearth.protocol.game.GrantItems;
+import dev.wildhearth.protocol.game.GrantItemsToPlayer;
 import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
@@ -77,7 +78,14 @@ final class ActionModel {
                 ExplosionModel.expectChainReaction(IgniteExplosive.parseFrom(payload), inventory, changes);
             case ActionId.CRAFT_ITEMS_VALUE -> expectCrafting(CraftItems.parseFrom(payload));
             case ActionId.LINK_MACHINE_VALUE -> expectLink(LinkMachine.parseFrom(payload));
-            case ActionId.GRANT_ITEMS_VALUE -> expectGrant(GrantItems.parseFrom(payload));
+            case ActionId.GRANT_ITEMS_VALUE ->
+                expectCreation(inventory, GrantItems.parseFrom(payload).getItemsList());
+            case ActionId.GRANT_ITEMS_TO_PLAYER_VALUE -> {
+                var action = GrantItemsToPlayer.parseFrom(payload);
+                expectCreation(
+                        Location.ofInventory(action.getRecipientId()),
+                        action.getGrant().getItemsList());
+            }
             case ActionId.INSTALL_CONTAINER_VALUE -> expectContainer(InstallContainer.parseFrom(payload));
             case ActionId.INSTALL_MACHINE_VALUE -> expectMachine(InstallMachine.parseFrom(payload));
             case ActionId.TRIGGER_EXPLOSION_VALUE ->
@@ -140,12 +148,6 @@ final class ActionModel {
                         action.getContainersList(),
                         action.getIsRing(),
                         Items.getDefaultInstance()));
-    }
-
-    private void expectGrant(GrantItems action) {
-        expectCreation(
-                action.getRecipientId() == 0 ? inventory : Location.ofInventory(action.getRecipientId()),
-                action.getItemsList());
     }
 
     private void expectContainer(InstallContainer action) {

@@ -10,6 +10,7 @@ import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.CraftItems;
 import dev.wildhearth.protocol.game.ExchangeItems;
 import dev.wildhearth.protocol.game.GrantItems;
+import dev.wildhearth.protocol.game.GrantItemsToPlayer;
 import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
@@ -109,17 +110,17 @@ public final class Actions {
     }
 
     public static Action grantItems(List<Items> items, int slotCount, int stackLimit) {
-        return grantItems(0, items, slotCount, stackLimit);
-    }
-
-    /** A {@code recipientId} of 0 means the sender. */
-    public static Action grantItems(long recipientId, List<Items> items, int slotCount, int stackLimit) {
         var payload = GrantItems.newBuilder()
-                .setRecipientId(recipientId)
                 .addAllItems(items)
                 .setSlotCount(slotCount)
                 .setStackLimit(stackLimit);
         return createAction(ActionId.GRANT_ITEMS, payload.build(), null);
+    }
+
+    public static Action grantItemsToPlayer(long recipientId, List<Items> items, int slotCount, int stackLimit) {
+        var payload = GrantItemsToPlayer.newBuilder().setRecipientId(recipientId);
+        payload.getGrantBuilder().addAllItems(items).setSlotCount(slotCount).setStackLimit(stackLimit);
+        return createAction(ActionId.GRANT_ITEMS_TO_PLAYER, payload.build(), null);
     }
 
     public static Action installContainer(InstallContainer payload) {

@@ -44,7 +44,7 @@ class GameAgreementTest {
     private static final List<String> RECIPES =
             List.of("planks", "bricks", "chest", "shared_chest", "iron_ingot", "explosive", "conveyor", "amulet");
     private static final List<ActionId> ACTION_IDS =
-            List.copyOf(EnumSet.range(ActionId.PLACE_BLOCK, ActionId.TRIGGER_EXPLOSION));
+            List.copyOf(EnumSet.range(ActionId.PLACE_BLOCK, ActionId.GRANT_ITEMS_TO_PLAYER));
 
     private final Map<Long, Long> lastOfferIds = new HashMap<>();
     private final Set<ActionId> savedActions = EnumSet.noneOf(ActionId.class);
@@ -118,12 +118,12 @@ class GameAgreementTest {
             case LINK_MACHINE -> Actions.linkMachine(selectPosition(), selectPositions(2), random.nextBoolean());
             case GRANT_ITEMS ->
                 Actions.grantItems(
-                        random.nextInt(3),
                         Stream.concat(IntStream.rangeClosed(1, Materials.PLANKS).boxed(), BLOCK_TYPES.stream())
                                 .map(type -> Actions.createItems(type, 4))
                                 .toList(),
                         256,
                         10_000);
+            case GRANT_ITEMS_TO_PLAYER -> Actions.grantItemsToPlayer(partnerId, List.of(selectItems()), 0, 0);
             case INSTALL_CONTAINER ->
                 Actions.installContainer(InstallContainer.newBuilder()
                         .setPosition(selectPosition())

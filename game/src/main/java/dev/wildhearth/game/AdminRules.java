@@ -8,11 +8,11 @@ import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
-import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.protocol.game.GrantItems;
+import dev.wildhearth.protocol.game.GrantItemsToPlayer;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
 import dev.wildhearth.world.Actor;
@@ -29,7 +29,17 @@ final class AdminRules {
     static void registerRules(GameRegistry registry) {
         registry.addAction(
                 ActionId.GRANT_ITEMS_VALUE,
-                createRule(GrantItems.parser(), AdminRules::declareRecipient, AdminRules::grantItems));
+                createRule(
+                        GrantItems.parser(),
+                        (_, _) -> {},
+                        (action, transaction) ->
+                                grantItems(transaction.getActor().playerId(), action, transaction)));
+        registry.addAction(
+                ActionId.GRANT_ITEMS_TO_PLAYER_VALUE,
+                createRule(
+                        GrantItemsToPlayer.parser(),
+                        (action, resources) -> resources.addPlayer(action.getRecipientId()),
+                        (action, transaction) -> grantItems(action.getRecipientId(), action.getGrant(), transaction)));
         registry.addAction(
                 ActionId.INSTALL_CONTAINER_VALUE,
                 createRule(
@@ -44,17 +54,9 @@ final class AdminRules {
                         AdminRules::installMachine));
     }
 
-    private static void declareRecipient(GrantItems action, ResourceDeclaration resources) {
-        if (action.getRecipientId() != 0) {
-            resources.addPlayer(action.getRecipientId());
-        }
-    }
-
-    private static void grantItems(GrantItems action, ActionTransaction transaction) {
+    private static void grantItems(long recipientId, GrantItems action, ActionTransaction transaction) {
         transaction.requirePermission(Actor.ADMIN_PERMISSION);
-        Inventory inventory = action.getRecipientId() == 0
-                ? transaction.getActorInventory()
-                : transaction.getInventory(action.getRecipientId());
+        Inventory inventory = transaction.getInventory(recipientId);
         ContainerSpec spec = inventory.getSpec();
         var grownSpec = new ContainerSpec(
                 Math.max(spec.slotCount(), action.getSlotCount()),

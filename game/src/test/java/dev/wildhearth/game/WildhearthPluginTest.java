@@ -17,6 +17,7 @@ import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.CraftItems;
 import dev.wildhearth.protocol.game.ExchangeItems;
 import dev.wildhearth.protocol.game.GrantItems;
+import dev.wildhearth.protocol.game.GrantItemsToPlayer;
 import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
@@ -246,8 +247,10 @@ class WildhearthPluginTest {
     void grantsItemsToRecipient() {
         runAction(
                 ADMIN,
-                ActionId.GRANT_ITEMS,
-                GrantItems.newBuilder().setRecipientId(2).addItems(toItems(LOG, 3)));
+                ActionId.GRANT_ITEMS_TO_PLAYER,
+                GrantItemsToPlayer.newBuilder()
+                        .setRecipientId(2)
+                        .setGrant(GrantItems.newBuilder().addItems(toItems(LOG, 3))));
 
         assertThat(world.countPlayerItems(2, LOG)).isEqualTo(3);
         assertThat(world.countPlayerItems(ADMIN.playerId(), LOG)).isZero();
@@ -260,6 +263,10 @@ class WildhearthPluginTest {
                                 FIRST_PLAYER,
                                 ActionId.GRANT_ITEMS,
                                 GrantItems.newBuilder().addItems(toItems(LOG, 1))),
+                        runAction(
+                                FIRST_PLAYER,
+                                ActionId.GRANT_ITEMS_TO_PLAYER,
+                                GrantItemsToPlayer.newBuilder().setRecipientId(2)),
                         runAction(FIRST_PLAYER, ActionId.INSTALL_CONTAINER, InstallContainer.newBuilder()),
                         runAction(FIRST_PLAYER, ActionId.INSTALL_MACHINE, InstallMachine.newBuilder()),
                         runAction(FIRST_PLAYER, ActionId.TRIGGER_EXPLOSION, TriggerExplosion.newBuilder())))

@@ -38,7 +38,7 @@ final class SetupActions {
         if (player.group().client().conflictingSpendProbability() > 0) {
             items.add(Actions.createItems(Stock.SINGLE_ITEM_TYPE, 1));
         }
-        return Actions.grantItems(player.getId(), items, slotCount, STACK_LIMIT);
+        return Actions.grantItemsToPlayer(player.getId(), items, slotCount, STACK_LIMIT);
     }
 
     Action createContainerInstallation(ContainerSite container) {
