@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -24,11 +25,13 @@ final class LeaseChecker {
     private final Long2ObjectMap<String> workersBySession = new Long2ObjectOpenHashMap<>();
     private final LongSet liveSessions = new LongOpenHashSet();
 
+    private final List<String> collectionFailures = new ArrayList<>();
     private List<String> members = List.of();
     /** Whether the journal being read has usable timestamps. */
     private boolean hasAccurateClock;
 
     private long highestToken;
+    private boolean hasMissingEvents;
 
     LeaseChecker(Connectivity connectivity, Findings findings) {
         this.connectivity = connectivity;
@@ -36,18 +39,16 @@ final class LeaseChecker {
     }
 
     void checkJournals(List<Path> files) {
-        if (files.isEmpty()) {
-            findings.addViolation(Invariant.COMPLETE_EVIDENCE, "no lease journal");
-        }
         files.forEach(file -> EvidenceReader.readRecords(file, LeaseRecord.class, this::addRecord));
+        if (collectionFailures.size() == files.size()) {
+            reportMissingEvents("no lease journal was read to its end: failures=" + collectionFailures);
+        }
         long[] eventIndexes = events.keySet().longStream().sorted().toArray();
         long expectedIndex = 0;
         for (long eventIndex : eventIndexes) {
             if (eventIndex != expectedIndex) {
-                findings.addViolation(
-                        Invariant.COMPLETE_EVIDENCE,
-                        "lease events are in no journal: firstIndex=%d lastIndex=%d"
-                                .formatted(expectedIndex, eventIndex - 1));
+                reportMissingEvents("lease events are in no journal: firstIndex=%d lastIndex=%d"
+                        .formatted(expectedIndex, eventIndex - 1));
             }
             expectedIndex = eventIndex + 1;
             checkEvent(events.get(eventIndex));
@@ -56,9 +57,10 @@ final class LeaseChecker {
         events.clear();
     }
 
-    boolean wasGranted(long resourceId, long token) {
+    /** A token that an incomplete journal lacks may have been granted. That run fails for its evidence instead. */
+    boolean mayHaveBeenGranted(long resourceId, long token) {
         LeaseEvent grant = grantsByToken.get(token);
-        return grant != null && grant.resourceId() == resourceId;
+        return grant == null ? hasMissingEvents : grant.resourceId() == resourceId;
     }
 
     /** Returns the holder of {@code token}, if it was cut off from the lock majority for the whole interval. */
@@ -75,6 +77,7 @@ final class LeaseChecker {
                 hasAccurateClock = connectivity.hasAccurateClock(header.replica());
             }
             case LeaseRecord.SessionOwner(long sessionId, String worker) -> workersBySession.put(sessionId, worker);
+            case LeaseRecord.CollectionFailure(String reason) -> collectionFailures.add(reason);
             case LeaseEvent event -> mergeEvent(hasAccurateClock ? event : removeAppliedTime(event));
             case LeaseRecord.Renewal renewal -> {
                 if (hasAccurateClock && lacksMajority(renewal.receivedMillis(), renewal.answeredMillis())) {
@@ -83,6 +86,11 @@ final class LeaseChecker {
                 }
             }
         }
+    }
+
+    private void reportMissingEvents(String message) {
+        hasMissingEvents = true;
+        findings.addViolation(Invariant.COMPLETE_EVIDENCE, message);
     }
 
     private void mergeEvent(LeaseEvent event) {

@@ -115,7 +115,7 @@ final class PartitionChecker {
                     Invariant.SINGLE_HISTORY,
                     "position decreases: previousPosition=" + position + ResourceModel.formatDelta(delta));
         }
-        if (!context.leases().wasGranted(delta.resourceId(), delta.token())) {
+        if (!context.leases().mayHaveBeenGranted(delta.resourceId(), delta.token())) {
             findings.addViolation(
                     Invariant.FENCING, "token was not granted for the resource:" + ResourceModel.formatDelta(delta));
         }

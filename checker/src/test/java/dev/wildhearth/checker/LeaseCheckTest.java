@@ -76,6 +76,14 @@ class LeaseCheckTest {
     }
 
     @Test
+    void reportsOnlyIncompleteEvidenceIfNoJournalWasRead() {
+        run.journal.subList(1, run.journal.size()).clear();
+        run.journal.add(new LeaseRecord.CollectionFailure("the lease journal is off"));
+
+        run.assertViolations(Invariant.COMPLETE_EVIDENCE);
+    }
+
+    @Test
     void failsWithGapInJournal() {
         run.journal.removeLast();
         run.replaceLease(CHUNK_ID);

@@ -36,7 +36,14 @@ final class LeaseCollector {
                 replica.toString(), members.stream().map(NodeId::toString).toList()));
         return lockService
                 .readJournal(replica, entry -> writeEntry(writer, entry))
-                .whenComplete((_, _) -> writer.close());
+                .whenComplete((_, failure) -> {
+                    try (writer) {
+                        if (failure != null) {
+                            writer.appendRecord(
+                                    new LeaseRecord.CollectionFailure(String.valueOf(failure.getMessage())));
+                        }
+                    }
+                });
     }
 
     private void writeEntry(EvidenceWriter<LeaseRecord> writer, LeaseJournalEntry entry) {

@@ -39,4 +39,8 @@ public sealed interface LeaseRecord {
     /** An extension of all of a session's leases, which a majority confirmed between the two times. */
     @Tag(4)
     record Renewal(long sessionId, long receivedMillis, long answeredMillis) implements LeaseRecord {}
+
+    /** The last record of a journal that was not read to its end. */
+    @Tag(5)
+    record CollectionFailure(String reason) implements LeaseRecord {}
 }
