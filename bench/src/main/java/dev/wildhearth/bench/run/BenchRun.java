@@ -173,11 +173,13 @@ public final class BenchRun {
                         script.accept(sessions);
                     })));
             coordinator.reportRepair();
+            // Written now, so that an interrupted upload or audit keeps the servers' metrics.
+            faults.getTimeline().writeTo(historyDirectory);
+            writeRunRecord(monitor, faults.listEvents(), roundTripMillis);
             awaitResults(coordinator.getProgress(), shards);
         } finally {
             Files.deleteIfExists(options.output().getAccessFile());
         }
-        faults.getTimeline().writeTo(historyDirectory);
         try {
             auditCluster(cluster);
         } finally {
