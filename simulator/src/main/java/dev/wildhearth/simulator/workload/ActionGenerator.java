@@ -115,8 +115,8 @@ final class ActionGenerator {
                 Actions.triggerExplosion(
                         List.of(drawBlock(_ -> true), drawBlock(_ -> true)),
                         choices.random().nextInt(1, 6));
-            case ACTION_ID_UNSPECIFIED, UNRECOGNIZED ->
-                throw new IllegalArgumentException("not an action: actionId=" + actionId);
+            case GRANT_ITEMS_TO_PLAYER, ACTION_ID_UNSPECIFIED, UNRECOGNIZED ->
+                throw new IllegalArgumentException("action has no generator: actionId=" + actionId);
         };
     }
 
