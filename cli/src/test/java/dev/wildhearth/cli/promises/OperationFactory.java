@@ -22,6 +22,7 @@ final class OperationFactory {
 
     private static final int BLOCK_TYPE = 100;
     private static final int CURRENCY_TYPE = 101;
+    private static final int GRANTED_TYPE = 105;
     private static final int FIRST_PRIVATE_TYPE = 1000;
     private static final int UNIQUE_TYPE = 20_001;
     private static final int SLOT_COUNT = 256;
@@ -37,7 +38,7 @@ final class OperationFactory {
     }
 
     /** Stocks a player. Player 1 also installs the chests, with each player's private item in the first. */
-    static List<Operation> createSetup(int playerId, int playerCount) {
+    static List<Operation> createSetup(int playerId) {
         Items blocks = Actions.createItems(BLOCK_TYPE, 20);
         Items currency = Actions.createItems(CURRENCY_TYPE, 20);
         Items markers = Actions.createItems(MARKER_TYPE, STACK_LIMIT);
@@ -58,7 +59,7 @@ final class OperationFactory {
                     .addItems(Actions.createItems(Conveyors.TRACER_TYPE, 1000))
                     .addItems(Actions.createItems(Conveyors.FILLER_TYPE, 1000))
                     .build()));
-            for (int ownerId = 1; siteIndex == 0 && ownerId <= playerCount; ownerId++) {
+            for (int ownerId = 1; siteIndex == 0 && ownerId <= Workload.PLAYER_COUNT; ownerId++) {
                 chest.addItems(Actions.createItems(FIRST_PRIVATE_TYPE + ownerId, 1));
             }
             actions.add(Actions.installContainer(chest.build()));
@@ -74,12 +75,13 @@ final class OperationFactory {
         Holder otherChest = selectChest((playerId + random.nextInt(1, Sites.COUNT)) % Sites.COUNT);
         Holder chunk = Sites.getSiteChunk(random.nextInt(Sites.COUNT));
         int contendedIndex = random.nextInt(Sites.FIRST_CONTENDED_BLOCK_INDEX, Sites.FIRST_MARKER_BLOCK_INDEX);
-        return switch (random.nextInt(10)) {
+        return switch (random.nextInt(11)) {
             case 0, 1 -> createTransfer(chest, otherChest, selectItems(views.get(chest)), false);
             case 2, 3 -> createExchange(player, chest, selectItems(views.get(player)), selectItems(views.get(chest)));
             case 4, 5 -> createPrivateTransfer(playerId);
             case 6, 7 -> createBlockEdit(player, chunk, contendedIndex, BLOCK_TYPE, random.nextBoolean());
             case 8 -> createExplosion(2, random.nextInt(4, 10));
+            case 9 -> createGrant(random.nextInt(Workload.PLAYER_COUNT) + 1);
             default -> createMarker(player, chunk);
         };
     }
@@ -143,6 +145,13 @@ final class OperationFactory {
                 new Holder(Kind.CHEST, transferCount % Sites.COUNT),
                 Actions.createItems(FIRST_PRIVATE_TYPE + playerId, 1),
                 true);
+    }
+
+    private static Operation createGrant(int recipientId) {
+        return new Operation(
+                Actions.grantItemsToPlayer(recipientId, List.of(Actions.createItems(GRANTED_TYPE, 1)), 0, 0),
+                Map.of(new Account(new Holder(Kind.PLAYER, recipientId), GRANTED_TYPE, 0), 1L),
+                false);
     }
 
     private static Operation createExchange(Holder player, Holder chest, Items deposit, Items withdrawal) {

@@ -44,7 +44,8 @@ import java.util.stream.Stream;
 
 /** Players who edit, trade, resend, reconnect and log in twice. Its state belongs to one client loop. */
 final class Workload implements AutoCloseable {
-    private static final int PLAYER_COUNT = 40;
+    static final int PLAYER_COUNT = 40;
+
     private static final int MACHINE_OWNER_ID = PLAYER_COUNT + 1;
     /** The chunks in view, two chests and the player's record. */
     private static final int HOLDERS_PER_CLIENT = Sites.VIEW_CHUNK_COUNT + 3;
@@ -90,8 +91,7 @@ final class Workload implements AutoCloseable {
     WorldState startLoad() {
         loop.execute(() -> tokens.keySet().forEach(playerId -> {
             RecordingClient client = connectPlayer(playerId);
-            OperationFactory.createSetup(playerId, PLAYER_COUNT)
-                    .forEach(setup -> client.submitOperation(setup, _ -> {}));
+            OperationFactory.createSetup(playerId).forEach(setup -> client.submitOperation(setup, _ -> {}));
         }));
         waitForClients("setup outcomes", client -> client.isReady(0));
         WorldState initialState = readWorldState();
