@@ -5,6 +5,7 @@ import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.promises.History.Interval;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
@@ -157,7 +158,12 @@ final class FaultInjector {
         cluster.getFaults().blockTraffic(worker, List.of(), cluster.getConfig().getNodes(Role.COMMITLOG));
         Thread.sleep(100);
         pauseNodes(List.of(worker));
-        cluster.getFaults().clearFaults(worker);
+        try {
+            cluster.getFaults().clearFaults(worker);
+        } catch (ClusterException _) {
+            // After the pause, the connection's keepalive can time out before the reply. This call opens a new one.
+            cluster.getFaults().clearFaults(worker);
+        }
     }
 
     private void wipeDisks(List<NodeId> nodeIds) {
