@@ -1,9 +1,49 @@
 # Independent promise check
 
 The `checker` module reads the servers' own audit trails and was written with them, so both could share a wrong
-assumption. This check shares no code with it, and judges only what clients send and receive. **On `5b0afc6` it found no
-broken promise in six runs with 509,012 saved edits.** The earlier check of `4e0a101` found no wrong answer in ten runs with
-845,187 saved edits, but on saturated cores, visibility exceeded its 200 ms twice.
+assumption. This check shares no code with it, and judges only what clients send and receive. **On `208c733` it found no
+broken promise in ten runs with 1,135,715 saved edits**, and on `5b0afc6` none in six runs with 509,012. The check of `4e0a101`
+found no wrong answer in ten runs with 845,187 saved edits, but on saturated cores, visibility exceeded its 200 ms twice.
+
+## Runs on `208c733`
+
+| Seed | Replicas | Faults and settings | Saved edits | Expired | Slowest delta |
+|---|---|---|---|---|---|
+| 71001 | 3 | Upgrade from 0.1.0, node by node; 59 faults | 116,283 | 0 | 75 ms |
+| 71002 | 3 | 80 players; two gateways congested in turn; 28 faults | 147,977 | 0 | 94 ms |
+| 71003 | 3 | Placement changes; 65 faults; 5 workers; worker cache of 512 KiB, queue of 32 requests | 129,395 | 0 | 156 ms |
+| 71004 | 5 | Placement changes; 58 faults; 1 MiB, 16 requests; a snapshot every 500 entries | 116,947 | 0 | 106 ms |
+| 71005 | 5 | Upgrade from 0.1.0; 54 faults; a snapshot every 1,000 entries | 174,455 | 0 | 115 ms |
+| 71006 | 3 | Placement changes; 58 faults; `random` routing; 1 s deadline; 16 partitions | 71,504 | 2,738 | 104 ms |
+| 71007 | 3 | `PromisesIT`: all 14 of `FaultType`; backup under load, and restore | 80,227 | 467 | 83 ms |
+| 71008 | 5 | The same; a snapshot every 1,000 entries | 86,994 | 484 | 80 ms |
+| 1 | 3 | As 71007, with servers and clients on 2 cores (9 minutes) | 139,384 | 428 | 148 ms |
+| 71009 | 3 | Three machines with 4 cores, one per zone. Power loss of each zone, and three times of all (twice under load, one of those in a partition). Two partitions. | 72,549 | 5 | 73 ms |
+
+All passed, as did 5,000 simulator seeds from 71,000,000. Runs 71001 to 71006 and 71009 used the
+[same workload and checker](#method) from a driver outside the repository, with the plug-in and, on one machine, the overlapping
+faults of the [previous check](#runs-on-5b0afc6). The first attempts at 71001 and 71005 ended without a verdict through
+[mistakes in the check](#mistakes-in-the-check), and ran again with the same seeds after those were fixed.
+
+| Promise | Result |
+|---|---|
+| P1, P2, P3; the order of P4 | No violation of any check |
+| P4, 200 ms | Held for all 1,042-4,409 deltas of each run's interval without faults |
+| P5 | `NO_SPECULATION` held. With all three zones apart for 8 s, clients sent 427 edits, and none was answered `SAVED` meanwhile. |
+| Final outcomes, resends, logins, submission order, confirmations | No violation in 4,122 expired edits, 40,086 repeated replies, 20,986 edits of superseded clients and 323,993 confirmations |
+| Available while a minority is down | The four zone failures stopped all saves for 0.4, 1.5, 1.6 and 1.9 s |
+| The cluster resumes after a power loss of all | After 10.6 and 12.4 s, of which 0.8 and 3.2 s preceded the restart command |
+| Wiped and rolled-back disks catch up; replicas can be replaced; backup | Held in every run with such a step |
+
+| Promise or change since 0.1.0 | How it was exercised | Result |
+|---|---|---|
+| Rolling upgrade | 0.1.0 created the cluster and the world. Nodes changed version under load in a random order that interleaved the roles, with 20 s of overlapping faults after each third. | No violation in any mix of versions |
+| A grant reaches its recipient once | One in 11 of the workload's random edits is a grant to a random player | `BALANCES` held for 50,029 saved grants in the driver's runs. Workers of 0.1.0 rejected 15,605 as unknown, with no effect. |
+| A shed player resumes elsewhere and loses no edit | The workers' messages to one gateway were delayed by up to 120 ms for 45 s. Other roles failed during the second half. | Clients received 71 such disconnects, with 129 edits unanswered. 70 resumed at another gateway, after 160 ms on average and 1.4 s at most; the workload replaced the other with a new login. |
+| Shedding is paced, and spares new connections and recently shed players | The same run | Every disconnect was a paced `UNAVAILABLE`. The youngest connection was 10.03 s old, and no gateway shed a player twice. |
+| Copied configuration, keys, plug-ins and bootstrap state survive a power loss | All three machines lost power 28 s after `cp` without `sync`, with 1,475 edits saved | A control file, copied at the same time and read by no node, was empty on each. The configuration, keys and plug-in were intact, and all nodes restarted. |
+| Machines continue after placement changes, and new ones start | 64 producers in separate areas, and on one machine 30 more that were installed during faults. Workers were killed, stopped, paused, started, resumed and replaced. After each change, every producer had to step twice before the next. | Always within 6 s, at periods of 0.5 and 2 s. In 161,890 steps, no count decreased or exceeded what its period allows since the installation. |
+| Views stay correct when subscriptions move in batches | Store faults; gateways counted at least 2,620 moves of a partition | `MONOTONIC_VERSIONS`, `ONE_HISTORY` and `waitForMarkers` held |
 
 ## Runs on `5b0afc6`
 
@@ -49,7 +89,7 @@ The plug-in's check can fail: with a worker that discards 1 in 100 loads of cust
 
 ## Method
 
-`PromisesIT` runs 40 SDK clients at eight sites in eight areas. They move counted and unique items, trade, place and break
+`PromisesIT` runs 40 SDK clients at eight sites in eight areas. They move counted and unique items, grant, trade, place and break
 contended blocks, set off explosions, resend answered edits, change gateway, and log in twice while the first client still
 edits. Effects commute, and a new login resends its predecessor's unanswered edits, so the replies determine the final
 state. New clients read it back after all servers were killed, or lost power, once more.
@@ -122,6 +162,8 @@ Servers with deliberate defects gave these results:
 | The same in 1 of 200 ticks | Passed. Only one such tick fell within the 20 s of load, and `world census` showed no loss in the types that it counts completely. |
 | Conveyors move nothing | `waitForMachineSteps` timed out |
 | A gateway confirms every copy of version 0 | `waitForMarkers` timed out |
+| A grant goes to its sender | `waitForViews` timed out |
+| A worker ignores placement changes in 1 of 16 slots | One of the driver's 64 producers stopped at the third change |
 
 ## Mistakes in the check
 
@@ -131,6 +173,11 @@ Servers with deliberate defects gave these results:
   select the busiest. For the same reason, only the run with `random` routing has sustained lease handovers.
 - One run of the whole suite failed in the self-test, which had falsified a superseded request. A review found four more ways
   to fail by chance, and `6d46d3e` removes them.
+- In the first attempt at 71001, the driver restarted a stopped 0.1.0 gateway with the new version, and its own check of the
+  nodes' versions ended the run.
+- In the first attempt at 71005, `delayBatches` sent `ClearFaults` to a worker that it had just resumed, and the control
+  connection's keepalive timed out before the reply. The worker's log shows that it applied the command 99 ms later.
+  `delayBatches` now repeats that idempotent command once on a new connection. No check, limit or fault duration changed.
 
 ## The defect that the check of 823ed63 found
 
@@ -147,10 +194,13 @@ request another rejoin entry at each heartbeat. The regression test fails withou
 
 These rest on the project's own tests:
 
-- every promise at more than 40 players, including lock convoys and failover with 200,000 leases ([scale](scale.md));
+- every promise at more than 80 editing players, including lock convoys and failover with 200,000 leases ([scale](scale.md));
 - the pace of a gateway's drain, which at 600 players a second takes under 70 ms here, and the limit on hedged reads;
-- the number of machine steps, since a lost or repeated whole step keeps a ring's balance; producers, crafting, chain
+- the number of machine steps, since a lost or repeated whole step keeps a ring's balance; crafting, chain
   explosions and faulty plug-ins;
+- the rate, floor, stop and suspension of load shedding, and shedding under real processor or network saturation;
+- the client's backoff after handshake timeouts, the batching intervals of large clusters, and Reno congestion control;
+- grants to players who have never logged in, an upgrade across real machines, and a downgrade;
 - that small edits are never shed; `NOT_SENT` and `UNKNOWN` after a timeout;
 - token checks, rate and size limits, slow readers, movement and nearby players;
 - `WORLD_RESTORED`, and a store failure during a backup;
