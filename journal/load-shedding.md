@@ -29,7 +29,7 @@ second, the same seeds shed 7,018 players under faults, and all passed.
 
 ## With 60 gateways it shed too much
 
-In [run 27](scale.md#third-series), 25 to 37 of 60 gateways were congested, and the start condition was that more than
+In [run 28](scale.md#third-series), 25 to 37 of 60 gateways were congested, and the start condition was that more than
 half had capacity. Whenever that held, about 25 gateways shed at once: 1,400 to 2,000 players a second, in waves. Each wave
 raised the chunk fetches from 120,000 to over 300,000 a second, about the stores' limit, and chunk loads had a p99 of 12 s.
 The rates of all gateways now add up to twice that of one, and two thirds must have capacity. By these rules that run would

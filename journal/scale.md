@@ -139,18 +139,78 @@ Still open:
 cores in 783 s, with all six replicas on one small machine. Their stopped data directories were then copied to the real
 machines, followed by new addresses in the cluster file and `keys renew`.
 
+## Third series
+
+These runs took about 770 core-hours. Machines were not tested beforehand; about ten were dropped between runs for their steal time. Runs
+have 12,000 players unless stated. Latencies are of the steady phase where there is one.
+
+| | Run | Worst class p99; generator lag p99, ms | Invariants |
+|---|---|---|---|
+| 16 | 7abb2fd: 3,000 players, 6 machines, the hosts' default of BBR | 88; 1.5 | Hold |
+| 17 | The same machines with CUBIC, and no lock leader kill | 78; 5.7 | Hold |
+| 18 | From here with Reno. Faults, 4 gateways | About 330 between faults; 3.9 | Hold |
+| 19 | Crowd, 4 gateways, 2,000 bots per 3 cores | 477; 11 | Hold |
+| 20 | 30,000 players, 10 gateways | 304; 8.2 | Hold |
+| 21 | From here with bots assigned round-robin. Power losses | The cluster did not restart | Not checked |
+| 22 | 30,000, 15 gateways; by mistake, five bot machines had 2 cores | 4% failed; 168 | Hold |
+| 23 | From here with shedding and the start-up sync. Power losses | See the docs; 7.0 | Hold |
+| 24 | 30,000, 15 gateways; a store's machine failed | 109; 2.2 | Not checked |
+| 25, 26 | Crowd and faults, 6 gateways, 1,000 bots per 4 cores | 104; 2.2, and see the docs; 2.3 | Hold |
+| 27, 28, 29 | 60,000, 120,000 and 30,000 | 161, 366, 109; at most 3.0 | Hold |
+| 30 | Full standard; a bot machine failed | Aborted | Not checked |
+| 31 | Full standard; a store's machine failed | 88; 2.7 | Not checked |
+| 32 | 760 machines | 137; 3.6 | Hold |
+| 33 | The first scaling point, with 3 workers | 80; 2.3 | Hold |
+
+Run 31 could have been audited after replacing the store, but its data was reset for the next run before the failure was
+noticed. Starting 760 machines took 440 s and 106 core-hours, and the remaining budget did not safely cover 240 more.
+
+**Congestion control.** `ss -ti` showed BBR, which paces each burst at a rate estimated on a mostly idle connection. From run
+16 to 17, the median commit on the three worker machines fell from 12, 17 and 14 ms to 8.5, 12 and 10, and a lease wait from 25
+to 20. These are bucket bounds from one run each. Nodes select Reno, because the hosts allowed CUBIC only to root. Reno does not
+pace either, but was not compared separately.
+
+**A power loss emptied `cluster.yaml` (run 21).** The exports had been unpacked without a sync, minutes earlier, and two zones
+could not restart. The bootstrap state was exposed in the same way, including that of a restored backup. Nodes now sync these
+files when they start, and run 23 restarted with the same procedure.
+
+**Gateways set the tail.** In run 18 one gateway lost a core to steal, and had a p99 of 300 ms against the others' 100. In run
+20 most gateways queued packets even without steal. Three changes took 30,000 players from 304 to 109 ms, and were measured only
+together: 2,000 players per gateway instead of 3,000, one gateway per bot machine, and [shedding](load-shedding.md). The second
+helps only because the tunnel merges packets to one peer: 67,000 packets/s became 32,000 outer ones in run 20, and 47,000
+became 15,000 in run 24. Real players have an address each. Shedding moved players off starved machines in runs 27 and 32, and
+did harm in run 28.
+
+**Leaders slow down with their packet rate.** The lock leader's median commit was 6 ms at 16,000 packets/s (run 24), 7 at 20,000
+(run 27) and 12 at 27,000 (run 18, on 3 cores). Lease and fence requests were batched for 1 ms regardless of the worker count. That
+interval is now 80 us per worker, from 1 to 2.5 ms. Run 28 had 7 ms at 30,000 packets/s with it; there is no run without it.
+
+**Fewer workers cost less.** For 12,000 players, 60 workers use 8.1 cores and 3 use 1.5, because the cost is per batch. The log
+leader's packets fall from 25,000 to 5,000 a second.
+
+Still open:
+
+- At 120,000 players, even gateways that had shed half their players queued packets. Each exchanges small messages with 30
+  workers, 30 stores and 59 gateways. Assigning players to gateways by region, described below, was not built.
+- Leadership does not leave a starved machine. At second 126 of run 28 the log leader's steal time rose to a quarter. Its median
+  commit went from 10 to 20 ms, and one follower fell behind and needed a snapshot.
+- A restarted worker gets areas back while it is still too slow for them (run 23).
+- [Cheaper handshakes](handshakes.md) came after run 26, and the partition was not repeated.
+- In run 23, a few edits waited up to 6.5 s after a store was destroyed, about until its keepalive timeout, although reads are
+  hedged. The loss of a store in run 31 delayed no edit beyond 250 ms.
+
 ## One million players
 
-This is arithmetic from runs 1 to 8 and the tenfold mix, not a measurement.
+This is arithmetic from run 28, not a measurement.
 
 | Quantity | At one million | Consequence |
 |---|---|---|
-| Edits and machine steps | 2.8 million/s, about 270 MB/s | Ten logs at the measured ceiling with 1.5x headroom, and atomic edits across logs |
-| Lock requests; leases | 450,000/s; 20 million | Lock groups by region, to bound snapshots and failovers |
-| Gateways at 2,000 players | 500, sending 6.5 GB/s | Presence can no longer connect all pairs |
-| Workers at 6,000 edits/s | 470 | Change A would give 59 ms batches, so each log needs its own workers |
-| Server cores in use | About 2,000 | |
+| Edits and machine steps | 2.8 million/s, about 270 MB/s | Eight logs at the measured ceiling with 1.5x headroom, and atomic edits across logs |
+| Lock requests; leases | 450,000/s; 26 million | Lock groups by region, to bound snapshots and failovers |
+| Gateways at 2,000 players | 500, sending 7 GB/s | Presence can no longer connect all pairs |
+| Workers at 11,000 edits/s | 250 | Change A would give 31 ms batches, so each log needs its own workers |
+| Server cores in use | About 900 | |
 
-With players on random gateways, 235,000 gateway-worker connections would each carry 9 edits/s, and nothing would batch.
+With players on random gateways, 125,000 gateway-worker connections would each carry 17 edits/s, and nothing would batch.
 The first step is therefore to assign players to gateways by region. Each region then has its own workers, log and lock
 group, and only edits across a border pay for coordination.
