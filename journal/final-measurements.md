@@ -4,6 +4,61 @@ The development machine was shared with builds and tests, so these runs used a n
 else: 32 AMD EPYC cores, 125 GiB, Linux 6.18, one ext4 disk, and transparent huge pages on `madvise`. Its host had
 other tenants. Every run is listed.
 
+## The standard scenario at 208c733
+
+The method is that of the next section.
+
+| Metric | Baseline 1 | Baseline 2 | Baseline 3 | 208c733 1 | 208c733 2 | 208c733 3 |
+|---|--:|--:|--:|--:|--:|--:|
+| `worst_class_ack_p99_ms` | Infinite | Infinite | No report | 41.73 | 53.54 | 192.00 |
+| `ack_p50_ms` | 565 | 76 | | 12.49 | 13.09 | 20.46 |
+| `visibility_p99_ms` | 837 | 689 | | 75.07 | 74.82 | 155.14 |
+| `saved_edits_per_s` | 25,327 | 31,186 | | 35,438 | 35,438 | 35,447 |
+| `failed_fraction` | 0.40 | 0.17 | | 0 | 0 | 0 |
+| `server_cpu_cores` | 14.41 | 14.54 | | 10.75 | 11.39 | 12.52 |
+| Seconds that the virtual CPUs waited for the host | 116.21 | 79.51 | 1.66 | 1.98 | 2.31 | 661.41 |
+| Invariants that hold, of 14 | 14 | 14 | | 14 | 14 | 14 |
+| Missed limits | 25 | 24 | | 0 | 1 | 17 |
+
+In the baseline's third run, two stores did not serve within 3 minutes of the audit's restart.
+
+The second run's miss has no known cause, so a regression from 0.1.0 was suspected. Alternating runs on the development machine,
+beside other tests and with steal time, did not settle it: 51, 709 and 121 ms for 0.1.0, and 1,033 and 156 ms for 208c733, whose
+third run was stopped. In the run with 1,033 ms, three gateways shed players in turn, although they shared the same starved cores.
+The worst seconds of its second half followed those moves.
+
+## The comparison at 208c733
+
+Each cell has the operations per second and the p99 in ms; \* means that no load level met the p99 limit. The virtual CPUs waited
+103 and 43 s for the host in the peers' rounds 2 and 3, and 210 s in Wildhearth's round 2.
+
+| Workload | System | Variant | Round 1 | Round 2 | Round 3 |
+|---|---|---|--:|--:|--:|
+| `town` | Wildhearth | `default_unpipelined` | 130,428 (52.4) | 80,800 (82.9) | 118,223 (55.8) |
+| `town` | Wildhearth | `default` | 297,123 (93.8) | 199,349 (66.0) | 320,661 (82.8) |
+| `town` | PostgreSQL | `plain` | 2,203 (20.3) | 2,616 (16.8) | 1,895 (23.7) |
+| `town` | PostgreSQL | `early_release` | 16,637 (9.9) | 19,314 (8.7) | 11,389 (9.8) |
+| `town` | PostgreSQL | `batched_early_release_1000` | 185,333\* (141.1) | 554,333 (43.2) | 414,000 (58.9) |
+| `town` | PostgreSQL | `batched_early_release_100` | 104,200 (72.6) | 162,833 (27.2) | 106,333 (45.9) |
+| `town` | PostgreSQL | `batched_coalesced_4000` | 3,233,333 (41.5) | 3,757,333 (29.8) | 2,745,333 (37.5) |
+| `town` | PostgreSQL | `batched_1000` | 127,667\* (179.3) | 336,000 (41.8) | 238,000 (58.7) |
+| `spread` | Wildhearth | `default_unpipelined` | 116,046 (64.8) | 63,873 (52.4) | 102,176 (67.2) |
+| `spread` | Wildhearth | `default` | 255,896 (91.0) | 148,189 (88.8) | 206,965 (71.2) |
+| `spread` | PostgreSQL | `plain` | 28,337 (31.8) | 32,283 (12.7) | 26,925 (32.1) |
+| `spread` | PostgreSQL | `early_release` | 27,669 (14.7) | 31,363 (12.8) | 24,740 (16.9) |
+| `spread` | PostgreSQL | `batched_early_release_400` | 180,933 (86.6) | 175,067 (39.4) | 235,867 (32.8) |
+| `spread` | PostgreSQL | `batched_early_release_25` | 191,517 (64.9) | 258,158 (19.6) | 206,992 (21.7) |
+| `spread` | PostgreSQL | `batched_early_release_100` | 248,100 (76.0) | 309,200 (20.8) | 357,100 (27.9) |
+| `spread` | PostgreSQL | `batched_25` | 200,175 (30.5) | 226,250 (28.1) | 203,500 (31.0) |
+| `spread` | PostgreSQL | `batched_100` | 284,100 (30.6) | 311,300 (24.9) | 284,567 (26.8) |
+| `lease_grants` | ZooKeeper | `batched_4000` | 149,333\* (122.2) | 104,000\* (176.0) | 162,667\* (110.3) |
+| `lease_grants` | ZooKeeper | `batched_1000` | 139,333 (43.3) | 97,667 (63.5) | 168,333 (38.0) |
+| `lease_grants` | ZooKeeper | `batched_100` | 102,200 (63.4) | 75,400 (80.9) | 117,800 (47.4) |
+| `lease_grants` | Wildhearth | `default` | 1,986,560 (22.6) | 1,255,608 (39.9) | 1,761,280 (30.8) |
+| `lease_grants` | etcd | `batched_500` | 88,500 (83.0) | 42,000\* (100.4) | 83,667 (86.6) |
+| `lease_grants` | etcd | `batched_1000` | 72,333 (47.2) | 42,667\* (100.9) | 72,667 (52.0) |
+| `lease_grants` | etcd | `batched_100` | 57,333 (76.7) | 37,233\* (119.3) | 55,767 (68.9) |
+
 ## The standard scenario at 5b0afc6
 
 Three rounds alternated the tag `baseline` (fa01146) and 5b0afc6, with the command of the earlier series below. Each used
