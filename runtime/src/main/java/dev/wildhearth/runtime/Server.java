@@ -1,5 +1,7 @@
 package dev.wildhearth.runtime;
 
+import java.util.List;
+
 /** A running node of any role. Its methods are called on its event loop. */
 public interface Server {
     /** A node is ready only while it is {@code SERVING}. */
@@ -14,6 +16,14 @@ public interface Server {
 
     default boolean isLeader() {
         return false;
+    }
+
+    /**
+     * Returns the reasons for which this node cannot save edits now, such as a failed or stalled write, each as a
+     * sentence with name=value pairs. A node that has any is reported as {@code failing}, and is not ready.
+     */
+    default List<String> getProblems() {
+        return List.of();
     }
 
     /** Hands over leadership, leases or players, then calls {@code onStopped}. Safety never depends on this. */
