@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LogProtocols;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.consensus.Replica;
+import dev.wildhearth.consensus.verdict.VerdictMonitor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
@@ -53,7 +54,7 @@ public final class CommitLogServer implements Server {
         this.placement = placement;
         metrics = new LogMetrics(context.metrics());
         state = new LogStateMachine(world, guardPolicy, new CommandListener());
-        replica = replicaFactory.startReplica(state, new TermListener());
+        replica = VerdictMonitor.startReplica(context, replicaFactory, state, new TermListener());
         leadership = new Leadership(replica, settings.retentionBudgetBytes());
         liveness = new StoreLiveness(context.topology(), settings.storeReplacementTimeout());
         controller = new PartitionController(

@@ -10,7 +10,10 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.NodeId;
 import java.util.List;
 
-/** Every log command except a batch, which is an encoded {@link Submission} and has tag 0. */
+/**
+ * Every log command except a batch, which is an encoded {@link Submission} and has tag 0. The effect of a released
+ * command never changes: a new rule or constant needs a new tag.
+ */
 sealed interface LogCommand {
     Codec<LogCommand> CODEC = Codecs.derive(LogCommand.class);
 

@@ -11,12 +11,14 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
-import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.consensus.verdict.DecidingStateMachine;
+import dev.wildhearth.consensus.verdict.VerdictHash;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * The commit log's replicated state, and every verdict. Accepted records are part of the state until stores have
  * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
  */
-final class LogStateMachine implements StateMachine {
+final class LogStateMachine implements DecidingStateMachine {
     private static final int SNAPSHOT_FORMAT_VERSION = 1;
     private static final Codec<SnapshotHeader> SNAPSHOT_HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
 
@@ -60,6 +62,9 @@ final class LogStateMachine implements StateMachine {
     private final PartitionTable partitions;
     private long epoch;
 
+    /** What the current command has answered or moved. */
+    private VerdictHash verdict = new VerdictHash(0);
+
     LogStateMachine(WorldSettings world, GuardPolicy guardPolicy, Listener listener) {
         this.world = world;
         this.guardPolicy = guardPolicy;
@@ -90,7 +95,18 @@ final class LogStateMachine implements StateMachine {
     }
 
     @Override
+    public long getLastVerdict() {
+        return new VerdictHash(verdict.getValue())
+                .add(epoch)
+                .add(partitions.getPosition())
+                .add(partitions.getRetainedBytes())
+                .add(fences.getEntryCount())
+                .getValue();
+    }
+
+    @Override
     public void apply(byte[] command) {
+        verdict = new VerdictHash(0);
         if (new ByteReader(command).readInt() == Submission.FORMAT_TAG) {
             applySubmission(command);
             return;
@@ -113,12 +129,11 @@ final class LogStateMachine implements StateMachine {
                 partitions.truncateRecords();
             }
             case LogCommand.InitializeMap(var map) -> partitions.initializeMap(map);
-            case LogCommand.StartMove(int index, var move) ->
-                partitions.getPartition(index).startMove(move);
+            case LogCommand.StartMove(int index, var move) -> applyMove(index, partition -> partition.startMove(move));
             case LogCommand.FinishMove(int index, var move) ->
-                partitions.getPartition(index).finishMove(move);
+                applyMove(index, partition -> partition.finishMove(move));
             case LogCommand.CancelMove(int index, var move) ->
-                partitions.getPartition(index).cancelMove(move);
+                applyMove(index, partition -> partition.cancelMove(move));
         }
     }
 
@@ -174,6 +189,13 @@ final class LogStateMachine implements StateMachine {
         return header;
     }
 
+    private void applyMove(int index, Consumer<Partition> step) {
+        Partition partition = partitions.getPartition(index);
+        step.accept(partition);
+        partition.getCopies().forEach(copy -> verdict.add(copy.store().index()));
+        verdict.add(partition.getAssignment().servingStores().size());
+    }
+
     private void applyFences(CommitRequest.UpdateFences request) {
         SessionId sessionId = request.sessionId();
         sessions.registerSession(sessionId);
@@ -184,6 +206,7 @@ final class LogStateMachine implements StateMachine {
             results[index] = hasSessionEnded
                     ? FenceResults.REFUSED
                     : fences.applyFence(sessionId, request.fences().get(index));
+            verdict.add(results[index]);
         }
         request.retiredFences().forEach(fences::retireFence);
         listener.onSessionAnswered(sessionId, new FenceResults(request.requestNumber(), results));
@@ -204,6 +227,7 @@ final class LogStateMachine implements StateMachine {
             stream = applyBatch(stream, command, reader);
             sessions.putStream(stream);
         }
+        verdict.add(stream.acceptedCount()).add(stream.refusalReason().isPresent() ? 1 : 0);
         listener.onSessionAnswered(sessionId, stream);
     }
 

@@ -1,6 +1,6 @@
 package dev.wildhearth.lock;
 
-import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.consensus.verdict.DecidingStateMachine;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -8,7 +8,12 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Makes the lease journal durable before a snapshot, because a restart replays no event that precedes the snapshot. */
-record JournaledStateMachine(LockState state, LeaseJournal journal) implements StateMachine {
+record JournaledStateMachine(LockState state, LeaseJournal journal) implements DecidingStateMachine {
+    @Override
+    public long getLastVerdict() {
+        return state.getLastVerdict();
+    }
+
     @Override
     public void apply(byte[] command) {
         state.apply(command);

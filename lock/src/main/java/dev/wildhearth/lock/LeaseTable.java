@@ -104,6 +104,11 @@ final class LeaseTable {
         return leases.getValue(leases.findRow(resourceId), TOKEN_COLUMN);
     }
 
+    /** Includes the rows of ended sessions. */
+    int getRowCount() {
+        return leases.getRowCount();
+    }
+
     long getLastToken() {
         return lastToken;
     }

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.lock.ProbeProtocol;
 import dev.wildhearth.cluster.lock.SessionProtocol;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.consensus.Replica;
+import dev.wildhearth.consensus.verdict.VerdictMonitor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
@@ -30,8 +31,8 @@ public final class LockServer implements Server {
         var journal = new LeaseJournal(node, settings.journalBytes());
         var metrics = new LockMetrics(node.metrics());
         var state = new LockState(world, journal);
-        Replica replica =
-                replicaFactory.startReplica(new JournaledStateMachine(state, journal), new LeadershipListener());
+        Replica replica = VerdictMonitor.startReplica(
+                node, replicaFactory, new JournaledStateMachine(state, journal), new LeadershipListener());
         context = new ReplicaContext(node, settings, state, replica, journal, metrics);
 
         sessionEndpoint = new LeaderEndpoint<>(node, replica, SessionProtocol.PROTOCOL);

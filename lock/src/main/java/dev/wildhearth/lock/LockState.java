@@ -9,7 +9,8 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.consensus.LongTable;
-import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.consensus.verdict.DecidingStateMachine;
+import dev.wildhearth.consensus.verdict.VerdictHash;
 import dev.wildhearth.lock.planner.PlacementChange;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
@@ -23,7 +24,7 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** All replicated state of the lock service. It holds no deadline: only a leader measures time. */
-final class LockState implements StateMachine {
+final class LockState implements DecidingStateMachine {
     /** Observes applied commands, and must not change the state. */
     interface Observer {
         default void onSessionOpened(Session session) {}
@@ -81,6 +82,9 @@ final class LockState implements StateMachine {
     private long proposedAtMillis;
     private long lastEventNumber;
 
+    /** The events that the current command has sent to sessions. */
+    private VerdictHash verdict = new VerdictHash(0);
+
     LockState(WorldSettings world, EventRecorder recorder) {
         this.recorder = recorder;
         sessions = new SessionTable(world.generation());
@@ -98,7 +102,19 @@ final class LockState implements StateMachine {
     }
 
     @Override
+    public long getLastVerdict() {
+        return new VerdictHash(verdict.getValue())
+                .add(lastEventNumber)
+                .add(leases.getLastToken())
+                .add(leases.getRowCount())
+                .add(placement.getVersion())
+                .add(placement.getTable().getRowCount())
+                .getValue();
+    }
+
+    @Override
     public void apply(byte[] encodedProposal) {
+        verdict = new VerdictHash(0);
         LockCommand.Proposal proposal = LockCommand.Proposal.CODEC.decode(encodedProposal);
         proposedAtMillis = proposal.proposedAtMillis();
         long previousToken = leases.getLastToken();
@@ -254,6 +270,7 @@ final class LockState implements StateMachine {
                 notifiedSessions.add(holder);
             }
             holder.outbox.addEvent(kind, resourceId, token);
+            verdict.add(holder.getId().value()).add(kind).add(resourceId).add(token);
         }
     }
 }
