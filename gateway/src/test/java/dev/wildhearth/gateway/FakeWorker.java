@@ -87,6 +87,6 @@ final class FakeWorker {
             log.commit(player.getId(), new Mutation.RecordOutcome(edit.sequenceNumber(), outcome));
         }
         return new PlayerReply.Completed(
-                edit.requestId(), player.findOutcome(edit.sequenceNumber()).orElseThrow(), log.getPosition(), 0);
+                edit.requestId(), player.findOutcome(edit.sequenceNumber()).orElseThrow(), log.getPosition(), 0, 0);
     }
 }

@@ -224,7 +224,7 @@ final class ActionTask extends PlayerTask {
     private void repeatOutcome(@Nullable Outcome outcome) {
         commitRead(position -> outcome == null
                 ? new PlayerReply.OutcomeUnknown(requestId)
-                : new PlayerReply.Completed(requestId, outcome, position, 0));
+                : new PlayerReply.Completed(requestId, outcome, position, 0, 0));
     }
 
     private boolean tryRunRule(PlayerRecord player) {
@@ -270,7 +270,7 @@ final class ActionTask extends PlayerTask {
                 Math.clamp((session.services.loop().getMonotonicNanos() - arrivalNanos) / 1000, 0, Integer.MAX_VALUE);
         commitChanges(changes, request.sequenceNumber(), request.actionId(), position -> {
             session.services.metrics().countEdit(outcome);
-            return new PlayerReply.Completed(requestId, outcome, position, lockWaitMicros);
+            return new PlayerReply.Completed(requestId, outcome, position, lockWaitMicros, 0);
         });
     }
 }

@@ -28,9 +28,14 @@ public sealed interface PlayerReply {
     @Tag(4)
     record LoggedOut(long requestId) implements PlayerReply {}
 
-    /** The edit's outcome is committed at or before {@code position}. */
+    /**
+     * The edit's outcome is committed at or before {@code position}.
+     *
+     * @param extraCost the leases, bytes and rule time that the edit used, as a number of further plain edits
+     */
     @Tag(5)
-    record Completed(long requestId, Outcome outcome, long position, int lockWaitMicros) implements PlayerReply {}
+    record Completed(long requestId, Outcome outcome, long position, int lockWaitMicros, int extraCost)
+            implements PlayerReply {}
 
     /**
      * The request may or may not land, because of overload, a failover or a missing predecessor. After a delay, the

@@ -4,6 +4,7 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
 
 /** A request on one player's record. Any of them may be resent, to any worker. */
 public sealed interface PlayerRequest {
@@ -17,10 +18,21 @@ public sealed interface PlayerRequest {
      * newer connection.
      *
      * @param isResume whether the login requires that {@code clientId} made the previous one
+     * @param spawnPosition if present, a player without a saved position gets a free position near this one
      */
     @Tag(1)
-    record Login(long requestId, long playerId, long expectedEpoch, long clientId, boolean isResume)
-            implements PlayerRequest {}
+    record Login(
+            long requestId,
+            long playerId,
+            long expectedEpoch,
+            long clientId,
+            boolean isResume,
+            Optional<BlockPosition> spawnPosition)
+            implements PlayerRequest {
+        public Login(long requestId, long playerId, long expectedEpoch, long clientId, boolean isResume) {
+            this(requestId, playerId, expectedEpoch, clientId, isResume, Optional.empty());
+        }
+    }
 
     /** Saves the player's position, if {@code epoch} is current. */
     @Tag(2)
