@@ -90,7 +90,8 @@ public record Restorer(Backup backup, ProgressListener progress) {
         int completedCount = 0;
         for (NodeId store : config.getNodes(Role.CHUNKSTORE)) {
             DurableFiles.createDirectories(directory.getBootstrapDirectory(store));
-            try (var rows = new RocksRowStore(directory.getBootstrapDirectory(store), DATABASE_MEMORY_BYTES)) {
+            try (var rows = new RocksRowStore(
+                    directory.getBootstrapDirectory(store), world.partitionCount(), DATABASE_MEMORY_BYTES)) {
                 for (int partition = 0; partition < world.partitionCount(); partition++) {
                     int copyIndex =
                             map.assignments().get(partition).servingStores().indexOf(store);

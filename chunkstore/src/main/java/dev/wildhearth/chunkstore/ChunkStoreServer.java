@@ -1,6 +1,5 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.chunkstore.storage.CorruptionException;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.RecordFeed;
@@ -10,18 +9,14 @@ import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A chunk store: it applies the commit log's records to its partitions, and serves them to workers, gateways, peers and
  * administrators. The commit log is its write-ahead log, so it may stop at any time without flushing.
  */
 public final class ChunkStoreServer implements Server {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkStoreServer.class);
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(10);
 
@@ -48,7 +43,7 @@ public final class ChunkStoreServer implements Server {
             PartitionView partitionView,
             Function<RecordFeed.Listener, RecordFeed> feedFactory)
             throws IOException {
-        List<Partition> storedPartitions = readPartitions(rows, world);
+        StoredState stored = StoredState.readFrom(rows, world);
         context = new StoreContext(
                 node,
                 world,
@@ -68,7 +63,9 @@ public final class ChunkStoreServer implements Server {
         var generation = new GenerationScheduler(context);
         var peerClient = new PeerClient(context);
         manager = new PartitionManager(context, follower, peerClient, generation);
-        storedPartitions.forEach(manager::openPartition);
+        var damageHandler = new DamageHandler(context, peerClient, generation);
+        stored.partitions().forEach(manager::openPartition);
+        stored.damage().forEach(damageHandler::handleDamage);
 
         var admin = new AdminService(context, snapshots, generation);
         SequentialSession.listen(
@@ -76,7 +73,6 @@ public final class ChunkStoreServer implements Server {
         SequentialSession.listen(node, PeerProtocol.PROTOCOL, new PeerService(context, snapshots)::handleRequest);
         node.loop()
                 .scheduleRepeating(REMOVAL_CHECK_INTERVAL, new PartitionRemover(context, peerClient)::checkPartitions);
-        node.loop().scheduleRepeating(REMOVAL_CHECK_INTERVAL, this::deleteQuarantine);
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
         new Scrubber(context).startPass();
@@ -91,32 +87,15 @@ public final class ChunkStoreServer implements Server {
     }
 
     @Override
+    public List<String> getProblems() {
+        return context.storage().getProblems();
+    }
+
+    @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
         manager.stop();
         context.storage().close(onStopped);
-    }
-
-    private static List<Partition> readPartitions(RowStore rows, WorldSettings world) throws IOException {
-        try {
-            StoreIdentity.verifyIdentity(rows, world);
-            var partitions = new ArrayList<Partition>();
-            for (int index = 0; index < world.partitionCount(); index++) {
-                Partition.readFrom(rows, index).ifPresent(partitions::add);
-            }
-            return partitions;
-        } catch (CorruptionException e) {
-            LOGGER.error("The database is corrupt at start-up; replacing it with copies from peers", e);
-            rows.resetDatabase();
-            return List.of();
-        }
-    }
-
-    /** A corrupt database may hold the last copy of some data until every partition has been replaced. */
-    private void deleteQuarantine() {
-        if (getState() == State.SERVING) {
-            context.storage().submitCommand(RowStore::deleteQuarantine, () -> {});
-        }
     }
 
     private void reportStatus() {

@@ -75,7 +75,7 @@ final class Partition {
 
     /** Deletes a partition's rows. The header goes first, so that a crash leaves no partial copy. */
     static void deleteFrom(RowStore rows, int index) throws IOException {
-        for (Table table : EnumSet.complementOf(EnumSet.of(Table.IDENTITY))) {
+        for (Table table : EnumSet.complementOf(EnumSet.of(Table.IDENTITY, Table.DAMAGE))) {
             rows.deleteRows(table, index);
         }
     }

@@ -56,7 +56,6 @@ final class PartitionManager implements PartitionTable.Listener {
         reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
         context.partitions().addListener(this);
         context.partitionView().addListener(this::reconcilePartitions);
-        context.storage().setResetListener(this::discardPartitions);
         reconcilePacer.requestRun();
     }
 
@@ -80,6 +79,15 @@ final class PartitionManager implements PartitionTable.Listener {
             follower.reportLost(partition.index);
             reconcilePacer.requestRun();
         }
+    }
+
+    @Override
+    public void onDamageChanged(int index) {
+        PartitionCopy copy = activeCopies.remove(index);
+        if (copy != null) {
+            copy.cancel();
+        }
+        reconcilePacer.requestRun();
     }
 
     @Override
@@ -122,6 +130,9 @@ final class PartitionManager implements PartitionTable.Listener {
                 context.partitions().setAssigned(partition, isAssigned(index));
             } else if (isAssigned(index) && !clearingPartitions.get(index)) {
                 follower.reportLost(index);
+                if (context.partitions().isDamaged(index)) {
+                    continue;
+                }
                 if (context.world().generation() == 0 && !replayedPartitions.get(index)) {
                     startReplay(index);
                 } else if (!activeCopies.containsKey(index)) {
@@ -147,8 +158,8 @@ final class PartitionManager implements PartitionTable.Listener {
         var header = PartitionHeader.createInitial(context.world());
         context.storage().submitCommand(rows -> Partition.deleteFrom(rows, index), () -> {});
         context.storage().submitCommand(rows -> rows.writeChanges(List.of(header.toChange(index))), () -> {
-            if (!isStopped) {
-                clearingPartitions.clear(index);
+            clearingPartitions.clear(index);
+            if (!isStopped && !context.partitions().isDamaged(index)) {
                 var partition = new Partition(index, header, GenerationState.NONE);
 
                 openPartition(partition);

@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -13,11 +14,15 @@ final class PartitionTable {
         default void onServingChanged(Partition partition) {}
 
         default void onClosed(Partition partition) {}
+
+        /** {@link PartitionTable#isDamaged} has changed. */
+        default void onDamageChanged(int index) {}
     }
 
     private final @Nullable Partition[] partitions;
     private final List<Partition> openPartitions = new ArrayList<>();
     private final List<Listener> listeners = new ArrayList<>();
+    private final BitSet damagedPartitions = new BitSet();
 
     PartitionTable(int partitionCount) {
         partitions = new Partition[partitionCount];
@@ -52,6 +57,20 @@ final class PartitionTable {
             }
         }
         return minPosition == Long.MAX_VALUE ? 0 : minPosition;
+    }
+
+    /** Returns whether the partition's rows belong to {@link DamageHandler}, and must be neither opened nor changed. */
+    boolean isDamaged(int index) {
+        return damagedPartitions.get(index);
+    }
+
+    void setDamaged(int index, boolean isDamaged) {
+        damagedPartitions.set(index, isDamaged);
+        Partition partition = findOpen(index);
+        if (partition != null) {
+            closePartition(partition);
+        }
+        listeners.forEach(listener -> listener.onDamageChanged(index));
     }
 
     void addPartition(Partition partition) {

@@ -1,7 +1,11 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.CorruptionException;
+import dev.wildhearth.chunkstore.storage.Damage;
+import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.SortedFile;
+import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
@@ -10,45 +14,61 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.Executors;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * The event loop's access to the {@link RowStore}. Writes run in order, and one that fails, as on a full disk, is
- * repeated until it succeeds. Corruption resets the database: the reset listener runs, and then every operation that
- * was submitted earlier completes with an empty result.
+ * repeated until it succeeds. An operation that meets corruption is repeated after the database has been repaired.
+ *
+ * <p>The damage listener learns of every loss before the callback of any operation that could have observed it. A
+ * callback must therefore ignore what was read from a partition that is closed by then.
  */
 final class Storage {
-    /** Blocking work that returns a result. */
+    /** Blocking work that returns a result. It may run more than once. */
     interface Operation<T> {
         T runOn(RowStore rows) throws IOException;
     }
 
-    /** Blocking work without a result. */
+    /** Blocking work without a result. It may run more than once. */
     interface Command {
         void runOn(RowStore rows) throws IOException;
     }
 
-    private record Write<T>(int resetCount, Operation<T> operation, Consumer<Optional<T>> callback) {}
+    private record Write<T>(Operation<T> operation, Consumer<Optional<T>> callback) {}
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Storage.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+    private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+    private static final int FILE_THREAD_COUNT = 4;
+
+    /** One read can meet several damaged files in turn. Beyond this count, repairs evidently have no effect. */
+    static final int MAX_REPAIRS_PER_READ = 100;
 
     private final EventLoop loop;
     private final WorldSettings world;
     private final RowStore rows;
     private final BlockingExecutor writeExecutor;
+    private final BlockingExecutor fileExecutor;
     private final Metrics.Counter writeFailures;
+    private final Metrics.Counter repairs;
 
     /** The first element is running. */
     private final ArrayDeque<Write<?>> writes = new ArrayDeque<>();
 
-    private Runnable resetListener = () -> {};
-    private int resetCount;
-    private int completedResetCount;
-    private boolean isFailing;
+    private Consumer<Damage> damageListener = _ -> {};
+    private long knownRepairCount;
+    private long writeStartNanos;
+
+    /** The failure of the running write's last attempt. */
+    private @Nullable Exception writeFailure;
+
     private boolean isClosed;
 
     Storage(NodeContext context, WorldSettings world, RowStore rows) {
@@ -56,41 +76,51 @@ final class Storage {
         this.rows = rows;
         loop = context.loop();
         writeExecutor = loop.createBackgroundExecutor("store-write");
+        fileExecutor = loop.createBlockingExecutor("store-file", FILE_THREAD_COUNT);
         writeFailures = context.metrics().getCounter("store_write_failures_total", "Failed attempts to write to disk");
+        repairs = context.metrics().getCounter("store_repairs_total", "Repairs of damaged database files");
         submitCommand(store -> StoreIdentity.writeIdentity(store, world), () -> {});
     }
 
-    void setResetListener(Runnable listener) {
-        resetListener = listener;
+    void setDamageListener(Consumer<Damage> listener) {
+        damageListener = listener;
     }
 
-    /** Runs {@code operation} on {@code executor}. A failure other than corruption terminates the node. */
+    /** Returns the number of repairs that the damage listener knows, or -1 if no file is quarantined. */
+    long getQuarantinedRepairCount() {
+        return rows.hasQuarantine() ? knownRepairCount : -1;
+    }
+
+    /** Returns why writes do not complete, if they fail or have stalled. */
+    List<String> getProblems() {
+        if (writeFailure != null) {
+            return List.of("cannot write to the data directory; is the disk full? cause=" + writeFailure.getMessage());
+        }
+        var duration = Duration.ofNanos(loop.getMonotonicNanos() - writeStartNanos);
+        return !writes.isEmpty() && duration.compareTo(STALL_TIMEOUT) > 0
+                ? List.of("a write to the data directory has stalled: seconds=" + duration.toSeconds())
+                : List.of();
+    }
+
+    /**
+     * Runs {@code operation} on {@code executor}. A failure other than corruption terminates the node. The result is
+     * empty only after {@link #close}.
+     */
     <T> void submitRead(BlockingExecutor executor, Operation<T> operation, Consumer<Optional<T>> callback) {
-        // A read that starts before the reset has run still sees the corrupt database.
-        int startResetCount = completedResetCount;
-        executor.submit(
-                () -> operation.runOn(rows),
-                result -> callback.accept(startResetCount == resetCount ? Optional.of(result) : Optional.empty()),
-                failure -> {
-                    if (startResetCount == resetCount && !isClosed) {
-                        handleFailure(failure);
-                    }
-                    callback.accept(Optional.empty());
-                });
+        runRead(executor, operation, callback, 0);
     }
 
-    /** Runs {@code operation}, which must be repeatable, after all earlier writes. */
+    /** Runs {@code operation} after all earlier writes. The result is empty only after {@link #close}. */
     <T> void submitWrite(Operation<T> operation, Consumer<Optional<T>> callback) {
         if (isClosed) {
             return;
         }
-        writes.add(new Write<>(resetCount, operation, callback));
+        writes.add(new Write<>(operation, callback));
         if (writes.size() == 1) {
             runWrite(writes.element());
         }
     }
 
-    /** Like {@link #submitWrite}, but {@code onSuccess} does not run after a reset. */
     void submitCommand(Command command, Runnable onSuccess) {
         submitWrite(
                 store -> {
@@ -100,37 +130,98 @@ final class Storage {
                 result -> result.ifPresent(_ -> onSuccess.run()));
     }
 
+    /**
+     * Builds a sorted file of ascending {@code newRows} on another thread, and then submits its ingestion as a write,
+     * unless {@code isCurrent} has become false by then. {@code onDone} runs in both cases.
+     */
+    void submitIngestion(Table table, int partition, List<Row> newRows, BooleanSupplier isCurrent, Runnable onDone) {
+        submitFileTask(
+                store -> store.buildSortedFile(table, partition, newRows),
+                file -> {
+                    if (isCurrent.getAsBoolean()) {
+                        submitCommand(store -> store.ingestFile(file), () -> closeFile(file, onDone));
+                    } else {
+                        closeFile(file, onDone);
+                    }
+                },
+                () -> loop.schedule(RETRY_DELAY, () -> submitIngestion(table, partition, newRows, isCurrent, onDone)));
+    }
+
+    /** Runs work on a {@link SortedFile} outside the order of writes. An I/O error calls {@code onFailure}. */
+    <T> void submitFileTask(Operation<T> operation, Consumer<T> onSuccess, Runnable onFailure) {
+        fileExecutor.submit(() -> operation.runOn(rows), onSuccess, failure -> {
+            requireIoFailure(failure);
+            writeFailures.increment();
+            LOGGER.warn("Cannot build a sorted file: cause={}", failure.getMessage());
+            onFailure.run();
+        });
+    }
+
+    void closeFile(SortedFile file, Runnable onClosed) {
+        fileExecutor.submit(Executors.callable(file::close, true), _ -> onClosed.run());
+    }
+
     /** Closes the database after the submitted writes, which are no longer repeated. */
     void close(Runnable onClosed) {
         submitCommand(RowStore::close, onClosed);
         isClosed = true;
     }
 
+    private <T> void runRead(
+            BlockingExecutor executor, Operation<T> operation, Consumer<Optional<T>> callback, int repairCount) {
+        executor.submit(
+                () -> operation.runOn(rows),
+                result -> {
+                    reportRepairs();
+                    callback.accept(Optional.of(result));
+                },
+                failure -> {
+                    if (isClosed) {
+                        callback.accept(Optional.empty());
+                    } else if (failure instanceof CorruptionException corruption
+                            && repairCount < MAX_REPAIRS_PER_READ) {
+                        submitCommand(
+                                store -> store.repairDatabase(corruption),
+                                () -> runRead(executor, operation, callback, repairCount + 1));
+                    } else {
+                        throw new IllegalStateException("database read failed: repairCount=" + repairCount, failure);
+                    }
+                });
+    }
+
     private <T> void runWrite(Write<T> write) {
         // Once a write has been abandoned, later ones would leave a gap, so only the final close may run.
-        if (write.resetCount() != resetCount || (isClosed && isFailing && writes.size() > 1)) {
+        if (isClosed && writeFailure != null && writes.size() > 1) {
             loop.execute(() -> completeWrite(write, Optional.empty()));
             return;
         }
+        writeStartNanos = loop.getMonotonicNanos();
+        Exception previousFailure = isClosed ? null : writeFailure;
         writeExecutor.submit(
-                () -> write.operation().runOn(rows),
+                () -> {
+                    if (previousFailure instanceof CorruptionException corruption) {
+                        rows.repairDatabase(corruption);
+                    }
+                    return write.operation().runOn(rows);
+                },
                 result -> {
-                    isFailing = false;
-                    completeWrite(write, write.resetCount() == resetCount ? Optional.of(result) : Optional.empty());
+                    writeFailure = null;
+                    reportRepairs();
+                    completeWrite(write, Optional.of(result));
                 },
                 failure -> retryWrite(write, failure));
     }
 
     private void retryWrite(Write<?> write, Exception failure) {
+        if (!isClosed) {
+            requireIoFailure(failure);
+        }
         writeFailures.increment();
-        if (!isFailing) {
+        if (writeFailure == null) {
             LOGGER.warn("A write failed; flushes are suspended until the disk accepts writes", failure);
         }
-        isFailing = true;
-        boolean isTransient = failure instanceof IOException && !(failure instanceof CorruptionException);
-        if (!isTransient && write.resetCount() == resetCount && !isClosed) {
-            handleFailure(failure);
-        }
+        writeFailure = failure;
+        reportRepairs();
         loop.schedule(RETRY_DELAY, () -> runWrite(write));
     }
 
@@ -142,14 +233,20 @@ final class Storage {
         write.callback().accept(result);
     }
 
-    private void handleFailure(Exception failure) {
-        if (!(failure instanceof CorruptionException)) {
-            throw new IllegalStateException("database operation failed", failure);
+    private void reportRepairs() {
+        long repairCount = rows.getRepairCount();
+        if (repairCount != knownRepairCount) {
+            repairs.add(repairCount - knownRepairCount);
+            knownRepairCount = repairCount;
+            // The identity may have been among the lost rows.
+            submitCommand(store -> StoreIdentity.writeIdentity(store, world), () -> {});
+            rows.drainDamage().forEach(damageListener);
         }
-        LOGGER.error("The database is corrupt; replacing it with copies from peers", failure);
-        resetCount++;
-        submitCommand(RowStore::resetDatabase, () -> completedResetCount = resetCount);
-        submitCommand(store -> StoreIdentity.writeIdentity(store, world), () -> {});
-        resetListener.run();
+    }
+
+    private static void requireIoFailure(Exception failure) {
+        if (!(failure instanceof IOException)) {
+            throw new IllegalStateException("database write failed", failure);
+        }
     }
 }

@@ -63,7 +63,7 @@ final class ChunkStoreBenchmark implements RecordFeed, ViewSource.Listener {
         store = startNode(directory, new NodeId(Role.CHUNKSTORE, 0));
         Path dataDirectory = directory.getDataDirectory(store.getContext().nodeId());
         var settings = ChunkStoreSettings.detectDefaults(Files.createDirectories(dataDirectory));
-        var rows = new RocksRowStore(dataDirectory, settings.databaseMemoryBytes());
+        var rows = new RocksRowStore(dataDirectory, WORLD.partitionCount(), settings.databaseMemoryBytes());
         ChunkStoreServer server = store.submitTask(() -> new ChunkStoreServer(
                         store.getContext(), WORLD, settings, rows, new MutablePartitionView(0), listener -> {
                             feedListener = listener;

@@ -11,6 +11,7 @@ import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -91,9 +92,10 @@ class RocksRecoveryTest {
         startStore();
         long marker = cluster.log.appendMarker();
         assertThat(cluster.exportWorld(store, marker)).isNotEmpty();
-        List<Row> descendingRows = List.of(new Row(2, new byte[1]), new Row(1, new byte[1]));
-        assertThatThrownBy(() -> store.rows.ingestRows(Table.PADDING, 0, descendingRows))
-                .isInstanceOf(IOException.class);
+        try (var file = store.rows.buildSortedFile(Table.PADDING, 0, List.of(new Row(1, new byte[1])))) {
+            DurableFiles.listDirectory(directory.resolve("ingestion")).forEach(DurableFiles::deleteRecursively);
+            assertThatThrownBy(() -> store.rows.ingestFile(file)).isInstanceOf(IOException.class);
+        }
 
         cluster.commitRandomEdits(100);
         cluster.flushAndTruncateLog();
@@ -104,12 +106,12 @@ class RocksRecoveryTest {
 
     @Test
     void damagedRowIsAnErrorAndNotAbsent() throws IOException {
-        try (var rows = new RocksRowStore(directory.resolve("single"), 32 << 20)) {
+        try (var rows = new RocksRowStore(directory.resolve("single"), StoreCluster.WORLD.partitionCount(), 32 << 20)) {
             rows.ingestRows(Table.PADDING, 0, List.of(new Row(1, new byte[100_000])));
         }
         damageFiles(".sst", 0.5);
 
-        try (var rows = new RocksRowStore(directory.resolve("single"), 32 << 20)) {
+        try (var rows = new RocksRowStore(directory.resolve("single"), StoreCluster.WORLD.partitionCount(), 32 << 20)) {
 
             assertThatThrownBy(() -> rows.readValue(Table.PADDING, 0, 1)).isInstanceOf(CorruptionException.class);
         }
@@ -121,11 +123,11 @@ class RocksRecoveryTest {
         byte[] value = new byte[1 << 20];
         new SplittableRandom(1).nextBytes(value);
         long memoryBytes = StoreCluster.SETTINGS.databaseMemoryBytes();
-        try (var rows = new RocksRowStore(directory, memoryBytes)) {
+        try (var rows = new RocksRowStore(directory, StoreCluster.WORLD.partitionCount(), memoryBytes)) {
             rows.writeChanges(List.of(new RowChange.Put(table, 0, Long.MAX_VALUE - 1, value)));
         }
         // Recovery moves the row from the write-ahead log into the newest file.
-        new RocksRowStore(directory, memoryBytes).close();
+        new RocksRowStore(directory, StoreCluster.WORLD.partitionCount(), memoryBytes).close();
         Path file = Collections.max(listFiles(fileSuffix));
         byte[] contents = Files.readAllBytes(file);
         contents[value.length / 2]++;
@@ -133,7 +135,7 @@ class RocksRecoveryTest {
 
         startStore();
 
-        cluster.waitUntil(() -> Files.exists(directory.resolve("rocksdb-corrupt")));
+        cluster.waitUntil(() -> store.getMetric("store_repairs_total") > 0);
         cluster.assertMatchesLog(store);
     }
 
@@ -193,7 +195,8 @@ class RocksRecoveryTest {
     }
 
     private void startStore() throws IOException {
-        store.restartOn(new RocksRowStore(directory, StoreCluster.SETTINGS.databaseMemoryBytes()));
+        store.restartOn(new RocksRowStore(
+                directory, StoreCluster.WORLD.partitionCount(), StoreCluster.SETTINGS.databaseMemoryBytes()));
         store.waitUntilServing();
     }
 

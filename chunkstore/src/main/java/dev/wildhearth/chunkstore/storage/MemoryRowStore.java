@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -23,6 +24,9 @@ public final class MemoryRowStore implements RowStore {
     /** The ranges that no copy shares, which may therefore be modified directly. */
     private final Set<Range> exclusiveRanges = new HashSet<>();
 
+    private final Set<Range> corruptRanges = new LinkedHashSet<>();
+    private final DamageLog damageLog = new DamageLog();
+
     private boolean isFull;
     private boolean isCorrupt;
 
@@ -31,6 +35,7 @@ public final class MemoryRowStore implements RowStore {
         var copy = new MemoryRowStore();
         copy.ranges = new HashMap<>(ranges);
         copy.isCorrupt = isCorrupt;
+        copy.corruptRanges.addAll(corruptRanges);
         exclusiveRanges.clear();
         return copy;
     }
@@ -40,9 +45,14 @@ public final class MemoryRowStore implements RowStore {
         isFull = newIsFull;
     }
 
-    /** Makes every read fail its checksum until {@link #resetDatabase}. */
+    /** Makes every read fail its checksum until {@link #repairDatabase}, which loses all rows. */
     public synchronized void corrupt() {
         isCorrupt = true;
+    }
+
+    /** Like {@link #corrupt}, for the rows of one table and partition. */
+    public synchronized void corruptRows(Table table, int partition) {
+        corruptRanges.add(new Range(table, partition));
     }
 
     @Override
@@ -73,6 +83,10 @@ public final class MemoryRowStore implements RowStore {
         if (isFull) {
             throw new IOException("No space left on device");
         }
+        applyChanges(changes);
+    }
+
+    private void applyChanges(List<RowChange> changes) {
         for (RowChange change : changes) {
             switch (change) {
                 case RowChange.Put(Table table, int partition, long key, byte[] value) ->
@@ -84,10 +98,13 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
-    public void ingestRows(Table table, int partition, List<Row> rows) throws IOException {
-        writeChanges(rows.stream()
-                .<RowChange>map(row -> new RowChange.Put(table, partition, row.key(), row.value()))
-                .toList());
+    public SortedFile createSortedFile(Table table, int partition) {
+        return new MemoryFile(table, partition, new ArrayList<>());
+    }
+
+    @Override
+    public void ingestFile(SortedFile file) throws IOException {
+        writeChanges(((MemoryFile) file).changes());
     }
 
     @Override
@@ -98,7 +115,7 @@ public final class MemoryRowStore implements RowStore {
 
     @Override
     public Snapshot createSnapshot() {
-        return new MemorySnapshot(copy());
+        return new MemorySnapshot(copy(), damageLog, getRepairCount());
     }
 
     @Override
@@ -117,23 +134,58 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
-    public synchronized void resetDatabase() {
-        ranges.clear();
-        exclusiveRanges.clear();
+    public synchronized void repairDatabase(CorruptionException corruption) {
+        var losses = new ArrayList<Damage>();
+        String cause = String.valueOf(corruption.getMessage());
+        if (isCorrupt) {
+            ranges.keySet().stream()
+                    .map(Range::partition)
+                    .distinct()
+                    .sorted()
+                    .forEach(partition -> losses.add(new Damage.Quarantined(partition, cause)));
+            ranges.clear();
+            exclusiveRanges.clear();
+        }
+        for (Range range : corruptRanges) {
+            deleteRows(range.table(), range.partition());
+            losses.add(Damage.ofRange(range.table(), range.partition(), 0, Long.MAX_VALUE, cause));
+        }
         isCorrupt = false;
+        corruptRanges.clear();
+        if (!losses.isEmpty()) {
+            applyChanges(losses.stream().map(Damage::toInsertion).toList());
+            damageLog.recordRepair(losses);
+        }
     }
 
     @Override
-    public void deleteQuarantine() {}
+    public long getRepairCount() {
+        return damageLog.getRepairCount();
+    }
+
+    @Override
+    public List<Damage> drainDamage() {
+        return damageLog.drainDamage();
+    }
+
+    @Override
+    public boolean hasQuarantine() {
+        return false;
+    }
+
+    @Override
+    public void deleteQuarantine(long repairCount) {}
 
     @Override
     public void close() {}
 
     private NavigableMap<Long, byte[]> getReadableRows(Table table, int partition) throws CorruptionException {
-        if (isCorrupt) {
-            throw new CorruptionException("checksum mismatch: table=%s partition=%d".formatted(table, partition), null);
+        var range = new Range(table, partition);
+        if (isCorrupt || corruptRanges.contains(range)) {
+            throw new CorruptionException(
+                    "checksum mismatch: table=%s partition=%d".formatted(table, partition), null, getRepairCount());
         }
-        return ranges.getOrDefault(new Range(table, partition), Collections.emptyNavigableMap());
+        return ranges.getOrDefault(range, Collections.emptyNavigableMap());
     }
 
     private NavigableMap<Long, byte[]> getWritableRows(Table table, int partition) {
@@ -143,15 +195,35 @@ public final class MemoryRowStore implements RowStore {
         });
     }
 
-    private record MemorySnapshot(RowReader rows) implements Snapshot {
+    private record MemoryFile(Table table, int partition, List<RowChange> changes) implements SortedFile {
+        @Override
+        public void appendRows(List<Row> rows) {
+            rows.forEach(row -> changes.add(new RowChange.Put(table, partition, row.key(), row.value())));
+        }
+
+        @Override
+        public void finish() {}
+
+        @Override
+        public void close() {}
+    }
+
+    private record MemorySnapshot(RowReader rows, DamageLog damageLog, long repairCount) implements Snapshot {
         @Override
         public List<byte[]> readValues(Table table, int[] partitions, long[] keys) throws IOException {
-            return rows.readValues(table, partitions, keys);
+            return requireRows().readValues(table, partitions, keys);
         }
 
         @Override
         public List<Row> scanRows(Table table, int partition, long startKey, int maxBytes) throws IOException {
-            return rows.scanRows(table, partition, startKey, maxBytes);
+            return requireRows().scanRows(table, partition, startKey, maxBytes);
+        }
+
+        private RowReader requireRows() throws SnapshotLostException {
+            if (damageLog.getRepairCount() != repairCount) {
+                throw new SnapshotLostException("snapshot precedes a repair: repairCount=" + repairCount);
+            }
+            return rows;
         }
 
         @Override

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
-import org.rocksdb.EnvOptions;
 import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
@@ -21,7 +20,6 @@ import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.SstFileReader;
-import org.rocksdb.SstFileWriter;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
@@ -31,14 +29,12 @@ final class RocksDatabase implements AutoCloseable {
     private static final int PREFIX_BYTES = 3;
     private static final byte[] ABSENT = new byte[0];
 
-    private final Path directory;
     private final RocksOptions options;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private final RocksDB database;
 
     RocksDatabase(Path directory, long memoryBytes) throws RocksDBException {
-        this.directory = directory;
         options = new RocksOptions(memoryBytes);
         try {
             database = RocksDB.open(options.databaseOptions, directory.toString(), options.families, families);
@@ -110,23 +106,14 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    /** The new file overlaps no other, so it goes to the last level and is never compacted. */
-    void ingestRows(Table table, int partition, List<Row> rows) throws RocksDBException, IOException {
-        Path file = directory.resolveSibling("ingestion.sst");
-        // After a crash, this name can still be a hard link to a live file, which must not be overwritten.
-        Files.deleteIfExists(file);
-        var familyOptions =
-                options.families.get(RocksOptions.getFamilyIndex(table)).getOptions();
-        try (var environment = new EnvOptions();
-                var fileOptions = new Options(options.databaseOptions, familyOptions);
-                var writer = new SstFileWriter(environment, fileOptions);
-                var ingestionOptions = new IngestExternalFileOptions().setMoveFiles(true)) {
-            writer.open(file.toString());
-            for (Row row : rows) {
-                writer.put(encodeKey(table, partition, row.key()), row.value());
-            }
-            writer.finish();
-            database.ingestExternalFile(getFamily(table), List.of(file.toString()), ingestionOptions);
+    /** A file that overlaps no other goes to the last level and is never compacted. */
+    void ingestFile(RocksSortedFile file) throws RocksDBException, IOException {
+        // RocksDB takes a second link, so that the ingestion can be repeated after a failure.
+        Path link = file.path.resolveSibling("link.sst");
+        Files.deleteIfExists(link);
+        Files.createLink(link, file.path);
+        try (var ingestionOptions = new IngestExternalFileOptions().setMoveFiles(true)) {
+            database.ingestExternalFile(getFamily(file.table), List.of(link.toString()), ingestionOptions);
         }
     }
 
@@ -203,7 +190,7 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     @SuppressWarnings("EnumOrdinal")
-    private static byte[] encodeKey(Table table, int partition, long key) {
+    static byte[] encodeKey(Table table, int partition, long key) {
         byte[] encodedKey = new byte[PREFIX_BYTES + Long.BYTES];
         ByteBuffer.wrap(encodedKey)
                 .put((byte) table.ordinal())

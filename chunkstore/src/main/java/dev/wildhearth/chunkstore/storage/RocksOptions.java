@@ -50,13 +50,11 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxLogFileSize(INFO_LOG_BYTES)
                 .setKeepLogFileNum(INFO_LOG_COUNT);
         var filteredFormat = createFormat(cache).setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
-        var audit = createFamily("audit", createFormat(cache), CompressionType.LZ4_COMPRESSION, writeBufferBytes);
-        // Audit blocks never change and expire in the order written. In blob files, no compaction rewrites them.
-        audit.getOptions().setEnableBlobFiles(true).setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
         families = List.of(
                 createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes),
-                audit,
-                createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES));
+                createAuditFamily("audit", cache, writeBufferBytes),
+                createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES),
+                createAuditFamily("machine_audit", cache, writeBufferBytes));
     }
 
     /** Returns the free disk space that opening a database needs, to flush what its write buffers held. */
@@ -65,7 +63,12 @@ final class RocksOptions implements AutoCloseable {
     }
 
     static int getFamilyIndex(Table table) {
-        return table.isGenerated() ? 2 : table == Table.AUDIT ? 1 : 0;
+        return switch (table) {
+            case AUDIT -> 1;
+            case GENERATED_TERRAIN, PADDING -> 2;
+            case MACHINE_AUDIT -> 3;
+            default -> 0;
+        };
     }
 
     @Override
@@ -86,6 +89,13 @@ final class RocksOptions implements AutoCloseable {
 
     private static BlockBasedTableConfig createFormat(LRUCache cache) {
         return new BlockBasedTableConfig().setBlockCache(cache).setCacheIndexAndFilterBlocks(true);
+    }
+
+    /** Audit blocks never change and expire in the order written. In blob files, no compaction rewrites them. */
+    private ColumnFamilyDescriptor createAuditFamily(String name, LRUCache cache, long writeBufferBytes) {
+        var family = createFamily(name, createFormat(cache), CompressionType.LZ4_COMPRESSION, writeBufferBytes);
+        family.getOptions().setEnableBlobFiles(true).setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+        return family;
     }
 
     private ColumnFamilyDescriptor createFamily(

@@ -6,8 +6,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
@@ -32,7 +34,10 @@ public final class RocksRowStore implements RowStore {
 
     private final Path databaseDirectory;
     private final Path quarantineDirectory;
+    private final Path ingestionDirectory;
+    private final int partitionCount;
     private final long memoryBytes;
+    private final DamageLog damageLog = new DamageLog();
 
     /** Held exclusively to close or replace {@link #database}, since a closed native handle must not be used. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -43,11 +48,15 @@ public final class RocksRowStore implements RowStore {
     private boolean hasWriteFailed;
 
     /** Opens or creates the database under {@code directory}, and resets it if it is corrupt. */
-    public RocksRowStore(Path directory, long memoryBytes) throws IOException {
+    public RocksRowStore(Path directory, int partitionCount, long memoryBytes) throws IOException {
+        this.partitionCount = partitionCount;
         this.memoryBytes = memoryBytes;
         databaseDirectory = directory.toAbsolutePath().resolve("rocksdb");
         DurableFiles.createDirectories(databaseDirectory);
         quarantineDirectory = databaseDirectory.resolveSibling("rocksdb-corrupt");
+        ingestionDirectory = databaseDirectory.resolveSibling("ingestion");
+        DurableFiles.deleteRecursively(ingestionDirectory);
+        DurableFiles.createDirectories(ingestionDirectory);
         // By default the library is unpacked under a new temporary name, which every killed process would leak.
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
         RocksDB.loadLibrary();
@@ -75,9 +84,16 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
-    public void ingestRows(Table table, int partition, List<Row> rows) throws IOException {
-        if (!rows.isEmpty()) {
-            runCommand(open -> open.ingestRows(table, partition, rows));
+    public SortedFile createSortedFile(Table table, int partition) {
+        return new RocksSortedFile(table, partition, ingestionDirectory.resolve(UUID.randomUUID() + ".sst"));
+    }
+
+    @Override
+    public void ingestFile(SortedFile file) throws IOException {
+        var rocksFile = (RocksSortedFile) file;
+        rocksFile.finish();
+        if (!rocksFile.isEmpty()) {
+            runCommand(open -> open.ingestFile(rocksFile));
         }
     }
 
@@ -107,20 +123,45 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
-    public void resetDatabase() throws IOException {
+    public void repairDatabase(CorruptionException corruption) throws IOException {
+        if (corruption.getRepairCount() < getRepairCount()) {
+            return;
+        }
         lock.writeLock().lock();
         try {
             close();
             database = replaceDatabase();
             hasWriteFailed = false;
+            List<Damage> losses = IntStream.range(0, partitionCount)
+                    .<Damage>mapToObj(index -> new Damage.Quarantined(index, String.valueOf(corruption.getMessage())))
+                    .toList();
+            damageLog.recordRepair(losses);
+            writeChanges(losses.stream().map(Damage::toInsertion).toList());
         } finally {
             lock.writeLock().unlock();
         }
     }
 
     @Override
-    public void deleteQuarantine() throws IOException {
-        deleteDirectory(quarantineDirectory);
+    public long getRepairCount() {
+        return damageLog.getRepairCount();
+    }
+
+    @Override
+    public List<Damage> drainDamage() {
+        return damageLog.drainDamage();
+    }
+
+    @Override
+    public boolean hasQuarantine() {
+        return Files.exists(quarantineDirectory);
+    }
+
+    @Override
+    public void deleteQuarantine(long repairCount) throws IOException {
+        if (repairCount == getRepairCount()) {
+            deleteDirectory(quarantineDirectory);
+        }
     }
 
     @Override
@@ -201,13 +242,15 @@ public final class RocksRowStore implements RowStore {
         }
     }
 
-    private static IOException translateException(RocksDBException exception) {
+    private IOException translateException(RocksDBException exception) {
         String message = String.valueOf(exception.getMessage());
         Status status = exception.getStatus();
         // The Java binding has no status subcode for a missing file.
         boolean isCorrupt = (status != null && status.getCode() == Status.Code.Corruption)
                 || message.contains("No such file or directory");
-        return isCorrupt ? new CorruptionException(message, exception) : new IOException(message, exception);
+        return isCorrupt
+                ? new CorruptionException(message, exception, getRepairCount())
+                : new IOException(message, exception);
     }
 
     private static void deleteDirectory(Path directory) throws IOException {

@@ -18,8 +18,31 @@ public interface RowStore extends RowReader, Closeable {
     /** Applies {@code changes} in order, atomically and durably. */
     void writeChanges(List<RowChange> changes) throws IOException;
 
-    /** Durably adds ascending {@code rows} to a generated table, writing each byte once. */
-    void ingestRows(Table table, int partition, List<Row> rows) throws IOException;
+    /** Starts a file for {@link #ingestFile}. Any thread may call this. */
+    SortedFile createSortedFile(Table table, int partition) throws IOException;
+
+    /** Adds the rows of {@code file}, atomically and durably, without writing them again. The caller closes it. */
+    void ingestFile(SortedFile file) throws IOException;
+
+    /** Returns a finished file of ascending {@code rows}. Any thread may call this. */
+    default SortedFile buildSortedFile(Table table, int partition, List<Row> rows) throws IOException {
+        SortedFile file = createSortedFile(table, partition);
+        try {
+            file.appendRows(rows);
+            file.finish();
+            return file;
+        } catch (IOException e) {
+            file.close();
+            throw e;
+        }
+    }
+
+    /** Builds and ingests a file of ascending {@code rows} on the writing thread. */
+    default void ingestRows(Table table, int partition, List<Row> rows) throws IOException {
+        try (SortedFile file = buildSortedFile(table, partition, rows)) {
+            ingestFile(file);
+        }
+    }
 
     /** Durably deletes a partition's rows of one table. This is atomic unless the table is generated. */
     void deleteRows(Table table, int partition) throws IOException;
@@ -34,9 +57,24 @@ public interface RowStore extends RowReader, Closeable {
     /** Verifies every checksum of such a file, and returns its size, or 0 if it has become obsolete. */
     long verifyDataFile(String name) throws IOException;
 
-    /** Replaces a corrupt database by an empty one, and quarantines its files. Older snapshots become unusable. */
-    void resetDatabase() throws IOException;
+    /**
+     * Removes the damage that caused {@code corruption}, so that every remaining row is readable. It records each loss
+     * in {@link Table#DAMAGE}, and keeps the removed files in a quarantine. Older snapshots may become unusable.
+     */
+    void repairDatabase(CorruptionException corruption) throws IOException;
 
-    /** Deletes the quarantined files, if any. */
-    void deleteQuarantine() throws IOException;
+    /**
+     * Returns the number of repairs, including those while opening or reopening the database. It rises before any read
+     * can observe a loss. It does not block.
+     */
+    long getRepairCount();
+
+    /** Returns the losses that repairs have recorded since the last call. It does not block. */
+    List<Damage> drainDamage();
+
+    /** Does not block. */
+    boolean hasQuarantine();
+
+    /** Deletes the quarantined files, unless {@link #getRepairCount} has exceeded {@code repairCount}. */
+    void deleteQuarantine(long repairCount) throws IOException;
 }

@@ -21,9 +21,17 @@ public enum Table {
     /** By chunk id: the generator's output. */
     GENERATED_TERRAIN,
     /** By chunk id: seeded bytes that bring a generated chunk to its planned size. */
-    PADDING;
+    PADDING,
+    /** Like {@link #AUDIT}, for the records of machines, which expire at another rate. */
+    MACHINE_AUDIT,
+    /** One row for each {@link Damage} that is not repaired yet. It describes this store, and is never copied. */
+    DAMAGE;
 
-    /** Returns whether rows are recomputable, and added by {@link RowStore#ingestRows} only. */
+    public boolean isAudit() {
+        return this == AUDIT || this == MACHINE_AUDIT;
+    }
+
+    /** Returns whether rows are recomputable, and added by {@link RowStore#ingestFile} only. */
     public boolean isGenerated() {
         return this == GENERATED_TERRAIN || this == PADDING;
     }

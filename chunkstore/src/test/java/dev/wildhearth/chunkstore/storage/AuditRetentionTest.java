@@ -20,7 +20,7 @@ class AuditRetentionTest {
 
     @Test
     void deletesBlobFilesOfExpiredRows() throws IOException {
-        try (var rows = new RocksRowStore(directory, 32 << 20)) {
+        try (var rows = new RocksRowStore(directory, 4, 32 << 20)) {
             long key = 0;
             while (listBlobFiles().isEmpty()) {
                 appendAndExpireRows(rows, key++);

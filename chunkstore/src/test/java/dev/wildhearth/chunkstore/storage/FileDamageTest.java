@@ -65,7 +65,7 @@ class FileDamageTest {
     }
 
     private Map<String, byte[]> createDatabase() throws IOException {
-        try (var rows = new RocksRowStore(directory, MEMORY_BYTES)) {
+        try (var rows = new RocksRowStore(directory, 4, MEMORY_BYTES)) {
             for (int key = 0; key < WRITE_COUNT; key++) {
                 rows.writeChanges(List.of(
                         new RowChange.Put(Table.STATE, 0, key, new byte[STATE_BYTES]),
@@ -87,15 +87,15 @@ class FileDamageTest {
         for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
             Files.write(databaseDirectory.resolve(file.getKey()), file.getValue());
         }
-        try (var rows = new RocksRowStore(directory, MEMORY_BYTES)) {
+        try (var rows = new RocksRowStore(directory, 4, MEMORY_BYTES)) {
             try {
                 List<Long> stateKeys = listKeys(rows, Table.STATE);
                 assertThat(stateKeys)
                         .as(description)
                         .isEqualTo(LongStream.range(0, stateKeys.size()).boxed().toList())
                         .isEqualTo(listKeys(rows, Table.AUDIT));
-            } catch (CorruptionException _) {
-                rows.resetDatabase();
+            } catch (CorruptionException e) {
+                rows.repairDatabase(e);
                 assertThat(listKeys(rows, Table.STATE)).as(description).isEmpty();
             }
         }

@@ -24,7 +24,7 @@ class WriteFailureTest {
 
     @Test
     void resumesWritesOnceTheCauseOfAnErrorIsGone() throws IOException {
-        try (var rows = new RocksRowStore(directory, MEMORY_BYTES)) {
+        try (var rows = new RocksRowStore(directory, 4, MEMORY_BYTES)) {
             writeRows(rows, 1);
             RowStore.Snapshot snapshot = rows.createSnapshot();
             List<Path> reservedNames = reserveTableFileNames();

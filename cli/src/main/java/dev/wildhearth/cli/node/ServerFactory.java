@@ -51,6 +51,7 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
         // a nice value of 19, at which a busy machine would stall writes.
         var rows = new FutureTask<>(() -> new RocksRowStore(
                 directory.getDataDirectory(context.nodeId()),
+                settings.world().partitionCount(),
                 settings.chunkstore().databaseMemoryBytes()));
         BackgroundThreads.startThread("store-open", rows);
         return assembly.createChunkStore(settings.chunkstore(), rows.get());

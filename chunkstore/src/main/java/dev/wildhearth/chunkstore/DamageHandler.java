@@ -1,0 +1,200 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.Damage;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Responds to damage in this store's partitions. A damaged copy is not served, and stays on disk until two peers confirm
+ * that they serve the partition. It is then deleted, and {@link PartitionManager} fetches it like any missing copy.
+ * Lost terrain and audit records stop nothing.
+ */
+final class DamageHandler {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DamageHandler.class);
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+    private static final int REQUIRED_CONFIRMATION_COUNT = 2;
+
+    private final StoreContext context;
+    private final PeerClient client;
+    private final GenerationScheduler generation;
+    private final Metrics.Counter damagedCopyTotal;
+    private final Metrics.Counter lossTotal;
+    private final Metrics.Gauge damagedCopyGauge;
+
+    /** Why each copy that {@link PartitionTable#isDamaged} is damaged. */
+    private final Map<Integer, String> causes = new TreeMap<>();
+
+    /** The damaged copies whose peers are being asked. */
+    private final BitSet confirmingPartitions = new BitSet();
+
+    private final BitSet deletingPartitions = new BitSet();
+    private boolean isCheckingQuarantine;
+
+    DamageHandler(StoreContext context, PeerClient client, GenerationScheduler generation) {
+        this.context = context;
+        this.client = client;
+        this.generation = generation;
+        Metrics metrics = context.getMetrics();
+        damagedCopyTotal = metrics.getCounter("store_damaged_copies_total", "Partition copies found to be damaged");
+        lossTotal = metrics.getCounter(
+                "store_partial_losses_total", "Losses of a partition's audit records or generated terrain");
+        damagedCopyGauge =
+                metrics.getGauge("store_damaged_partitions", "Damaged copies that wait for two intact peers");
+        context.storage().setDamageListener(this::handleDamage);
+        context.getLoop().scheduleRepeating(CHECK_INTERVAL, this::checkPeers);
+    }
+
+    /** Stops serving {@code partition}, records that durably, and replaces the copy once two peers serve theirs. */
+    void reportDamage(int partition, String cause) {
+        if (!context.partitions().isDamaged(partition)) {
+            var damage = new Damage.Copy(partition, cause);
+            handleDamage(damage);
+            context.storage().submitCommand(rows -> rows.writeChanges(List.of(damage.toInsertion())), () -> {});
+        }
+    }
+
+    /** Deletes the copy of {@code partition} without confirmations, provided that it is damaged. */
+    void discardCopy(int partition) {
+        if (!context.partitions().isDamaged(partition) || deletingPartitions.get(partition)) {
+            return;
+        }
+        LOGGER.info("Deleting a damaged copy: partition={}", partition);
+        deletingPartitions.set(partition);
+        context.storage().submitCommand(rows -> deleteCopy(rows, partition), () -> {
+            deletingPartitions.clear(partition);
+            causes.remove(partition);
+            damagedCopyGauge.set(causes.size());
+            context.partitions().setDamaged(partition, false);
+        });
+    }
+
+    /** Returns why the copy of {@code partition} is damaged, if it is. */
+    Optional<String> findCause(int partition) {
+        return Optional.ofNullable(causes.get(partition));
+    }
+
+    /** Responds to {@code damage}, which is already durable. */
+    void handleDamage(Damage damage) {
+        switch (damage) {
+            case Damage.Copy _ -> stopCopy(damage);
+            case Damage.Quarantined _ -> {
+                stopCopy(damage);
+                discardCopy(damage.partition());
+            }
+            case Damage.Generated _ -> regenerateTerrain(damage);
+            case Damage.AuditRange range -> repairAuditRange(range);
+        }
+    }
+
+    private void stopCopy(Damage damage) {
+        if (causes.putIfAbsent(damage.partition(), damage.cause()) == null) {
+            LOGGER.error(
+                    "A copy is damaged, and is replaced once two peers serve the partition: partition={} cause={}",
+                    damage.partition(),
+                    damage.cause());
+            damagedCopyTotal.increment();
+            damagedCopyGauge.set(causes.size());
+            context.partitions().setDamaged(damage.partition(), true);
+        }
+    }
+
+    private void regenerateTerrain(Damage damage) {
+        LOGGER.warn("Generated terrain is damaged: partition={} cause={}", damage.partition(), damage.cause());
+        lossTotal.increment();
+        Partition partition = context.partitions().findOpen(damage.partition());
+        if (partition != null) {
+            GenerationPlan plan = partition.generation.plan();
+            generation.setPlan(partition, GenerationPlan.EMPTY);
+            generation.setPlan(partition, plan);
+        }
+        clearDamage(damage);
+    }
+
+    private void repairAuditRange(Damage.AuditRange range) {
+        LOGGER.warn("Audit records are damaged: {}", range);
+        lossTotal.increment();
+        clearDamage(range);
+    }
+
+    private void clearDamage(Damage damage) {
+        context.storage().submitCommand(rows -> rows.writeChanges(List.of(damage.toDeletion())), () -> {});
+    }
+
+    private void checkPeers() {
+        for (int partition : List.copyOf(causes.keySet())) {
+            if (!confirmingPartitions.get(partition) && !deletingPartitions.get(partition)) {
+                confirmingPartitions.set(partition);
+                confirmCopies(partition, isConfirmed -> {
+                    confirmingPartitions.clear(partition);
+                    if (isConfirmed) {
+                        discardCopy(partition);
+                    }
+                });
+            }
+        }
+        long repairCount = context.storage().getQuarantinedRepairCount();
+        if (repairCount >= 0 && !isCheckingQuarantine && context.isAssignmentKnown()) {
+            isCheckingQuarantine = true;
+            checkQuarantine(0, repairCount);
+        }
+    }
+
+    /** The quarantine may hold the last copy of any partition that neither this store nor two peers serve. */
+    private void checkQuarantine(int firstPartition, long repairCount) {
+        for (int index = firstPartition; index < context.world().partitionCount(); index++) {
+            if (context.isAssigned(index, context.node().nodeId())
+                    && context.partitions().findServed(index) == null) {
+                int nextPartition = index + 1;
+                confirmCopies(index, isConfirmed -> {
+                    isCheckingQuarantine = isConfirmed;
+                    if (isConfirmed) {
+                        checkQuarantine(nextPartition, repairCount);
+                    }
+                });
+                return;
+            }
+        }
+        context.storage().submitCommand(rows -> rows.deleteQuarantine(repairCount), () -> isCheckingQuarantine = false);
+    }
+
+    /** Tells {@code callback} whether enough peers serve {@code partition}. A peer serves no copy that is damaged. */
+    private void confirmCopies(int partition, Consumer<Boolean> callback) {
+        List<NodeId> peers = context.getPeers(partition);
+        if (peers.isEmpty()) {
+            callback.accept(false);
+        }
+        var responses = new ArrayList<PeerProtocol.Response>();
+        for (NodeId peer : peers) {
+            client.sendRequest(peer, new PeerProtocol.Describe(partition), response -> {
+                responses.add(response);
+                if (responses.size() == peers.size()) {
+                    responses.removeIf(other -> !(other instanceof PeerProtocol.Description));
+                    callback.accept(responses.size() >= REQUIRED_CONFIRMATION_COUNT);
+                }
+            });
+        }
+    }
+
+    /** The header is deleted again with the damage, because a reopen between the steps may have undone a deletion. */
+    private static void deleteCopy(RowStore rows, int partition) throws IOException {
+        Partition.deleteFrom(rows, partition);
+        rows.writeChanges(List.of(
+                new RowChange.DeleteBelow(Table.HEADER, partition, Long.MAX_VALUE),
+                new RowChange.DeleteBelow(Table.DAMAGE, partition, Long.MAX_VALUE)));
+    }
+}

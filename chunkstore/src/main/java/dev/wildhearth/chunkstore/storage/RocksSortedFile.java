@@ -1,0 +1,84 @@
+package dev.wildhearth.chunkstore.storage;
+
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.EnvOptions;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileWriter;
+
+/** A table file under construction. It does not depend on the open database, so it outlives a reopen. */
+final class RocksSortedFile implements SortedFile {
+    final Table table;
+    final int partition;
+    final Path path;
+
+    private final RocksOptions options = new RocksOptions(0);
+    private final Options fileOptions;
+    private final EnvOptions environment = new EnvOptions();
+    private final SstFileWriter writer;
+
+    private byte @Nullable [] firstKey;
+    private boolean isFinished;
+
+    RocksSortedFile(Table table, int partition, Path path) {
+        this.table = table;
+        this.partition = partition;
+        this.path = path;
+        fileOptions = new Options(
+                options.databaseOptions,
+                options.families.get(RocksOptions.getFamilyIndex(table)).getOptions());
+        writer = new SstFileWriter(environment, fileOptions);
+    }
+
+    boolean isEmpty() {
+        return firstKey == null;
+    }
+
+    @Override
+    public void appendRows(List<Row> rows) throws IOException {
+        try {
+            for (Row row : rows) {
+                byte[] key = RocksDatabase.encodeKey(table, partition, row.key());
+                if (firstKey == null) {
+                    writer.open(path.toString());
+                    firstKey = key;
+                }
+                writer.put(key, row.value());
+            }
+        } catch (RocksDBException e) {
+            throw createFailure(e);
+        }
+    }
+
+    @Override
+    public void finish() throws IOException {
+        try {
+            if (!isFinished && !isEmpty()) {
+                writer.finish();
+            }
+            isFinished = true;
+        } catch (RocksDBException e) {
+            throw createFailure(e);
+        }
+    }
+
+    @Override
+    public void close() {
+        writer.close();
+        environment.close();
+        fileOptions.close();
+        options.close();
+        DurableFiles.deleteRecursively(path);
+    }
+
+    private IOException createFailure(RocksDBException cause) {
+        return new IOException(
+                "cannot write a sorted file: table=%s partition=%d cause=%s"
+                        .formatted(table, partition, cause.getMessage()),
+                cause);
+    }
+}
