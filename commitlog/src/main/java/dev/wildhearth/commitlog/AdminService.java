@@ -37,7 +37,7 @@ final class AdminService extends LeaderService<LogAdminRequest> {
     }
 
     int countUnderReplicatedPartitions() {
-        int expectedCount = Math.clamp(topology.getNodes(Role.CHUNKSTORE).size(), 1, PartitionMap.COPY_COUNT);
+        int expectedCount = Math.clamp(topology.getTargetNodes(Role.CHUNKSTORE).size(), 1, PartitionMap.COPY_COUNT);
         return (int) state.getPartitions()
                 .streamPartitions()
                 .filter(partition -> partition.countCompleteServingCopies()

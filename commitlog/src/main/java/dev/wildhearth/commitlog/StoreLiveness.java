@@ -52,9 +52,9 @@ final class StoreLiveness {
         return getSilenceNanos(store) > SILENCE_TIMEOUT.toNanos();
     }
 
-    /** Returns the stores that keep their copies: those in the topology whose replacement timeout has not passed. */
+    /** Returns the stores that keep their copies: those not retiring whose replacement timeout has not passed. */
     SortedSet<NodeId> listMemberStores() {
-        SortedSet<NodeId> stores = new TreeSet<>(topology.getNodes(Role.CHUNKSTORE));
+        SortedSet<NodeId> stores = new TreeSet<>(topology.getTargetNodes(Role.CHUNKSTORE));
         stores.removeIf(store -> getSilenceNanos(store) > replacementTimeout.toNanos());
         return stores;
     }

@@ -144,7 +144,7 @@ public final class Cluster implements Closeable {
                                             directory.getLogFile(status.id()),
                                             processes.readOutput(status.id())));
                         }
-                        if (status.state() == NodeStatus.State.SERVING) {
+                        if (status.state().isSettled()) {
                             remainingNodes.remove(status.id());
                         }
                     }

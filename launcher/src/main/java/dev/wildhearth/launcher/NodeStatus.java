@@ -14,7 +14,14 @@ public record NodeStatus(NodeId id, OptionalLong pid, State state, boolean leade
         UNREACHABLE,
         RECOVERING,
         SERVING,
-        STOPPING;
+        STOPPING,
+        STANDBY,
+        RETIRED;
+
+        /** Returns whether the node has finished its start, and does all that its group asks of it. */
+        public boolean isSettled() {
+            return this == SERVING || this == STANDBY || this == RETIRED;
+        }
 
         @Override
         public String toString() {

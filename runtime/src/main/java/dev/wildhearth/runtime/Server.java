@@ -9,7 +9,11 @@ public interface Server {
         /** Waiting for a quorum, a session or missing data. */
         RECOVERING,
         SERVING,
-        STOPPING
+        STOPPING,
+        /** A replica that follows the log, and votes only once it replaces another or its group grows. */
+        STANDBY,
+        /** A replica whose removal has committed. It takes no part in its group, and can be stopped. */
+        RETIRED
     }
 
     State getState();

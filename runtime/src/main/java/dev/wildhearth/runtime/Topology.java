@@ -7,6 +7,16 @@ public interface Topology {
     /** Returns the nodes with {@code role} in ascending order. */
     List<NodeId> getNodes(Role role);
 
+    /** Returns whether {@code nodeId} stays listed only until its vote or its partitions have moved to other nodes. */
+    default boolean isRetiring(NodeId nodeId) {
+        return false;
+    }
+
+    /** Returns the nodes with {@code role} that are not retiring, in ascending order. */
+    default List<NodeId> getTargetNodes(Role role) {
+        return getNodes(role).stream().filter(nodeId -> !isRetiring(nodeId)).toList();
+    }
+
     /** Returns the failure domain of {@code nodeId}, or an empty string for a node that is not listed. */
     String getZone(NodeId nodeId);
 }

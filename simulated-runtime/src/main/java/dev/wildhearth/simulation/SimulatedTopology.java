@@ -4,13 +4,16 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** The cluster file of a simulation. All nodes observe a change immediately. */
 public final class SimulatedTopology implements Topology {
     private final Map<NodeId, String> zonesByNode = new LinkedHashMap<>();
+    private final Set<NodeId> retiringNodes = new HashSet<>();
     private final Map<Role, List<NodeId>> cachedNodesByRole = new EnumMap<>(Role.class);
 
     public void addNode(NodeId nodeId, String zone) {
@@ -18,9 +21,14 @@ public final class SimulatedTopology implements Topology {
         cachedNodesByRole.remove(nodeId.role());
     }
 
+    public void markRetiring(NodeId nodeId) {
+        retiringNodes.add(nodeId);
+    }
+
     /** Removes {@code nodeId} from the list without stopping it. */
     public void removeNode(NodeId nodeId) {
         zonesByNode.remove(nodeId);
+        retiringNodes.remove(nodeId);
         cachedNodesByRole.remove(nodeId.role());
     }
 
@@ -32,6 +40,11 @@ public final class SimulatedTopology implements Topology {
                         .filter(nodeId -> nodeId.role() == role)
                         .sorted()
                         .toList());
+    }
+
+    @Override
+    public boolean isRetiring(NodeId nodeId) {
+        return retiringNodes.contains(nodeId);
     }
 
     @Override

@@ -16,7 +16,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions;
@@ -29,7 +31,8 @@ import org.yaml.snakeyaml.error.YAMLException;
 public final class ClusterConfig implements Topology {
     private static final int FORMAT_VERSION = 1;
     private static final int MAX_PORT = 65_535;
-    private static final List<String> LAYOUT_FIELDS = List.of("format_version", "base_port", "hosts");
+    private static final String RETIRING_FIELD = "retiring_nodes";
+    private static final List<String> LAYOUT_FIELDS = List.of("format_version", "base_port", "hosts", RETIRING_FIELD);
     private static final List<String> REQUIRED_HOST_FIELDS = List.of("name", "address", "zone");
     private static final HostConfig HOST_DEFAULTS =
             new HostConfig("required", "required", "", "", "required", List.of());
@@ -40,6 +43,7 @@ public final class ClusterConfig implements Topology {
     private final Map<String, HostConfig> hostsByName = new LinkedHashMap<>();
     private final SortedMap<NodeId, NodeConfig> nodes = new TreeMap<>();
     private final Map<Role, List<NodeId>> nodesByRole;
+    private final SortedSet<NodeId> retiringNodes = new TreeSet<>();
     private final Map<String, Object> sections = new LinkedHashMap<>();
 
     private ClusterConfig(Path file, @Nullable Object document) {
@@ -54,6 +58,11 @@ public final class ClusterConfig implements Topology {
         for (Object host : binder.requireType("hosts", fields.get("hosts"), List.class, "a list")) {
             addHost("hosts[" + hostsByName.size() + "]", host);
         }
+        if (fields.get(RETIRING_FIELD) != null) {
+            for (Object nodeId : binder.requireType(RETIRING_FIELD, fields.get(RETIRING_FIELD), List.class, "a list")) {
+                addRetiringNode(String.valueOf(nodeId));
+            }
+        }
         nodesByRole =
                 nodes.keySet().stream().collect(Collectors.groupingBy(NodeId::role, Collectors.toUnmodifiableList()));
         fields.forEach((name, value) -> {
@@ -65,7 +74,7 @@ public final class ClusterConfig implements Topology {
 
     /** Creates a configuration without sections. {@code file} is used in error messages. */
     public static ClusterConfig create(Path file, int basePort, List<HostConfig> hosts) {
-        return new ClusterConfig(file, createDocument(basePort, hosts, Map.of()));
+        return new ClusterConfig(file, createDocument(basePort, hosts, List.of(), Map.of()));
     }
 
     public static ClusterConfig load(Path file) {
@@ -82,6 +91,18 @@ public final class ClusterConfig implements Topology {
     @Override
     public List<NodeId> getNodes(Role role) {
         return nodesByRole.getOrDefault(role, List.of());
+    }
+
+    @Override
+    public boolean isRetiring(NodeId nodeId) {
+        return retiringNodes.contains(nodeId);
+    }
+
+    /** Returns {@code world.instance_id}, or 0 before {@code cluster init} has set it. */
+    public long getWorldInstanceId() {
+        return sections.get("world") instanceof Map<?, ?> world && world.get("instance_id") instanceof Number instanceId
+                ? instanceId.longValue()
+                : 0;
     }
 
     @Override
@@ -140,27 +161,38 @@ public final class ClusterConfig implements Topology {
         } catch (YAMLException _) {
             throw binder.createError(dottedPath, "expected YAML: value=" + yamlValue);
         }
-        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), newSections));
+        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), retiringNodes, newSections));
     }
 
     /** Returns a copy that has {@code host}, in place of any host with the same name. */
     public ClusterConfig withHost(HostConfig host) {
         var hosts = new LinkedHashMap<>(hostsByName);
         hosts.put(host.name(), host);
-        return new ClusterConfig(file, createDocument(basePort, hosts.values(), sections));
+        List<NodeId> listedRetiringNodes = retiringNodes.stream()
+                .filter(nodeId -> hosts.values().stream()
+                        .anyMatch(other -> other.getNodeIds().contains(nodeId)))
+                .toList();
+        return new ClusterConfig(file, createDocument(basePort, hosts.values(), listedRetiringNodes, sections));
+    }
+
+    /** Returns a copy in which {@code nodeIds} are retiring too. */
+    public ClusterConfig withRetiringNodes(Collection<NodeId> nodeIds) {
+        var newRetiringNodes = new TreeSet<>(retiringNodes);
+        newRetiringNodes.addAll(nodeIds);
+        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), newRetiringNodes, sections));
     }
 
     /** Returns a copy in which {@code section} holds {@code settings}, a record or a map. */
     public ClusterConfig withSection(String section, Object settings) {
         var newSections = new LinkedHashMap<>(sections);
         newSections.put(section, SettingsBinder.toYamlValue(settings));
-        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), newSections));
+        return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), retiringNodes, newSections));
     }
 
     public String toYaml() {
         var options = new DumperOptions();
         options.setSplitLines(false);
-        return new Yaml(options).dump(createDocument(basePort, hostsByName.values(), sections));
+        return new Yaml(options).dump(createDocument(basePort, hostsByName.values(), retiringNodes, sections));
     }
 
     private void addHost(String field, Object value) {
@@ -185,6 +217,14 @@ public final class ClusterConfig implements Topology {
         }
     }
 
+    private void addRetiringNode(String value) {
+        retiringNodes.add(nodes.keySet().stream()
+                .filter(nodeId -> nodeId.toString().equals(value))
+                .findFirst()
+                .orElseThrow(
+                        () -> binder.createError(RETIRING_FIELD, "expected a node that a host lists: value=" + value)));
+    }
+
     static Yaml createParser() {
         var options = new LoaderOptions();
         options.setAllowDuplicateKeys(false);
@@ -192,7 +232,10 @@ public final class ClusterConfig implements Topology {
     }
 
     private static Map<String, Object> createDocument(
-            int basePort, Collection<HostConfig> hosts, Map<String, Object> sections) {
+            int basePort,
+            Collection<HostConfig> hosts,
+            Collection<NodeId> retiringNodes,
+            Map<String, Object> sections) {
         var hostMappings = new ArrayList<Map<?, ?>>();
         for (HostConfig host : hosts) {
             var fields = (Map<?, ?>) SettingsBinder.toYamlValue(host);
@@ -203,6 +246,10 @@ public final class ClusterConfig implements Topology {
         document.put("format_version", FORMAT_VERSION);
         document.put("base_port", basePort);
         document.put("hosts", hostMappings);
+        if (!retiringNodes.isEmpty()) {
+            document.put(
+                    RETIRING_FIELD, retiringNodes.stream().map(NodeId::toString).toList());
+        }
         document.putAll(sections);
         return document;
     }

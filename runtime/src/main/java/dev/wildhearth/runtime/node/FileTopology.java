@@ -52,6 +52,11 @@ final class FileTopology implements Topology {
     }
 
     @Override
+    public boolean isRetiring(NodeId nodeId) {
+        return config.isRetiring(nodeId);
+    }
+
+    @Override
     public String getZone(NodeId nodeId) {
         return config.getZone(nodeId);
     }

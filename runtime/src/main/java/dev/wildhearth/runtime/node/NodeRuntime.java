@@ -52,7 +52,12 @@ public final class NodeRuntime implements Closeable {
         NetworkPartition partition = injectsFaults ? new NetworkPartition() : null;
         loop = new NettyEventLoop(nodeId.toString(), failureHandler);
         network = new NettyNetwork(
-                loop, tlsContexts, topology::findNode, metrics, partition == null ? (_, _) -> {} : partition);
+                loop,
+                topology.getConfig().getWorldInstanceId(),
+                tlsContexts,
+                topology::findNode,
+                metrics,
+                partition == null ? (_, _) -> {} : partition);
         var disk = new FileDisk(directory.getDataDirectory(nodeId));
         var random = new SplittableRandom(new SecureRandom().nextLong());
         var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);

@@ -4,12 +4,12 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Protocol;
 
-/** Selects a connection's protocol. Messages follow without waiting for an answer. */
-record Handshake(int transportVersion, String protocolName, int protocolVersion) {
-    static final int TRANSPORT_VERSION = 1;
+/** Names the sender's world and selects a connection's protocol. The certificates name each side's role. Messages follow without waiting for an answer. */
+record Handshake(int transportVersion, String protocolName, int protocolVersion, long worldInstanceId) {
+    static final int TRANSPORT_VERSION = 2;
     static final Codec<Handshake> CODEC = Codecs.derive(Handshake.class);
 
-    static Handshake of(Protocol<?, ?> protocol) {
-        return new Handshake(TRANSPORT_VERSION, protocol.name(), protocol.version());
+    static Handshake of(Protocol<?, ?> protocol, long worldInstanceId) {
+        return new Handshake(TRANSPORT_VERSION, protocol.name(), protocol.version(), worldInstanceId);
     }
 }

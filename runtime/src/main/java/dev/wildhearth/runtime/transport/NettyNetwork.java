@@ -37,6 +37,7 @@ public final class NettyNetwork implements Network {
     private static final int RESOLVER_THREAD_COUNT = 4;
 
     private final NettyEventLoop loop;
+    private final long worldInstanceId;
     private final TlsContexts tlsContexts;
     private final Supplier<SslContext> clientContexts;
     private final Function<NodeId, Optional<NodeConfig>> nodeLookup;
@@ -48,11 +49,13 @@ public final class NettyNetwork implements Network {
 
     public NettyNetwork(
             NettyEventLoop loop,
+            long worldInstanceId,
             TlsContexts tlsContexts,
             Function<NodeId, Optional<NodeConfig>> nodeLookup,
             Metrics metrics,
             Interceptor interceptor) {
         this.loop = loop;
+        this.worldInstanceId = worldInstanceId;
         this.tlsContexts = tlsContexts;
         this.nodeLookup = nodeLookup;
         this.metrics = metrics;
@@ -88,7 +91,7 @@ public final class NettyNetwork implements Network {
         var connection = new MessageConnection<>(
                 socket, peer, protocol.name(), protocol.requestCodec(), protocol.responseCodec(), metrics);
         connection.startReceiving(handler);
-        byte[] handshake = Handshake.CODEC.encode(Handshake.of(protocol));
+        byte[] handshake = Handshake.CODEC.encode(Handshake.of(protocol, worldInstanceId));
         socket.sendFrame(FrameType.HANDSHAKE, handshake, handshake.length);
         nodeLookup.apply(peer).ifPresentOrElse(node -> resolveAddress(socket, node), socket::abort);
         return connection;
@@ -140,13 +143,18 @@ public final class NettyNetwork implements Network {
             return;
         }
         Listener<?, ?> listener = listenersByProtocol.get(handshake.protocolName());
-        if (listener == null) {
+        if (handshake.worldInstanceId() != worldInstanceId) {
+            refuseConnection(
+                    socket,
+                    "the peer belongs to another world: peer_instance_id=%d instance_id=%d"
+                            .formatted(handshake.worldInstanceId(), worldInstanceId));
+        } else if (listener == null) {
             refuseConnection(socket, "unknown protocol: protocol=" + handshake.protocolName());
-        } else if (!handshake.equals(Handshake.of(listener.protocol()))) {
+        } else if (!handshake.equals(Handshake.of(listener.protocol(), worldInstanceId))) {
             refuseConnection(
                     socket,
                     "version mismatch: offered=%s supported=%s"
-                            .formatted(handshake, Handshake.of(listener.protocol())));
+                            .formatted(handshake, Handshake.of(listener.protocol(), worldInstanceId)));
         } else if (!listener.protocol().clientRoles().contains(socket.getPeer().role())) {
             refuseConnection(
                     socket,

@@ -65,6 +65,20 @@ class ClusterConfigTest {
     }
 
     @Test
+    void keepsRetiringNodeListedUntilItsHostDropsIt() throws IOException {
+        NodeId nodeId = NodeId.parse("lock-0");
+        ClusterConfig config =
+                loadText(loadText(VALID_FILE).withRetiringNodes(List.of(nodeId)).toYaml());
+
+        assertThat(config.getNodes(Role.LOCK)).containsExactly(nodeId);
+        assertThat(config.getTargetNodes(Role.LOCK)).isEmpty();
+        assertThat(config.withHost(config.getHost("first").withNodes(List.of())).toYaml())
+                .doesNotContain("retiring");
+        assertThatThrownBy(() -> loadText(VALID_FILE + "retiring_nodes: [lock-1]"))
+                .hasMessageContainingAll("retiring_nodes", "value=lock-1");
+    }
+
+    @Test
     void readsWhatItWrites() throws IOException {
         var settings = new Settings(9, Mode.LEASE_ONLY, new CacheSettings(1L << 40, Duration.ofNanos(1500)));
         ClusterConfig config = loadText(VALID_FILE).withSection("worker", settings);

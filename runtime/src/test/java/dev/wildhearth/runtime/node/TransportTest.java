@@ -101,6 +101,12 @@ class TransportTest {
     }
 
     @Test
+    void refusesClientOfAnotherWorldWithTheSameAuthority() throws InterruptedException {
+        nodes.directory.saveConfig(nodes.directory.loadConfig().withField("world.instance_id", "7"));
+        assertRefusal(nodes.startRuntime(CLIENT_ID), PROTOCOL);
+    }
+
+    @Test
     void refusesClientOfForeignAuthority() throws InterruptedException {
         nodes.issueCredential(CertificateAuthority.generate(), CLIENT_ID, CLIENT_ID.toString());
         assertRefusal(client, PROTOCOL);
