@@ -1,5 +1,6 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.config.Ranges;
 import java.time.Duration;
 
@@ -13,7 +14,7 @@ import java.time.Duration;
 public record CommitLogSettings(long retentionBudgetBytes, Duration storeReplacementTimeout, int maxConcurrentMoves) {
     /** A quarter of the heap leaves room to receive and restore a snapshot, which contains the retained records. */
     public static final CommitLogSettings DEFAULTS =
-            new CommitLogSettings(Math.min(Runtime.getRuntime().maxMemory() / 4, 1L << 30), Duration.ofMinutes(5), 32);
+            new CommitLogSettings(HeapBudget.limitBytes(1L << 30, 4), Duration.ofMinutes(5), 32);
 
     public CommitLogSettings {
         Ranges.requireAtLeast("retention_budget_bytes", retentionBudgetBytes, 64 << 10);

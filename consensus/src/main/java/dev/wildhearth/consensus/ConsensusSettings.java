@@ -8,7 +8,7 @@ import java.time.Duration;
  *
  * @param electionTimeout how long a follower waits for a silent leader; a closed connection ends the wait early
  * @param batchInterval the shortest time between two batches of commands; an idle leader appends at once
- * @param snapshotLogBytes a snapshot is taken after about this many bytes of log entries
+ * @param snapshotLogBytes a snapshot is taken after about this many bytes of log entries, or a twelfth of the heap
  * @param snapshotEntryCount a snapshot is taken after about this many log entries
  * @param segmentBytes the size at which a write-ahead log segment is closed
  */

@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import java.io.File;
 import java.lang.management.ManagementFactory;
@@ -26,6 +27,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final double MIN_HEAP_FRACTION = 0.55;
 
     private static final long MIN_HEAP_MIB = 128;
+
+    /** The smallest heap, and what an idle JVM needs beside it. */
+    private static final long MIN_MIB_PER_NODE = MIN_HEAP_MIB + 64;
+
     private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
     private static final long MAX_INITIAL_HEAP_MIB = 512;
     /** On saturated cores, fewer low-priority threads fall behind, and the collector then stops the node for seconds. */
@@ -110,6 +115,11 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                         * (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
                                         .getTotalMemorySize()
                                 >> 20);
+        if (budgetMib < MIN_MIB_PER_NODE * machineNodes.size()) {
+            throw new ConfigurationException(
+                    "jvm.memory_limit_bytes is too small for this machine's nodes: budget_mib=%d node_count=%d min_mib_per_node=%d"
+                            .formatted((long) budgetMib, machineNodes.size(), MIN_MIB_PER_NODE));
+        }
         double totalHeapMib = Math.max(
                 MIN_HEAP_FRACTION * budgetMib, HEAP_FRACTION * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
         int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();

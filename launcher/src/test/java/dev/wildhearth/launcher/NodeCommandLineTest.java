@@ -1,6 +1,7 @@
 package dev.wildhearth.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.wildhearth.runtime.NodeId;
@@ -56,6 +57,12 @@ class NodeCommandLineTest {
     void givesEachNodeAtLeast128Mib() {
         // 55% of 1,040 is 22 per unit of weight.
         assertThat(computeHeapsMib(1040, ONE_NODE_PER_ROLE)).containsExactly(128, 128, 176, 176, 128);
+    }
+
+    @Test
+    void refusesBudgetBelow192MibPerNode() {
+        assertThatThrownBy(() -> computeHeapsMib(959, ONE_NODE_PER_ROLE))
+                .hasMessageContaining("budget_mib=959 node_count=5 min_mib_per_node=192");
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LeaseJournalEntry;
 import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.config.HeapBudget;
 import java.io.IOException;
 import java.util.List;
 import java.util.Queue;
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
 /** The lease journal's unwritten blocks. Any thread may add a block without blocking, or write the queued ones. */
 final class JournalWriteQueue {
     private static final Logger LOGGER = LoggerFactory.getLogger(JournalWriteQueue.class);
-    private static final int MAX_QUEUED_ENTRIES = 1 << 20;
+    private static final int ENTRY_HEAP_BYTES = 128;
+    private static final long MAX_QUEUED_ENTRIES = HeapBudget.limitBytes(128 << 20, 8) / ENTRY_HEAP_BYTES;
 
     private final JournalFiles files;
     private final Metrics.Counter droppedEntries;

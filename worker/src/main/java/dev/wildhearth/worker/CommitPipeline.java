@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.time.Duration;
@@ -19,7 +20,7 @@ import java.util.List;
  */
 final class CommitPipeline {
     private static final long TARGET_BATCH_BYTES = 1 << 20;
-    private static final long MAX_UNCOMMITTED_BYTES = 24 << 20;
+    private static final long MAX_UNCOMMITTED_BYTES = HeapBudget.limitBytes(24 << 20, 16);
     private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
     /** During an outage, further edits join one growing batch instead of forming thousands of small ones. */
     private static final int MAX_SMALL_BATCH_COUNT = 64;

@@ -11,6 +11,7 @@ import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.ClientAuth;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeContext context) {
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException, ExecutionException, InterruptedException {
+        requireHeap();
         var assembly = new ServerAssembly(context, settings.world());
         return switch (context.nodeId().role()) {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
@@ -38,6 +40,24 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
             case GATEWAY -> createGateway(assembly);
             case ADMIN -> throw new IllegalArgumentException("role has no server: id=" + context.nodeId());
         };
+    }
+
+    /** The retained records count twice, since the last snapshot may hold as many truncated ones. */
+    private void requireHeap() {
+        switch (context.nodeId().role()) {
+            case COMMITLOG ->
+                HeapBudget.requireFit(
+                        "commitlog.retention_budget_bytes", settings.commitlog().retentionBudgetBytes(), 35);
+            case CHUNKSTORE ->
+                HeapBudget.requireFit(
+                        "chunkstore.cache_bytes", settings.chunkstore().cacheBytes(), 70);
+            case WORKER ->
+                HeapBudget.requireFit("worker.cache_bytes", settings.worker().cacheBytes(), 70);
+            case GATEWAY ->
+                HeapBudget.requireFit(
+                        "gateway.views.cache_bytes", settings.gateway().views().cacheBytes(), 70);
+            case LOCK, ADMIN -> {}
+        }
     }
 
     private Server createWorker(ServerAssembly assembly) throws IOException {

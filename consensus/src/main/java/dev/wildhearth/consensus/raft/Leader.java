@@ -7,6 +7,7 @@ import dev.wildhearth.consensus.storage.Membership;
 import dev.wildhearth.consensus.storage.Operation;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.config.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -38,11 +39,11 @@ final class Leader {
     static final int HEALTH_TIMEOUT_TICKS = 3 * RaftContext.TICKS_PER_TIMEOUT;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
-    private static final long OVERLOAD_UNCOMMITTED_BYTES = 32 << 20;
+    private static final long OVERLOAD_UNCOMMITTED_BYTES = HeapBudget.limitBytes(32 << 20, 24);
     /** A leader whose disk is this far behind transfers leadership, and at twice as much reports overload. */
-    private static final long SLOW_DISK_PENDING_BYTES = 32 << 20;
+    private static final long SLOW_DISK_PENDING_BYTES = HeapBudget.limitBytes(32 << 20, 16);
     /** If callers ignore overload up to this backlog, stepping down is the only way to drop their commands. */
-    private static final long MAX_BACKLOG_BYTES = 256 << 20;
+    private static final long MAX_BACKLOG_BYTES = HeapBudget.limitBytes(256 << 20, 4);
     /** A backlog is applied in slices of this size, between which the loop replicates and sends heartbeats. */
     private static final long APPLY_SLICE_BYTES = 256 << 10;
     /** Under load, most commit indexes reach followers with the next entries instead of in their own message. */

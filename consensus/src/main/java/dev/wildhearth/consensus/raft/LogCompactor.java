@@ -3,12 +3,16 @@ package dev.wildhearth.consensus.raft;
 import dev.wildhearth.consensus.StateMachine;
 import dev.wildhearth.consensus.storage.LogRecord;
 import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.config.HeapBudget;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when to take a snapshot, and how much of the log stays in memory for followers that are slightly behind. */
 final class LogCompactor {
     /** A new snapshot restarts a transfer in progress, so it is deferred for up to this many intervals. */
     private static final int MAX_DEFERRED_INTERVALS = 3;
+
+    /** Up to 3.5 intervals of log are in memory, beside the state and its last snapshot. */
+    private static final int HEAP_BYTES_PER_INTERVAL_BYTE = 12;
 
     private final RaftContext raft;
     private final StateMachine stateMachine;
@@ -49,9 +53,17 @@ final class LogCompactor {
         dueFraction = raft.node().random().nextDouble(0.75, 1);
     }
 
-    /** An interval is never smaller than the state, so snapshots write no more bytes than a busy log does. */
+    /** If the heap allows, an interval is at least the state, so snapshots write no more bytes than a busy log does. */
     private long getIntervalBytes() {
-        return Math.max(raft.settings().snapshotLogBytes(), raft.store().getSnapshotBytes());
+        return Math.max(getConfiguredBytes(), limitToHeap(raft.store().getSnapshotBytes()));
+    }
+
+    private long getConfiguredBytes() {
+        return limitToHeap(raft.settings().snapshotLogBytes());
+    }
+
+    private static long limitToHeap(long intervalBytes) {
+        return HeapBudget.limitBytes(intervalBytes, HEAP_BYTES_PER_INTERVAL_BYTE);
     }
 
     /** Retains half of the configured interval, or of the actual one for the entries from {@code matchIndex}. */
@@ -60,10 +72,7 @@ final class LogCompactor {
         long retainedBytes = 0;
         long lowestIndex = snapshotIndex - raft.settings().snapshotEntryCount() / 2;
         while (index > lowestIndex
-                && 2 * retainedBytes
-                        < (index >= matchIndex
-                                ? getIntervalBytes()
-                                : raft.settings().snapshotLogBytes())
+                && 2 * retainedBytes < (index >= matchIndex ? getIntervalBytes() : getConfiguredBytes())
                 && raft.core().containsEntry(index)) {
             retainedBytes += raft.core().getEntry(index--).operation().getSizeBytes();
         }

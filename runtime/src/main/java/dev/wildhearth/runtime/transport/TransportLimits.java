@@ -1,5 +1,6 @@
 package dev.wildhearth.runtime.transport;
 
+import dev.wildhearth.runtime.config.HeapBudget;
 import java.time.Duration;
 
 /** Timeouts and queue bounds that the real and the simulated transport share. */
@@ -17,7 +18,7 @@ public final class TransportLimits {
     public static final int LOW_WATERMARK_BYTES = 1 << 20;
 
     /** A connection closes when a message is sent while more than this many bytes are queued. */
-    public static final int MAX_QUEUED_BYTES = 64 << 20;
+    public static final long MAX_QUEUED_BYTES = HeapBudget.limitBytes(64 << 20, 4);
 
     private TransportLimits() {}
 }
