@@ -5,10 +5,10 @@ description: >
 seed: 2
 deployment: {gateway_count: 3, worker_count: 3, zone_count: 3, bot_machine_count: 1, inter_zone_round_trip_ms: 2, total_core_limit: 8, server_core_limit: null}
 resources: {server_memory_limit_gib: 16}
-world: {side_chunks: {full: 128, one_machine: 64}, chunk_bytes: 8192, initial_cache_state: cold, initial_items_per_player: 1500, item_type_count: 16}
+world: {side_chunks: {full: 128, one_machine: 64}, chunk_bytes: {distribution: lognormal, mean: 12000, sigma: 1, max: 900000}, stored_as: edited, initial_cache_state: cold, initial_items_per_player: 1500, item_type_count: 16}
 regions:
   entire_world: {center: [0.5, 0.5], size_chunks: [64, 64]}
-  town: {center: [0.5, 0.5], size_chunks: [6, 5], chunk_bytes: 65536, containers: {count: 60, initial_items: 10000}}
+  town: {center: [0.5, 0.5], size_chunks: [6, 5], chunk_bytes: {distribution: uniform, min: 32768, max: 98304}, containers: {count: 60, initial_items: 10000}}
   vault: {center: [0.2, 0.8], size_chunks: [2, 1], containers: {count: 2, initial_items: 0, unique_item_count: 30}}
   homes: {center: uniform, size_chunks: [4, 4], instance_count: 20, containers: {count: 6, initial_items: 5000}}
 groups:
@@ -99,6 +99,7 @@ pass_criteria:
     - {metric: ack_p50_ms, max: 200, phases: [disk_faults, restart], groups: [builders], per: [phase], exclude_after_fault_s: 2}
     - {metric: saved_rate_ratio, min: 0.5, phases: [restart], reference_phase: healthy}
     - {metric: redundancy_restored_s, max: 60}
+    - {metric: store_transfer_bytes, max: 0, phases: [healthy]}
     - {metric: view_load_p50_ms, max: {full: 500, one_machine: null}}
     - {metric: unplanned_process_exit_count, max: 0}
   reported_metrics: [chunk_unavailable_max_ms, stale_writes_rejected]

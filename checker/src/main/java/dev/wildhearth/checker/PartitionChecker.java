@@ -23,6 +23,10 @@ final class PartitionChecker {
     private final Findings findings;
     private final Consumer<Effect> effectConsumer;
     private final ViewChecker viewChecker;
+
+    /** Includes bulk-loaded chunks, which have contents at version 0. */
+    private final LongOpenHashSet initialIds = new LongOpenHashSet();
+
     private final ItemCensus census = new ItemCensus();
     private final Long2ObjectMap<ResourceModel> resources = new Long2ObjectOpenHashMap<>();
 
@@ -40,6 +44,7 @@ final class PartitionChecker {
     void loadInitialState(Path file) {
         EvidenceReader.readRecords(file, StorageRecord.class, record -> {
             if (record instanceof ResourceState state) {
+                initialIds.add(state.resourceId());
                 resources.put(state.resourceId(), new ResourceModel(state, context.world(), change -> {
                     context.machines().registerChange(change);
                     if (change instanceof Effect.ItemChange items) {
@@ -101,9 +106,14 @@ final class PartitionChecker {
             }
         });
         resources.forEach((resourceId, resource) -> {
-            if (resource.getVersion() > 0 && !exportedIds.contains(resourceId)) {
+            if ((resource.getVersion() > 0 || initialIds.contains((long) resourceId))
+                    && !exportedIds.contains(resourceId)) {
                 addExportViolation(
-                        replica, resourceId, "field=version expected=" + resource.getVersion() + " actual=0");
+                        replica,
+                        resourceId,
+                        resource.getVersion() > 0
+                                ? "field=version expected=" + resource.getVersion() + " actual=0"
+                                : "field=presence expected=stored actual=absent");
             }
         });
         return digests;

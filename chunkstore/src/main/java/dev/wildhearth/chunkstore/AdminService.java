@@ -42,6 +42,22 @@ final class AdminService {
                 long minPosition = query.endPosition() == AuditQuery.LATEST_POSITION ? 0 : query.endPosition();
                 awaitPosition(index, minPosition, responder, partition -> readAuditTrail(partition, query, responder));
             }
+            case StoreAdminProtocol.ExportAbbreviated(int index, long position, long startKey) ->
+                scanMarker(
+                        index,
+                        position,
+                        rows -> LoadedChunks.abbreviatePage(
+                                new PartitionScanner(rows, index).exportResources(startKey)),
+                        responder);
+            case StoreAdminProtocol.AwaitPosition(int index, long position) ->
+                awaitPosition(
+                        index,
+                        position,
+                        responder,
+                        _ -> context.storage()
+                                .submitWrite(
+                                        rows -> (Response) new StoreAdminProtocol.DiskStatus(rows.getFreeDiskBytes()),
+                                        status -> responder.accept(status.orElse(createNotServedRefusal(index)))));
             case StoreAdminProtocol.GenerateTerrain(GenerationPlan plan) -> responder.accept(generateTerrain(plan));
         }
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.ByteReader;
@@ -28,7 +29,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     /** The assumed memory of a queued delta and the resource that it pins. */
     private static final int QUEUED_DELTA_BYTES = 1024;
 
-    /** A record or a marker. */
+    /** A record, a marker or a load step. */
     private static final class Event {
         final AuditRecord record;
         final boolean isMarker;
@@ -38,6 +39,13 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         long watermark;
 
         int loadedStepCount;
+
+        /** Whether the event is a load step, whose effects do not pass through {@link #steps}. */
+        boolean isLoadStep;
+
+        /** Present until the load step has started. */
+        @Nullable
+        LoadStep pendingLoadStep;
 
         Event(AuditRecord record, boolean isMarker) {
             this.record = record;
@@ -76,6 +84,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     private final Checkpointer checkpointer;
     private final RecordApplier applier;
     private final SnapshotRegistry snapshots;
+    private final BulkLoader bulkLoader;
     private final @Nullable Cursor[] cursors;
     private final RecordFeed feed;
 
@@ -105,6 +114,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         this.checkpointer = checkpointer;
         this.applier = applier;
         this.snapshots = snapshots;
+        bulkLoader = new BulkLoader(context, cache, loader, checkpointer);
         cursors = new Cursor[context.world().partitionCount()];
         admissionPacer = new Pacer(context.getLoop(), Duration.ZERO, this::admitArrivals);
         feed = feedFactory.apply(this);
@@ -163,6 +173,15 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     public void onMarker(int partition, long position) {
         admitArrivals();
         enqueueEvent(getCursor(partition), new Event(new AuditRecord(position, 0, new byte[0]), true));
+    }
+
+    @Override
+    public void onLoadStep(int partition, long position, LoadStep step) {
+        admitArrivals();
+        var event = new Event(new AuditRecord(position, 0, new byte[0]), false);
+        event.isLoadStep = true;
+        event.pendingLoadStep = step;
+        enqueueEvent(getCursor(partition), event);
     }
 
     @Override
@@ -232,6 +251,10 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
             return;
         }
         while (!cursor.events.isEmpty() && cursor.events.element().isLoaded()) {
+            if (cursor.events.element().isLoadStep) {
+                startLoadStep(cursor, cursor.events.element());
+                break;
+            }
             Event event = cursor.events.remove();
             if (event.isMarker) {
                 snapshots.captureMarker(partition, event.record.position());
@@ -243,6 +266,19 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         }
         checkCatchUp(cursor);
         updateFlowControl();
+    }
+
+    /** The event stays at the head of the queue, and so holds back later ones, until the step is applied. */
+    private void startLoadStep(Cursor cursor, Event event) {
+        LoadStep step = event.pendingLoadStep;
+        if (step != null) {
+            event.pendingLoadStep = null;
+            bulkLoader.applyStep(cursor.partition, step, event.record.position(), () -> {
+                releaseEvent(cursor.events.remove());
+                applier.advancePosition(cursor.partition, Math.max(event.record.position(), event.watermark));
+                processEvents(cursor);
+            });
+        }
     }
 
     private void releaseEvent(Event event) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.FencingToken;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 
 /** A commit log in memory, and the world that its records produce. */
 final class ModelLog {
@@ -26,6 +28,7 @@ final class ModelLog {
     private final List<Entry> entries = new ArrayList<>();
     private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
     private final Map<ResourceId, TreeMap<Long, Long>> versionsByPosition = new HashMap<>();
+    private final Map<Long, Map.Entry<Integer, LoadStep>> loadStepsByPosition = new HashMap<>();
     private long truncatedPosition;
 
     ModelLog(WorldSettings world) {
@@ -46,6 +49,12 @@ final class ModelLog {
     long appendMarker() {
         entries.add(new Entry(getPosition() + 1, Map.of()));
         return getPosition();
+    }
+
+    /** Appends a load step, which the model's resources do not reflect. */
+    void appendLoadStep(int partition, LoadStep step, LongConsumer callback) {
+        loadStepsByPosition.put(appendMarker(), Map.entry(partition, step));
+        callback.accept(getPosition());
     }
 
     void truncateTo(long position) {
@@ -131,7 +140,12 @@ final class ModelLog {
             long endPosition = Math.min(getPosition(), position + ENTRIES_PER_POLL);
             positions.put(partition, endPosition);
             for (Entry entry : entries.subList((int) position, (int) endPosition)) {
-                if (entry.deltasByPartition().isEmpty()) {
+                Map.Entry<Integer, LoadStep> loadStep = loadStepsByPosition.get(entry.position());
+                if (loadStep != null) {
+                    if (loadStep.getKey() == partition) {
+                        listener.onLoadStep(partition, entry.position(), loadStep.getValue());
+                    }
+                } else if (entry.deltasByPartition().isEmpty()) {
                     listener.onMarker(partition, entry.position());
                 } else if (entry.deltasByPartition().containsKey(partition)) {
                     listener.onRecord(

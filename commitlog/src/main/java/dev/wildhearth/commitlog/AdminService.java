@@ -1,6 +1,7 @@
 package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.LogAdminRequest;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
@@ -30,6 +31,14 @@ final class AdminService extends LeaderService<LogAdminRequest> {
         switch (request) {
             case LogAdminRequest.AppendMarker(long requestId) ->
                 leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.AppendMarker(requestId)));
+            case LogAdminRequest.AppendLoadStep(long requestId, int partition, LoadStep step) -> {
+                if (partition < 0 || partition >= state.getPartitions().getPartitionCount()) {
+                    closeConnection(connection);
+                } else {
+                    leadership.proposeRequest(LogCommand.CODEC.encode(
+                            new LogCommand.AppendLoadStep(requestId, partition, LoadStep.CODEC.encode(step))));
+                }
+            }
             case LogAdminRequest.FetchStatus(long requestId) ->
                 leadership.confirmLeadership(
                         () -> connection.send(new LeaderMessage.StatusFetched(requestId, createStatus())));

@@ -34,6 +34,10 @@ sealed interface LogCommand {
     @Tag(5)
     record AppendMarker(long requestId) implements LogCommand {}
 
+    /** Appends an encoded {@link dev.wildhearth.cluster.log.LoadStep} to one partition. */
+    @Tag(20)
+    record AppendLoadStep(long requestId, int partition, byte[] step) implements LogCommand {}
+
     /** Replaces some stores' progress, and truncates accordingly. */
     @Tag(6)
     record RecordProgress(List<StoreProgress> stores) implements LogCommand {}

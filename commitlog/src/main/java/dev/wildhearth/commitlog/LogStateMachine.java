@@ -124,6 +124,10 @@ final class LogStateMachine implements DecidingStateMachine {
                 partitions.appendMarker();
                 listener.onMarkerAppended(requestId, partitions.getPosition());
             }
+            case LogCommand.AppendLoadStep(long requestId, int index, byte[] step) -> {
+                partitions.appendLoadStep(index, step);
+                listener.onMarkerAppended(requestId, partitions.getPosition());
+            }
             case LogCommand.RecordProgress(var stores) -> {
                 stores.forEach(partitions::recordProgress);
                 partitions.truncateRecords();

@@ -113,6 +113,13 @@ final class PartitionTable {
         }
     }
 
+    void appendLoadStep(int index, byte[] encodedStep) {
+        position++;
+        recordHeader.clear();
+        RecordCursor.writeLoadStepHeader(recordHeader, position, encodedStep.length);
+        appendRecord(index, encodedStep, 0, encodedStep.length);
+    }
+
     /** Returns whether batches that write to the partition must be refused. */
     boolean isAtHardLimit(int index) {
         return partitions[index].getRetainedBytes() > HARD_LIMIT_FACTOR * (budgetBytes - retainedBytes);

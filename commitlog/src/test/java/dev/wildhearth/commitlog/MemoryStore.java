@@ -3,6 +3,7 @@ package dev.wildhearth.commitlog;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.PartitionViewClient;
@@ -85,6 +86,11 @@ final class MemoryStore implements RecordFeed.Listener {
     @Override
     public void onRecord(int partition, long position, long wallClockMillis, byte[] deltas) {
         appendEvent(partition, new Event(position, ByteBuffer.wrap(deltas).getLong()));
+    }
+
+    @Override
+    public void onLoadStep(int partition, long position, LoadStep step) {
+        throw new AssertionError("unexpected load step: position=" + position);
     }
 
     @Override

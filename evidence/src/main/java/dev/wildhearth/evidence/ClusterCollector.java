@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterCollector {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterCollector.class);
+
+    /** The export of a large world outlasts a marker's idle timeout. */
+    private static final Duration MARKER_RENEWAL_INTERVAL = Duration.ofMinutes(2);
 
     private final NodeContext context;
     private final WorldSettings world;
@@ -43,8 +47,10 @@ public final class ClusterCollector {
         this.directory = directory;
     }
 
-    /** Exports the world before the first recorded edit. A run that starts with a new world does not need this. */
-    public CompletableFuture<Void> collectInitialState() {
+    /** Exports the world before the first recorded edit. A run that starts with an empty world does not need this.
+     * The result is the number of exported chunks.
+     */
+    public CompletableFuture<Long> collectInitialState() {
         return collectAtMarker((collector, markerPosition) -> collector.collectInitialState(directory, markerPosition));
     }
 
@@ -73,8 +79,8 @@ public final class ClusterCollector {
                 .toArray(CompletableFuture<?>[]::new));
     }
 
-    private CompletableFuture<Void> collectAtMarker(
-            BiFunction<StorageCollector, Long, CompletableFuture<Void>> collection) {
+    private <T> CompletableFuture<T> collectAtMarker(
+            BiFunction<StorageCollector, Long, CompletableFuture<T>> collection) {
         return CompletableFuture.allOf()
                 .thenComposeAsync(
                         _ -> {
@@ -83,6 +89,11 @@ public final class ClusterCollector {
                             var stores = new StoreAdminClient(context, world, partitionView);
                             var markerPosition = new CompletableFuture<Long>();
                             var status = new CompletableFuture<LogStatus>();
+                            var renewal = context.loop().scheduleRepeating(MARKER_RENEWAL_INTERVAL, () -> {
+                                if (markerPosition.isDone()) {
+                                    stores.renewMarker(markerPosition.join());
+                                }
+                            });
                             log.appendMarker(position -> {
                                 markerPosition.complete(position);
                                 log.fetchStatus(status::complete);
@@ -93,6 +104,7 @@ public final class ClusterCollector {
                                             markerPosition.join()))
                                     .whenCompleteAsync(
                                             (_, _) -> {
+                                                renewal.cancel();
                                                 stores.close();
                                                 partitionView.close();
                                                 log.close();

@@ -15,6 +15,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -47,8 +48,9 @@ final class StorageCollector {
         converter = new StorageConverter(world);
     }
 
-    /** Exports the world at a marker before the run. A run that starts with a new world does not need this. */
-    CompletableFuture<Void> collectInitialState(Path directory, long markerPosition) {
+    /** Exports the world at a marker before the run. Returns the number of exported chunks. */
+    CompletableFuture<Long> collectInitialState(Path directory, long markerPosition) {
+        var chunkCount = new AtomicLong();
         Path stateDirectory = directory.resolve(EvidenceFiles.INITIAL_STATE);
         return collectPartitions(partition -> {
                     NodeId store = storesByPartition.get(partition).getFirst();
@@ -56,16 +58,16 @@ final class StorageCollector {
                     return writeReplica(
                                     stateDirectory,
                                     replica,
-                                    writer -> stores.exportPartition(
-                                            store,
-                                            partition,
-                                            markerPosition,
-                                            image -> writer.addImage(image, StorageConverter::convertInitialImage)))
+                                    writer -> stores.exportAbbreviated(store, partition, markerPosition, image -> {
+                                        chunkCount.addAndGet(image.resourceId().isChunk() ? 1 : 0);
+                                        writer.addImage(image, StorageConverter::convertInitialImage);
+                                    }))
                             .thenApply(_ -> new Partition(partition, 0, List.of(replica)));
                 })
                 .thenAccept(partitions -> new StorageManifest(
                                 Verifier.WORLD_CODEC.encode(world), markerPosition, markerPosition, 1, partitions)
-                        .writeTo(stateDirectory));
+                        .writeTo(stateDirectory))
+                .thenApply(_ -> chunkCount.get());
     }
 
     /** Collects each replica's export at a marker, and its trail since the initial state in {@code directory}, if any. */
@@ -131,7 +133,7 @@ final class StorageCollector {
                                             record -> writer.addAuditRecord(record, index == 0))
                                     .thenCompose(trimmedPosition -> {
                                         readReplicas[index] = describeReplica(store, partition, query, trimmedPosition);
-                                        return stores.exportPartition(
+                                        return stores.exportAbbreviated(
                                                 store,
                                                 partition,
                                                 query.endPosition(),

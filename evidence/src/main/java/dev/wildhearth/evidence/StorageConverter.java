@@ -7,7 +7,6 @@ import dev.wildhearth.checker.format.StorageRecord.ResourceState;
 import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Write;
-import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
@@ -115,12 +114,7 @@ final class StorageConverter {
                 }
             }
         });
-        resource.getCustomData().forEach((key, value) -> {
-            // World generation adds padding; no edit writes it.
-            if (!key.equals(GenerationPlan.PADDING_KEY)) {
-                contents.add(new SetCustomData(key, value));
-            }
-        });
+        resource.getCustomData().forEach((key, value) -> contents.add(new SetCustomData(key, value)));
         if (resource instanceof Chunk chunk) {
             chunk.getMachines().forEach((index, machine) -> contents.add(new SetMachine(index, Optional.of(machine))));
         }

@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.BulkLoad;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.GenerationProgress;
@@ -45,6 +46,7 @@ public final class AdminSession {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MARKER_RENEWAL_INTERVAL = Duration.ofSeconds(10);
+    private static final int LOADED_PARTITIONS_PER_STORE = 3;
 
     private final EventLoop loop;
     private final WorldSettings world;
@@ -103,6 +105,16 @@ public final class AdminSession {
     /** Returns once every store has executed {@code plan}. {@code onProgress} runs on the event loop. */
     public GenerationProgress generateWorld(GenerationPlan plan, Consumer<GenerationProgress> onProgress) {
         return stores.generateWorld(plan, onProgress).join();
+    }
+
+    /** Like {@link #generateWorld}, but stores the chunks as ordinary data, which cannot be regenerated. */
+    public GenerationProgress loadWorld(GenerationPlan plan, Consumer<GenerationProgress> onProgress) {
+        int concurrentPartitionCount =
+                LOADED_PARTITIONS_PER_STORE * fetchLogStatus().stores().size();
+        var load = new BulkLoad(log::appendLoadStep, stores, world, plan, onProgress);
+        return CompletableFuture.completedFuture(concurrentPartitionCount)
+                .thenComposeAsync(load::loadChunks, loop::execute)
+                .join();
     }
 
     public LeaseDetails inspectLease(ResourceId resourceId) {

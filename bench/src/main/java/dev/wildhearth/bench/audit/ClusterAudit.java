@@ -23,8 +23,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class ClusterAudit {
     private static final Logger LOGGER = LoggerFactory.getLogger(ClusterAudit.class);
-    /** Stores keep a marker for this long. */
-    private static final Duration COLLECTION_TIMEOUT = Duration.ofMinutes(10);
+    /** Each store reads all of its data. A store that stops answering fails the collection much earlier. */
+    private static final Duration COLLECTION_TIMEOUT = Duration.ofHours(1);
     /** A restarted store refuses requests until it has caught up. */
     private static final int MAX_ATTEMPTS = 10;
 
@@ -32,9 +32,9 @@ public final class ClusterAudit {
 
     private ClusterAudit() {}
 
-    /** Call it before the first recorded edit. */
-    public static void recordInitialState(Cluster cluster, Path directory) {
-        runCollection(cluster, directory, ClusterCollector::collectInitialState);
+    /** Call it before the first recorded edit. Returns the number of chunks that were written or loaded. */
+    public static long recordInitialState(Cluster cluster, Path directory) {
+        return runCollection(cluster, directory, ClusterCollector::collectInitialState);
     }
 
     /** Call it after the last edit and the final restart. */
@@ -42,13 +42,13 @@ public final class ClusterAudit {
         runCollection(cluster, directory, ClusterCollector::collectFinalState);
     }
 
-    private static void runCollection(
-            Cluster cluster, Path directory, Function<ClusterCollector, CompletableFuture<Void>> collection) {
+    private static <T> T runCollection(
+            Cluster cluster, Path directory, Function<ClusterCollector, CompletableFuture<T>> collection) {
         try (ExecutorService executor =
                 Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
             var collector =
                     new ClusterCollector(cluster.getAdminContext(), cluster.getWorldSettings(), executor, directory);
-            retryCollection(() -> collection.apply(collector));
+            return retryCollection(() -> collection.apply(collector));
         } catch (ExecutionException | TimeoutException | InterruptedException e) {
             if (e instanceof InterruptedException) {
                 Thread.currentThread().interrupt();
@@ -58,12 +58,11 @@ public final class ClusterAudit {
         }
     }
 
-    private static void retryCollection(Supplier<CompletableFuture<Void>> collection)
+    private static <T> T retryCollection(Supplier<CompletableFuture<T>> collection)
             throws ExecutionException, TimeoutException, InterruptedException {
         for (int attempt = 1; ; attempt++) {
             try {
-                collection.get().get(COLLECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-                return;
+                return collection.get().get(COLLECTION_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
             } catch (ExecutionException e) {
                 if (attempt == MAX_ATTEMPTS || !(e.getCause() instanceof IOException)) {
                     throw e;

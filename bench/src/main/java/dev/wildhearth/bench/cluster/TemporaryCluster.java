@@ -1,6 +1,5 @@
 package dev.wildhearth.bench.cluster;
 
-import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.ClusterSpec;
@@ -42,8 +41,8 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** Returns the cluster once it serves a stored world. */
-    public Cluster startWithWorld(ClusterSpec spec, GenerationPlan plan) {
-        Optional<Path> cacheEntry = options.worldCache().map(cache -> cache.resolve(computeCacheKey(spec, plan)));
+    public Cluster startWithWorld(ClusterSpec spec, WorldGeneration generation) {
+        Optional<Path> cacheEntry = options.worldCache().map(cache -> cache.resolve(computeCacheKey(spec, generation)));
         if (cacheEntry.isPresent() && Files.exists(cacheEntry.get())) {
             log.printProgress("Reusing the generated world in " + cacheEntry.get());
             DataFiles.copyDirectory(cacheEntry.get(), root);
@@ -54,7 +53,7 @@ public final class TemporaryCluster implements AutoCloseable {
         } else {
             ClusterInitializer.initializeCluster(root, spec);
             startNodes();
-            WorldGeneration.generateWorld(cluster, plan, log);
+            generation.generateWorld(cluster, log);
             cacheEntry.ifPresent(this::saveToCache);
         }
         return cluster;
@@ -91,7 +90,7 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     /** An entry is a whole stopped cluster, so it depends on the nodes as well as on the world. */
-    private static String computeCacheKey(ClusterSpec spec, GenerationPlan plan) {
+    private static String computeCacheKey(ClusterSpec spec, WorldGeneration generation) {
         List<Object> inputs = List.of(
                 spec.replicaCount(),
                 spec.chunkStoreCount(),
@@ -99,7 +98,7 @@ public final class TemporaryCluster implements AutoCloseable {
                 spec.gatewayCount(),
                 spec.zoneCount(),
                 String.valueOf(spec.sections().get(WorldSection.NAME)),
-                plan);
+                generation);
         return "world-" + UUID.nameUUIDFromBytes(inputs.toString().getBytes(StandardCharsets.UTF_8));
     }
 }

@@ -16,30 +16,28 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /** Stores a scenario's terrain on the chunk stores. */
-public final class WorldGeneration {
+public record WorldGeneration(GenerationPlan plan, boolean isStoredAsEdited) {
     /** A smaller world takes only seconds. */
     private static final int MIN_REPORTED_SIDE_CHUNKS = 256;
 
-    private WorldGeneration() {}
-
-    public static GenerationPlan createPlan(Scenario scenario, WorldLayout layout) {
+    public static WorldGeneration ofScenario(Scenario scenario, WorldLayout layout) {
         int side = scenario.world().sideChunks();
         var regions = new ArrayList<>(List.of(new GenerationPlan.Region(
-                new ChunkRectangle(0, 0, side, side), scenario.world().chunkBytes())));
+                new ChunkRectangle(0, 0, side, side), scenario.world().chunkSizes())));
         for (Scenario.Region region : scenario.regions().values()) {
-            if (region.chunkBytes() > 0) {
+            if (region.chunkSizes().isPresent()) {
                 for (RegionInstance instance : layout.getInstances(region.name())) {
                     Rectangle bounds = instance.bounds();
                     regions.add(new GenerationPlan.Region(
                             new ChunkRectangle(bounds.minX(), bounds.minZ(), bounds.width(), bounds.depth()),
-                            region.chunkBytes()));
+                            region.chunkSizes().get()));
                 }
             }
         }
-        return new GenerationPlan(regions);
+        return new WorldGeneration(new GenerationPlan(regions), scenario.world().isStoredAsEdited());
     }
 
-    public static void generateWorld(Cluster cluster, GenerationPlan plan, RunLog log) {
+    public void generateWorld(Cluster cluster, RunLog log) {
         WorldSettings world = cluster.getWorldSettings();
         log.printProgress("Generating %d x %d chunks".formatted(world.sideChunks(), world.sideChunks()));
         var reportedTenths = new AtomicInteger();
@@ -50,6 +48,12 @@ public final class WorldGeneration {
                 log.printProgress("Generated %d%%: stored_mib=%d".formatted(10 * tenths, progress.byteCount() >> 20));
             }
         };
-        AdminSession.open(cluster).generateWorld(plan, reportProgress);
+        AdminSession session = AdminSession.open(cluster);
+        if (isStoredAsEdited) {
+            session.generateWorld(GenerationPlan.EMPTY, _ -> {});
+            session.loadWorld(plan, reportProgress);
+        } else {
+            session.generateWorld(plan, reportProgress);
+        }
     }
 }

@@ -111,18 +111,7 @@ public final class FaultRunner implements TargetSelector.ClusterView {
     @Override
     public NodeId awaitLeader(Role role) {
         var leaders = new ArrayList<NodeId>();
-        Polling.waitUntil(
-                () -> {
-                    List<NodeId> candidates = cluster.getConfig().getNodes(role).stream()
-                            .filter(nodeId -> !isStopped(nodeId))
-                            .toList();
-                    return leaders.addAll(cluster.fetchStatuses(candidates).stream()
-                            .filter(NodeStatus::leader)
-                            .map(NodeStatus::id)
-                            .toList());
-                },
-                LEADER_TIMEOUT,
-                () -> "no leader: role=" + role);
+        Polling.waitUntil(() -> leaders.addAll(listLeaders(role)), LEADER_TIMEOUT, () -> "no leader: role=" + role);
         return leaders.getFirst();
     }
 
@@ -143,6 +132,16 @@ public final class FaultRunner implements TargetSelector.ClusterView {
         return monitor.getLatestRate(
                 List.of(nodeId),
                 nodeId.role() == Role.WORKER ? ServerSample.Series.WORKER_EDITS : ServerSample.Series.CPU_SECONDS);
+    }
+
+    private List<NodeId> listLeaders(Role role) {
+        List<NodeId> candidates = cluster.getConfig().getNodes(role).stream()
+                .filter(nodeId -> !isStopped(nodeId))
+                .toList();
+        return cluster.fetchStatuses(candidates).stream()
+                .filter(NodeStatus::leader)
+                .map(NodeStatus::id)
+                .toList();
     }
 
     private void runTimedFaults(List<Fault> faults, RunStart start) {
@@ -233,7 +232,9 @@ public final class FaultRunner implements TargetSelector.ClusterView {
         }
         log.printProgress("Reverted %s: %s".formatted(type, targets));
         Double restoredSeconds = null;
-        if (fault.type().losesData()) {
+        boolean stopsStore = (fault.type() == Fault.Type.KILL || fault.type() == Fault.Type.POWER_LOSS)
+                && targets.stream().anyMatch(nodeId -> nodeId.role() == Role.CHUNKSTORE);
+        if (fault.type().losesData() || stopsStore) {
             restoredSeconds = Polling.pollUntil(() -> isFullyReplicated(targets), NodeRestarter.SERVING_TIMEOUT)
                     ? start.getElapsedSeconds() - endSeconds
                     : Double.POSITIVE_INFINITY;
@@ -252,18 +253,19 @@ public final class FaultRunner implements TargetSelector.ClusterView {
                 .filter(nodeId -> nodeId.role() == Role.CHUNKSTORE)
                 .toList();
         return isServing(targets)
-                && stores.stream().allMatch(store -> isZero(store, "wildhearth_store_unserved_partitions"))
+                && stores.stream().allMatch(store -> isZero(store, ServerSample.Series.UNSERVED_PARTITIONS))
                 && (stores.isEmpty()
-                        || isZero(awaitLeader(Role.COMMITLOG), "wildhearth_log_under_replicated_partitions"));
+                        || listLeaders(Role.COMMITLOG).stream()
+                                .anyMatch(leader -> isZero(leader, ServerSample.Series.UNDER_REPLICATED_PARTITIONS)));
     }
 
     private boolean isServing(List<NodeId> nodeIds) {
         return cluster.fetchStatuses(nodeIds).stream().allMatch(status -> status.state() == NodeStatus.State.SERVING);
     }
 
-    private boolean isZero(NodeId nodeId, String metricName) {
+    private boolean isZero(NodeId nodeId, ServerSample.Series series) {
         return cluster.scrapeMetrics(nodeId)
-                .map(samples -> samples.getSum(metricName) == 0)
+                .map(samples -> samples.getSum(series.getMetricName()) == 0)
                 .orElse(false);
     }
 }

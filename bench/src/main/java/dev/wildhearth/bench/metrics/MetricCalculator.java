@@ -67,6 +67,7 @@ record MetricCalculator(Measurements measurements) {
                         .stream()
                                 .flatMap(fault -> Stream.ofNullable(fault.redundancyRestoredSeconds()))
                                 .max(Double::compare);
+            case STORE_TRANSFER_BYTES -> servers.countEvents(Series.STORE_TRANSFER_BYTES);
             case SAVED_RATE_RATIO ->
                 divide(computeSavedRate(selection), computeSavedRate(selectReference(limit, selection)));
             case ACK_P99_DRIFT_RATIO ->

@@ -1,7 +1,6 @@
 package dev.wildhearth.bench.result;
 
 import java.util.List;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,12 +24,13 @@ public record RunRecord(
     /** A node's process ended between two times. */
     public record ProcessExit(String node, double afterSeconds, double beforeSeconds) {}
 
-    private static final Set<String> FAULTS_WITHOUT_EXIT = Set.of("pause", "partition", "slow_disk", "wall_clock_step");
-
+    /** Adds faults that another tool injected, and times their repair from the servers' samples. */
     public RunRecord withAdditionalFaults(List<FaultEvent> additionalFaults) {
+        var redundancy = new RedundancyHistory(serverSamples);
         return new RunRecord(
                 serverSamples,
-                Stream.concat(faults.stream(), additionalFaults.stream()).toList(),
+                Stream.concat(faults.stream(), additionalFaults.stream().map(redundancy::timeRepair))
+                        .toList(),
                 processExits,
                 unsupported,
                 errors,
@@ -44,7 +44,7 @@ public record RunRecord(
     }
 
     private static boolean isCause(FaultEvent fault, ProcessExit exit) {
-        return !FAULTS_WITHOUT_EXIT.contains(fault.type())
+        return fault.mayEndProcess()
                 && fault.nodes().contains(exit.node())
                 && fault.startSeconds() <= exit.beforeSeconds()
                 && fault.endSeconds() >= exit.afterSeconds();

@@ -21,7 +21,12 @@ public record ServerSample(
         LEASES("wildhearth_lock_outstanding_leases"),
         EXPIRED_SESSIONS("wildhearth_lock_expired_sessions_total"),
         LOCK_REQUESTS("wildhearth_lock_requests_total"),
-        STALE_WRITES("wildhearth_stale_writes_rejected_total");
+        STALE_WRITES("wildhearth_stale_writes_rejected_total"),
+        STORE_TRANSFER_BYTES("wildhearth_store_peer_received_bytes_total"),
+        UNSERVED_PARTITIONS("wildhearth_store_unserved_partitions"),
+        UNDER_REPLICATED_PARTITIONS("wildhearth_log_under_replicated_partitions"),
+        RAFT_LEADER("wildhearth_raft_leader"),
+        RAFT_RECOVERING("wildhearth_raft_recovering");
 
         private final String metricName;
 

@@ -26,7 +26,6 @@ import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.setup.PlayerSessions;
 import dev.wildhearth.bench.setup.WorldSetup;
 import dev.wildhearth.checker.format.FaultTimeline;
-import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.Polling;
@@ -107,14 +106,14 @@ public final class BenchRun {
     }
 
     private void runOnCluster(ClusterTask task) throws IOException {
-        GenerationPlan plan = WorldGeneration.createPlan(scenario, population.getLayout());
+        var generation = WorldGeneration.ofScenario(scenario, population.getLayout());
         if (options.runningCluster().isPresent()) {
             try (var cluster =
                     new Cluster(new ClusterDirectory(options.runningCluster().get()))) {
                 cluster.waitUntilServing(cluster.getConfig().getAllNodes(), NodeRestarter.SERVING_TIMEOUT);
                 new DeploymentCheck(scenario, cluster, log).checkDeployment();
                 options.output().prepareForRun();
-                WorldGeneration.generateWorld(cluster, plan, log);
+                generation.generateWorld(cluster, log);
                 task.run(cluster);
             }
             return;
@@ -124,14 +123,19 @@ public final class BenchRun {
         try (var temporary = new TemporaryCluster(
                 options.output().getClusterDirectory(), options.output().getLogDirectory(), options.cluster(), log)) {
             options.output().prepareForRun();
-            Cluster cluster = temporary.startWithWorld(spec, plan);
+            Cluster cluster = temporary.startWithWorld(spec, generation);
             new DeploymentCheck(scenario, cluster, log).checkDeployment();
             task.run(cluster);
         }
     }
 
     private void stockWorld(Cluster cluster, PlayerSessions sessions) {
-        ClusterAudit.recordInitialState(cluster, historyDirectory);
+        long storedChunkCount = ClusterAudit.recordInitialState(cluster, historyDirectory);
+        long expectedChunkCount = Math.powExact((long) scenario.world().sideChunks(), 2);
+        if (scenario.world().isStoredAsEdited() && storedChunkCount < expectedChunkCount) {
+            log.addError("the stores lack loaded chunks: stored_chunk_count=%d expected_chunk_count=%d"
+                    .formatted(storedChunkCount, expectedChunkCount));
+        }
         new WorldSetup(population, sessions, log).stockWorld();
         if (scenario.world().isCacheCold()) {
             createRestarter(cluster).emptyCaches();

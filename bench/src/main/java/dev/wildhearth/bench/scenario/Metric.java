@@ -68,6 +68,7 @@ public sealed interface Metric {
         RULE_REJECTED_FRACTION,
         RECOVERY_S,
         REDUNDANCY_RESTORED_S,
+        STORE_TRANSFER_BYTES,
         SAVED_RATE_RATIO,
         ACK_P99_DRIFT_RATIO,
         MEMORY_DRIFT_RATIO,

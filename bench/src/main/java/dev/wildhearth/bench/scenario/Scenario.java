@@ -2,6 +2,7 @@ package dev.wildhearth.bench.scenario;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.store.ChunkSizes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,9 +33,14 @@ public record Scenario(
             Optional<Integer> serverCoreLimit,
             Optional<Double> serverMemoryLimitGib) {}
 
-    /** A {@code chunkBytes} of 0 stores terrain only. */
+    /** A chunk size of 0 stores terrain only. */
     public record World(
-            int sideChunks, int chunkBytes, boolean isCacheCold, Quantity initialItemsPerPlayer, int itemTypeCount) {
+            int sideChunks,
+            ChunkSizes chunkSizes,
+            boolean isStoredAsEdited,
+            boolean isCacheCold,
+            Quantity initialItemsPerPlayer,
+            int itemTypeCount) {
         /** Leaves the highest plain block types for items with special uses. */
         public static final int MAX_ITEM_TYPE_COUNT = 9000;
     }
@@ -42,14 +48,14 @@ public record Scenario(
     /** A point whose coordinates are fractions of the world's side. */
     public record Point(double x, double z) {}
 
-    /** Without a {@code center}, the instances are placed uniformly. A {@code chunkBytes} of 0 keeps the world's. */
+    /** Without a {@code center}, the instances are placed uniformly.  */
     public record Region(
             String name,
             Optional<Point> center,
             int widthChunks,
             int depthChunks,
             int instanceCount,
-            int chunkBytes,
+            Optional<ChunkSizes> chunkSizes,
             Containers containers) {}
 
     public record Containers(Quantity count, Quantity initialItems, Quantity uniqueItemCount) {}

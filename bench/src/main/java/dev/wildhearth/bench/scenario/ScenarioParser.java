@@ -5,6 +5,7 @@ import static dev.wildhearth.bench.scenario.ValueParser.parseQuantity;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wildhearth.cluster.store.ChunkSizes;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.world.ResourceId;
 import java.util.Collections;
@@ -106,7 +107,13 @@ final class ScenarioParser {
         Field cacheState = field.getChild("initial_cache_state");
         return new Scenario.World(
                 side.readInt(1),
-                field.getChild("chunk_bytes").readInt(0, 0),
+                field.getChild("chunk_bytes")
+                        .readOptional(ValueParser::parseChunkSizes)
+                        .orElse(ChunkSizes.ofConstant(0)),
+                field.getChild("stored_as")
+                        .readOptional(storedAs -> storedAs.readName(List.of("generated", "edited"))
+                                .equals("edited"))
+                        .orElse(false),
                 cacheState.isPresent()
                         && cacheState.readName(List.of("warm", "cold")).equals("cold"),
                 parseQuantity(field.getChild("initial_items_per_player"), 1500),
@@ -134,7 +141,7 @@ final class ScenarioParser {
                 size.getFirst(),
                 size.getLast(),
                 instanceCount.readInt(1, 1),
-                field.getChild("chunk_bytes").readInt(0, 0),
+                field.getChild("chunk_bytes").readOptional(ValueParser::parseChunkSizes),
                 new Scenario.Containers(
                         parseQuantity(containers.getChild("count"), 0),
                         parseQuantity(containers.getChild("initial_items"), 0),

@@ -1,8 +1,10 @@
 package dev.wildhearth.bench.scenario;
 
+import dev.wildhearth.cluster.store.ChunkSizes;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** Parses the value types that several sections share. */
 final class ValueParser {
@@ -35,6 +37,26 @@ final class ValueParser {
                         field.getChild("mean").readPositive(),
                         field.getChild("sigma").readNonNegative(),
                         field.getChild("max").readNonNegative(Double.POSITIVE_INFINITY));
+        };
+    }
+
+    /** Parses a quantity of bytes. A lognormal one is capped at the largest size that a chunk can have. */
+    static ChunkSizes parseChunkSizes(Field field) {
+        Quantity quantity = parseQuantity(field);
+        double requiredBytes = quantity instanceof Quantity.Lognormal ? quantity.getMean() : quantity.getUpperBound();
+        field.require(requiredBytes <= ChunkSizes.MAX_BYTES, "must be at most " + ChunkSizes.MAX_BYTES);
+        return switch (quantity) {
+            case Quantity.Constant(double value) -> ChunkSizes.ofConstant((int) value);
+            case Quantity.Uniform(double min, double max) -> new ChunkSizes.Uniform((int) min, (int) max);
+            case Quantity.Weighted(List<Double> values, Weights weights) ->
+                new ChunkSizes.Weighted(IntStream.range(0, values.size())
+                        .filter(index -> weights.getProbability(index) > 0)
+                        .mapToObj(index -> new ChunkSizes.Choice(
+                                values.get(index).intValue(), (int) Math.ceil(weights.getProbability(index) * 1e9)))
+                        .toList());
+            case Quantity.Lognormal(double mean, double sigma, double max) ->
+                new ChunkSizes.Lognormal(
+                        Math.round(mean), Math.round(sigma * 1e6), (int) Math.min(max, ChunkSizes.MAX_BYTES));
         };
     }
 

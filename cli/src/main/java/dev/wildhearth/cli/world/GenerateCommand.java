@@ -2,6 +2,7 @@ package dev.wildhearth.cli.world;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cluster.store.ChunkRectangle;
+import dev.wildhearth.cluster.store.ChunkSizes;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.GenerationProgress;
 import dev.wildhearth.launcher.AdminSession;
@@ -70,6 +71,12 @@ final class GenerateCommand implements Runnable {
     @Option(names = "--regions-only", description = "Stores the regions instead of the whole world.")
     private boolean storesRegionsOnly;
 
+    @Option(
+            names = "--as-edited",
+            description =
+                    "For benchmarks: stores the chunks permanently as ordinary data, which is copied and backed up. It skips chunks that have data. If it is interrupted, run it again.")
+    private boolean storesAsEdited;
+
     private long lastProgressNanos;
 
     @Override
@@ -79,7 +86,9 @@ final class GenerateCommand implements Runnable {
             AdminSession session = AdminSession.open(cluster);
             long startNanos = System.nanoTime();
             lastProgressNanos = startNanos;
-            GenerationProgress result = session.generateWorld(plan, this::printProgress);
+            GenerationProgress result = storesAsEdited
+                    ? session.loadWorld(plan, this::printProgress)
+                    : session.generateWorld(plan, this::printProgress);
             directoryOption
                     .getOutput()
                     .printf(
@@ -89,9 +98,9 @@ final class GenerateCommand implements Runnable {
     }
 
     private GenerationPlan createPlan(WorldSettings world) {
-        if (chunkBytes < 0 || chunkBytes > GenerationPlan.MAX_CHUNK_BYTES) {
-            throw new ConfigurationException("--chunk-bytes must be from 0 to %d: chunk_bytes=%d"
-                    .formatted(GenerationPlan.MAX_CHUNK_BYTES, chunkBytes));
+        if (chunkBytes < 0 || chunkBytes > ChunkSizes.MAX_BYTES) {
+            throw new ConfigurationException(
+                    "--chunk-bytes must be from 0 to %d: chunk_bytes=%d".formatted(ChunkSizes.MAX_BYTES, chunkBytes));
         }
         if (storesRegionsOnly && regions.isEmpty()) {
             throw new ConfigurationException("--regions-only needs at least one --region");
@@ -108,8 +117,10 @@ final class GenerateCommand implements Runnable {
                                 region.rectangle().minChunkZ(),
                                 world.sideChunks()));
             }
-            plannedRegions.add(
-                    new GenerationPlan.Region(region.rectangle(), Math.max(chunkBytes, region.chunkBytes())));
+            plannedRegions.add(region);
+            if (storesRegionsOnly && chunkBytes > 0) {
+                plannedRegions.add(new GenerationPlan.Region(region.rectangle(), chunkBytes));
+            }
         }
         return new GenerationPlan(plannedRegions);
     }
@@ -121,12 +132,11 @@ final class GenerateCommand implements Runnable {
         }
     }
 
-    private static String formatProgress(GenerationProgress progress) {
-        return "%d of %d partition copies, %,d chunk copies, %,d MiB"
-                .formatted(
-                        progress.completedCopyCount(),
-                        progress.copyCount(),
-                        progress.chunkCount(),
-                        progress.byteCount() >> 20);
+    private String formatProgress(GenerationProgress progress) {
+        String format = storesAsEdited
+                ? "%d of %d partitions, %,d chunks, %,d MiB"
+                : "%d of %d partition copies, %,d chunk copies, %,d MiB";
+        return format.formatted(
+                progress.completedCopyCount(), progress.copyCount(), progress.chunkCount(), progress.byteCount() >> 20);
     }
 }

@@ -33,6 +33,13 @@ public final class LogAdminClient {
                 answer -> callback.accept(((LeaderMessage.MarkerAppended) answer).position()));
     }
 
+    /** Appends {@code step} to {@code partition}, possibly twice, and passes its position to {@code callback}. */
+    public void appendLoadStep(int partition, LoadStep step, LongConsumer callback) {
+        sendRequest(
+                new LogAdminRequest.AppendLoadStep(random.nextLong(), partition, step),
+                answer -> callback.accept(((LeaderMessage.MarkerAppended) answer).position()));
+    }
+
     public void fetchStatus(Consumer<LogStatus> callback) {
         sendRequest(
                 new LogAdminRequest.FetchStatus(random.nextLong()),

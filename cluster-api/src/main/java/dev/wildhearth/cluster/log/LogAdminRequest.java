@@ -13,4 +13,8 @@ public sealed interface LogAdminRequest {
     /** Reads a {@link LogStatus} that includes every batch accepted before the request. */
     @Tag(1)
     record FetchStatus(long requestId) implements LogAdminRequest {}
+
+    /** Appends a step of a bulk load to one partition. Answered like a marker. */
+    @Tag(20)
+    record AppendLoadStep(long requestId, int partition, LoadStep step) implements LogAdminRequest {}
 }

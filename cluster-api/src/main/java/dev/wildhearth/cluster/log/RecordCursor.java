@@ -6,15 +6,20 @@ import java.util.Arrays;
 
 /**
  * Iterates over a partition's records, which have one format in the log's memory, its snapshots and the feed: the
- * position, a marker flag and, for a batch, the wall-clock time and the length-prefixed deltas.
+ * position, the kind, a batch's wall-clock time, and a batch's deltas or a {@link LoadStep} after their length.
  */
 public final class RecordCursor {
+    private static final int BATCH_KIND = 0;
+    private static final int MARKER_KIND = 1;
+    private static final int LOAD_STEP_KIND = 2;
+    private static final int KIND_COUNT = 3;
+
     private final byte[] records;
     private final ByteReader reader;
     private long position;
-    private boolean isMarker;
+    private int kind;
     private long wallClockMillis;
-    private int deltaBytes;
+    private int payloadBytes;
 
     /** Starts before the first record in the first {@code length} bytes of {@code records}. */
     public RecordCursor(byte[] records, int length) {
@@ -25,14 +30,21 @@ public final class RecordCursor {
     /** Writes all of a batch's record except its deltas. */
     public static void writeBatchHeader(ByteWriter writer, long position, long wallClockMillis, int deltaBytes) {
         writer.writeLong(position);
-        writer.writeBoolean(false);
+        writer.writeInt(BATCH_KIND);
         writer.writeLong(wallClockMillis);
         writer.writeInt(deltaBytes);
     }
 
     public static void writeMarker(ByteWriter writer, long position) {
         writer.writeLong(position);
-        writer.writeBoolean(true);
+        writer.writeInt(MARKER_KIND);
+    }
+
+    /** Writes all of a load step's record except the encoded step. */
+    public static void writeLoadStepHeader(ByteWriter writer, long position, int stepBytes) {
+        writer.writeLong(position);
+        writer.writeInt(LOAD_STEP_KIND);
+        writer.writeInt(stepBytes);
     }
 
     /** Moves to the next record, and returns whether there is one. */
@@ -41,10 +53,10 @@ public final class RecordCursor {
             return false;
         }
         position = reader.readLong();
-        isMarker = reader.readBoolean();
-        wallClockMillis = isMarker ? 0 : reader.readLong();
-        deltaBytes = isMarker ? 0 : reader.readLength();
-        reader.skipBytes(deltaBytes);
+        kind = reader.readIndex(KIND_COUNT);
+        wallClockMillis = kind == BATCH_KIND ? reader.readLong() : 0;
+        payloadBytes = kind == MARKER_KIND ? 0 : reader.readLength();
+        reader.skipBytes(payloadBytes);
         return true;
     }
 
@@ -58,11 +70,11 @@ public final class RecordCursor {
     }
 
     void deliverRecord(int partition, RecordFeed.Listener listener) {
-        if (isMarker) {
-            listener.onMarker(partition, position);
-        } else {
-            byte[] deltas = Arrays.copyOfRange(records, getEndOffset() - deltaBytes, getEndOffset());
-            listener.onRecord(partition, position, wallClockMillis, deltas);
+        byte[] payload = Arrays.copyOfRange(records, getEndOffset() - payloadBytes, getEndOffset());
+        switch (kind) {
+            case MARKER_KIND -> listener.onMarker(partition, position);
+            case LOAD_STEP_KIND -> listener.onLoadStep(partition, position, LoadStep.CODEC.decode(payload));
+            default -> listener.onRecord(partition, position, wallClockMillis, payload);
         }
     }
 }

@@ -13,6 +13,9 @@ public interface RecordFeed {
         /** An administrator requested a consistent snapshot of the world at {@code position}, which holds no batch. */
         void onMarker(int partition, long position);
 
+        /** A step of a bulk load takes effect at {@code position}, which holds no batch. */
+        void onLoadStep(int partition, long position, LoadStep step);
+
         /** All of the partition's events up to {@code position} have been delivered. */
         void onWatermark(int partition, long position);
 

@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -67,7 +68,31 @@ public final class StoreAdminClient {
      */
     public CompletableFuture<Void> exportPartition(
             NodeId store, int partition, long markerPosition, Consumer<ResourceImage> consumer) {
-        return exportResources(store, partition, markerPosition, 0, consumer);
+        return exportResources(startKey -> exportPage(store, partition, markerPosition, startKey), 0, consumer);
+    }
+
+    /** Like {@link #exportPartition}, but the store replaces each chunk's bulk-loaded data by a checksum. */
+    public CompletableFuture<Void> exportAbbreviated(
+            NodeId store, int partition, long markerPosition, Consumer<ResourceImage> consumer) {
+        return exportResources(
+                startKey -> sendRequest(
+                        store,
+                        new StoreAdminProtocol.ExportAbbreviated(partition, markerPosition, startKey),
+                        ExportPage.class),
+                0,
+                consumer);
+    }
+
+    /** Waits until every serving copy of {@code partition} has applied {@code position}, and returns each one's disk status. */
+    CompletableFuture<List<Map.Entry<NodeId, StoreAdminProtocol.DiskStatus>>> awaitCopies(
+            int partition, long position) {
+        var request = new StoreAdminProtocol.AwaitPosition(partition, position);
+        return retryOperation(
+                MAX_GENERATION_ATTEMPTS,
+                _ -> joinAll(getStores(partition).stream()
+                        .map(store -> sendRequest(store, request, StoreAdminProtocol.DiskStatus.class)
+                                .thenApply(status -> Map.entry(store, status)))
+                        .toList()));
     }
 
     /**
@@ -181,12 +206,12 @@ public final class StoreAdminClient {
         });
     }
 
-    private CompletableFuture<Void> exportResources(
-            NodeId store, int partition, long markerPosition, long startKey, Consumer<ResourceImage> consumer) {
-        return exportPage(store, partition, markerPosition, startKey).thenCompose(page -> {
+    private static CompletableFuture<Void> exportResources(
+            LongFunction<CompletableFuture<ExportPage>> pageReader, long startKey, Consumer<ResourceImage> consumer) {
+        return pageReader.apply(startKey).thenCompose(page -> {
             page.images().forEach(consumer);
             return page.nextKey()
-                    .map(nextKey -> exportResources(store, partition, markerPosition, nextKey, consumer))
+                    .map(nextKey -> exportResources(pageReader, nextKey, consumer))
                     .orElseGet(CompletableFuture::allOf);
         });
     }

@@ -33,6 +33,14 @@ public final class StoreAdminProtocol {
     @Tag(4)
     public record GenerateTerrain(GenerationPlan plan) implements Request {}
 
+    /** Waits until the copy has applied {@code position}. Answered by {@link DiskStatus}. */
+    @Tag(20)
+    public record AwaitPosition(int partition, long position) implements Request {}
+
+    /** Like {@link ExportResources}, but a checksum replaces the data of bulk loads. */
+    @Tag(21)
+    public record ExportAbbreviated(int partition, long markerPosition, long startKey) implements Request {}
+
     /** A message from the store. */
     public sealed interface Response {}
 
@@ -60,4 +68,8 @@ public final class StoreAdminProtocol {
     /** The store cannot answer, although another copy may. */
     @Tag(5)
     public record Refusal(String reason) implements Response {}
+
+    /** The space left on the store's volume. */
+    @Tag(20)
+    public record DiskStatus(long freeBytes) implements Response {}
 }

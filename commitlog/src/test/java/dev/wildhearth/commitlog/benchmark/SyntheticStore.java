@@ -1,5 +1,6 @@
 package dev.wildhearth.commitlog.benchmark;
 
+import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.log.RecordFeedClient;
@@ -37,6 +38,11 @@ final class SyntheticStore implements RecordFeed.Listener {
     @Override
     public void onRecord(int partition, long position, long wallClockMillis, byte[] deltas) {
         receivedBytes += deltas.length;
+    }
+
+    @Override
+    public void onLoadStep(int partition, long position, LoadStep step) {
+        throw new AssertionError("unexpected load step: position=" + position);
     }
 
     @Override

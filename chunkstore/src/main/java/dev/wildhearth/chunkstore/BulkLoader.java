@@ -1,0 +1,182 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.log.LoadStep;
+import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceImage;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executors;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Applies {@link LoadStep}s by ingesting sorted rows. A step's partition applies no other record meanwhile.
+ *
+ * <p>The partition is flushed first, so no earlier marker sees the rows, even after a restart. States are ingested last,
+ * and other rows are read only through a state, so a step that a crash interrupts is simply applied again.
+ */
+final class BulkLoader implements PartitionTable.Listener {
+    /** A step in progress. It pins the entries of all its chunks, so no concurrent read can cache an outdated one. */
+    private static final class Task {
+        final Partition partition;
+        final LoadStep step;
+        final long position;
+        final Runnable onApplied;
+        final List<CacheEntry> entries = new ArrayList<>();
+        int pendingReadCount;
+
+        Task(Partition partition, LoadStep step, long position, Runnable onApplied) {
+            this.partition = partition;
+            this.step = step;
+            this.position = position;
+            this.onApplied = onApplied;
+        }
+    }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(BulkLoader.class);
+
+    /** Bounds the steps in memory to an eighth of the cache's size. */
+    private static final int CACHE_BYTES_PER_STEP = 8 * LoadStep.MAX_BYTES;
+
+    private final StoreContext context;
+    private final ResourceCache cache;
+    private final ResourceLoader loader;
+    private final Checkpointer checkpointer;
+    private final ChunkGenerator generator;
+    private final BlockingExecutor executor;
+    private final int maxActiveCount;
+    private final Metrics.Counter loadedChunks;
+    private final ArrayDeque<Task> waitingTasks = new ArrayDeque<>();
+    private int activeCount;
+
+    BulkLoader(StoreContext context, ResourceCache cache, ResourceLoader loader, Checkpointer checkpointer) {
+        this.context = context;
+        this.cache = cache;
+        this.loader = loader;
+        this.checkpointer = checkpointer;
+        generator = new ChunkGenerator(context.world());
+        maxActiveCount = Math.clamp(
+                context.settings().cacheBytes() / CACHE_BYTES_PER_STEP,
+                1,
+                context.settings().threadCount());
+        executor = context.getLoop().createBlockingExecutor("store-load", maxActiveCount);
+        loadedChunks = context.getMetrics().getCounter("store_loaded_chunks_total", "Chunks filled by bulk loads");
+        context.partitions().addListener(this);
+    }
+
+    /** Requires that {@code partition} has applied all earlier records. {@code onApplied} does not run if it closes. */
+    void applyStep(Partition partition, LoadStep step, long position, Runnable onApplied) {
+        checkpointer.startCheckpoint(partition, snapshot -> {
+            executor.submit(Executors.callable(snapshot::close, true), _ -> {});
+            if (!partition.isClosed()) {
+                waitingTasks.add(new Task(partition, step, position, onApplied));
+                startTasks();
+            }
+        });
+    }
+
+    @Override
+    public void onClosed(Partition partition) {
+        waitingTasks.removeIf(task -> task.partition.equals(partition));
+    }
+
+    private void startTasks() {
+        while (activeCount < maxActiveCount && !waitingTasks.isEmpty()) {
+            activeCount++;
+            readStates(waitingTasks.remove());
+        }
+    }
+
+    private void readStates(Task task) {
+        List<LoadStep.Entry> chunks = task.step.chunks().stream()
+                .filter(chunk -> context.world().contains(chunk.chunkId())
+                        && context.world().getPartition(chunk.chunkId()) == task.partition.index)
+                .toList();
+        Runnable onRead = () -> {
+            if (--task.pendingReadCount == 0) {
+                generateImages(task, chunks);
+            }
+        };
+        task.pendingReadCount = chunks.size() + 1;
+        for (LoadStep.Entry chunk : chunks) {
+            task.entries.add(cache.pinEntry(task.partition, chunk.chunkId()));
+            loader.loadState(task.partition, chunk.chunkId(), (_, _) -> onRead.run());
+        }
+        onRead.run();
+    }
+
+    private void generateImages(Task task, List<LoadStep.Entry> chunks) {
+        if (task.partition.isClosed()) {
+            finishTask(task);
+            return;
+        }
+        var emptyChunks = new ArrayList<LoadStep.Entry>();
+        var emptyEntries = new ArrayList<CacheEntry>();
+        for (int index = 0; index < chunks.size(); index++) {
+            CacheEntry entry = task.entries.get(index);
+            if (entry.getResource().getVersion() == 0 && entry.getResource().getCustomDataBytes() == 0) {
+                emptyChunks.add(chunks.get(index));
+                emptyEntries.add(entry);
+            }
+        }
+        executor.submit(
+                () -> emptyChunks.stream()
+                        .map(chunk -> LoadedChunks.createImage(generator, chunk))
+                        .toList(),
+                images -> storeImages(task, emptyEntries, images));
+    }
+
+    private void storeImages(Task task, List<CacheEntry> entries, List<ResourceImage> images) {
+        if (task.partition.isClosed()) {
+            finishTask(task);
+            return;
+        }
+        context.storage().submitWrite(rows -> ingestImages(rows, task.partition.index, images), result -> {
+            if (result.isPresent() && !task.partition.isClosed()) {
+                for (int index = 0; index < entries.size(); index++) {
+                    updateEntry(entries.get(index), images.get(index));
+                }
+                loadedChunks.add(images.size());
+                LOGGER.debug("applied a load step: partition={} position={}", task.partition.index, task.position);
+                task.onApplied.run();
+            }
+            finishTask(task);
+        });
+    }
+
+    private static boolean ingestImages(RowStore rows, int partition, List<ResourceImage> images) throws IOException {
+        rows.ingestRows(Table.EDITED_TERRAIN, partition, listRows(images, ResourceImage::terrain));
+        rows.ingestRows(Table.CUSTOM_DATA, partition, listRows(images, ResourceImage::customData));
+        rows.ingestRows(Table.STATE, partition, listRows(images, ResourceImage::state));
+        return true;
+    }
+
+    private static List<Row> listRows(List<ResourceImage> images, Function<ResourceImage, byte[]> part) {
+        return images.stream()
+                .map(image -> new Row(image.resourceId().value(), part.apply(image)))
+                .toList();
+    }
+
+    /** An entry that only the task pins leaves the cache with it, and needs no update. */
+    private static void updateEntry(CacheEntry entry, ResourceImage image) {
+        if (entry.pinCount > 1 || entry.isRetained) {
+            image.toResource()
+                    .getCustomData()
+                    .forEach((key, value) -> entry.getResource().apply(new Mutation.SetCustomData(key, value)));
+        }
+    }
+
+    private void finishTask(Task task) {
+        task.entries.forEach(cache::unpinEntry);
+        activeCount--;
+        context.getLoop().execute(this::startTasks);
+    }
+}
