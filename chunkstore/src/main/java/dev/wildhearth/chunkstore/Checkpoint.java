@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -58,8 +59,8 @@ final class Checkpoint {
         entries = List.copyOf(partition.dirtyEntries);
         partition.dirtyEntries.clear();
         entries.forEach(entry -> entry.pendingCheckpointNumber = number);
-        AuditTrail.Summary audit = partition.auditTrail.drainChanges(
-                changes, context.settings(), context.getLoop().getWallClockMillis());
+        AuditTrail.Summary audit =
+                partition.auditTrail.drainChanges(changes, context.getLoop().getWallClockMillis());
         changes.add(new PartitionHeader(position, audit).toChange(partition.index));
     }
 

@@ -1,5 +1,7 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditRetention;
+import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.runtime.Disk;
@@ -127,14 +129,16 @@ final class Checkpointer implements PartitionTable.Listener {
         if (nextGroup == 0) {
             List<AuditTrail> trails =
                     partitions.stream().map(partition -> partition.auditTrail).toList();
-            AuditTrail.enforceRetention(
-                    trails, context.settings(), context.getLoop().getWallClockMillis());
+            new AuditRetention(
+                            context.settings().auditBytes(), context.settings().auditRetention())
+                    .trimTrails(trails, context.getLoop().getWallClockMillis());
         }
         for (Partition partition : partitions) {
             // Waiting for the previous checkpoint bounds the queues while the disk is slow or full.
             if (partition.index % GROUP_COUNT == nextGroup
                     && partition.flushedPosition == partition.checkpointPosition
                     && (partition.getPosition() > partition.flushedPosition
+                            || !partition.dirtyEntries.isEmpty()
                             || partition.auditTrail.hasUnflushedChanges())) {
                 startCheckpoint(partition, null);
             }

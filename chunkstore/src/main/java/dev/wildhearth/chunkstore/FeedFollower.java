@@ -73,6 +73,9 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         long catchUpPosition = -1;
         long catchUpStartNanos;
 
+        /** Until the copy has flushed this position, the log treats it as being copied, and keeps its next records. */
+        long minReportedPosition;
+
         Cursor(Partition partition) {
             this.partition = partition;
         }
@@ -128,12 +131,27 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         reportFlush(partition);
     }
 
+    /** Returns to the log after the missed records were passed to {@link #onRecord}. Requires {@link #isIdle}. */
+    void resumePartition(Partition partition) {
+        partition.isTruncated = false;
+        getCursor(partition.index).minReportedPosition = partition.getPosition();
+        checkpointer.startCheckpoint(partition, null);
+        feed.followPartition(partition.index, partition.getPosition());
+    }
+
+    /** Returns whether every event of {@code partition} is applied, and there is memory for more. */
+    boolean isIdle(Partition partition) {
+        return !isPaused && getCursor(partition.index).events.isEmpty();
+    }
+
     void reportLost(int partition) {
         feed.reportLost(partition);
     }
 
     void reportFlush(Partition partition) {
-        if (!partition.isClosed() && !partition.isTruncated) {
+        if (!partition.isClosed()
+                && !partition.isTruncated
+                && partition.flushedPosition >= getCursor(partition.index).minReportedPosition) {
             feed.reportFlushed(partition.index, partition.flushedPosition);
         }
         updateFlowControl();
@@ -199,11 +217,9 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     @Override
     public void onTruncated(int partition) {
         admitArrivals();
-        Partition copy = getCursor(partition).partition;
-        copy.isTruncated = true;
-        if (copy.isAssigned) {
-            context.partitions().closePartition(copy);
-        }
+        Cursor cursor = getCursor(partition);
+        cursor.catchUpPosition = -1;
+        context.partitions().markTruncated(cursor.partition);
     }
 
     private Cursor getCursor(int partition) {
@@ -291,7 +307,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
 
     private void checkCatchUp(Cursor cursor) {
         Partition partition = cursor.partition;
-        if (partition.isCaughtUp || partition.getPosition() < cursor.catchUpPosition) {
+        if (partition.isCaughtUp || partition.isTruncated || partition.getPosition() < cursor.catchUpPosition) {
             return;
         }
         long nowNanos = context.getLoop().getMonotonicNanos();

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -34,7 +35,7 @@ final class Partition {
 
     boolean isAssigned;
 
-    /** Whether the log lacks the next records. Such a copy stays open only while it is unassigned, to be deleted. */
+    /** Whether the log lacks the next records. {@link AuditReplayer} then obtains them from a peer. */
     boolean isTruncated;
 
     private final TreeSet<Waiter> waiters =

@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.NodeId;
 import java.util.ArrayDeque;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -16,7 +17,9 @@ import java.util.function.Consumer;
 final class PartitionCopy {
     /** Generated tables are recomputed from the plan instead. */
     private static final List<Table> TABLES =
-            List.of(Table.STATE, Table.CUSTOM_DATA, Table.EDITED_TERRAIN, Table.MACHINES, Table.AUDIT);
+            EnumSet.complementOf(EnumSet.of(Table.IDENTITY, Table.HEADER, Table.GENERATION, Table.DAMAGE)).stream()
+                    .filter(table -> !table.isGenerated())
+                    .toList();
 
     private final int index;
     private final CopyThrottle throttle;

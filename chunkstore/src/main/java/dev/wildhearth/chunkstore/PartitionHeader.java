@@ -1,21 +1,36 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditChain;
+import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.WorldSettings;
-import java.util.List;
 
 /** The row that makes a partition's other rows a complete copy of the log up to {@code position}. */
 record PartitionHeader(long position, AuditTrail.Summary audit) {
-    static final Codec<PartitionHeader> CODEC = Codecs.derive(PartitionHeader.class);
+    static final Codec<PartitionHeader> CODEC =
+            Codec.of(Codecs.derive(PartitionHeader.class)::write, PartitionHeader::read);
+
+    private static final Codec<AuditChain.Summary> CHAIN_CODEC = Codecs.derive(AuditChain.Summary.class);
 
     static PartitionHeader createInitial(WorldSettings world) {
-        return new PartitionHeader(world.getInitialCounter(), new AuditTrail.Summary(0, List.of()));
+        return new PartitionHeader(world.getInitialCounter(), AuditTrail.Summary.EMPTY);
     }
 
     RowChange toChange(int partition) {
         return new RowChange.Put(Table.HEADER, partition, 0, CODEC.encode(this));
+    }
+
+    /** A header of format 1 ends after its only chain. */
+    private static PartitionHeader read(ByteReader reader) {
+        long position = reader.readLong();
+        AuditChain.Summary playerChain = CHAIN_CODEC.read(reader);
+        AuditTrail.Summary audit = reader.hasRemaining()
+                ? new AuditTrail.Summary(playerChain, CHAIN_CODEC.read(reader), reader.readLong())
+                : new AuditTrail.Summary(playerChain, AuditChain.Summary.EMPTY, 0);
+        return new PartitionHeader(position, audit);
     }
 }

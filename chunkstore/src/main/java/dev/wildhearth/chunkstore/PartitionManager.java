@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -35,6 +36,7 @@ final class PartitionManager implements PartitionTable.Listener {
     private final GenerationScheduler generation;
     private final CopyThrottle throttle;
     private final Pacer reconcilePacer;
+    private final Metrics.Counter completedCopies;
 
     /** The partitions for which replay has been tried, or cannot succeed. */
     private final BitSet replayedPartitions = new BitSet();
@@ -53,8 +55,11 @@ final class PartitionManager implements PartitionTable.Listener {
         this.client = client;
         this.generation = generation;
         throttle = new CopyThrottle(context.getLoop(), context.settings().copyBytesPerSecond());
+        completedCopies =
+                context.getMetrics().getCounter("store_partition_copies_total", "Partitions copied from peers");
         reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
         context.partitions().addListener(this);
+        context.partitions().addListener(new AuditReplayer(context, follower, client));
         context.partitionView().addListener(this::reconcilePartitions);
         reconcilePacer.requestRun();
     }
@@ -124,18 +129,17 @@ final class PartitionManager implements PartitionTable.Listener {
         for (int offset = 0; offset < partitionCount; offset++) {
             int index = (firstIndex + offset) % partitionCount;
             Partition partition = context.partitions().findOpen(index);
-            if (partition != null && partition.isTruncated && isAssigned(index)) {
-                context.partitions().closePartition(partition);
-            } else if (partition != null) {
+            if (partition != null) {
                 context.partitions().setAssigned(partition, isAssigned(index));
-            } else if (isAssigned(index) && !clearingPartitions.get(index)) {
+            } else if (isAssigned(index) && !clearingPartitions.get(index) && !activeCopies.containsKey(index)) {
+                // Each report lets the log drop what the peers have flushed, which a copy in progress still needs.
                 follower.reportLost(index);
                 if (context.partitions().isDamaged(index)) {
                     continue;
                 }
                 if (context.world().generation() == 0 && !replayedPartitions.get(index)) {
                     startReplay(index);
-                } else if (!activeCopies.containsKey(index)) {
+                } else {
                     missingPartitions.add(index);
                 }
             }
@@ -173,6 +177,7 @@ final class PartitionManager implements PartitionTable.Listener {
             reconcilePacer.requestRun();
             return;
         }
+        completedCopies.increment();
         LOGGER.info(
                 "Copied a partition from a peer: partition={} position={}",
                 copy.get().index,

@@ -1,13 +1,12 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditReader;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
-import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
-import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
@@ -54,21 +53,20 @@ record PartitionScanner(RowReader rows, int partition) {
 
     /** Requires rows that include the query's end position. */
     StoreAdminProtocol.AuditPage readAuditTrail(AuditQuery query) throws IOException {
-        var records = new ArrayList<AuditRecord>();
-        List<Row> blocks = query.afterPosition() >= query.endPosition()
-                ? List.of()
-                : rows.scanRows(Table.AUDIT, partition, Math.max(0, query.afterPosition() + 1), PAGE_BYTES);
-        for (Row block : blocks) {
-            var reader = new ByteReader(block.value());
-            while (reader.hasRemaining()) {
-                query.filterRecord(AuditRecord.CODEC.read(reader)).ifPresent(records::add);
-            }
-        }
-        Optional<AuditQuery> nextQuery = findNextKey(blocks)
-                .filter(nextPosition -> nextPosition <= query.endPosition())
-                .map(nextPosition -> query.withPositions(nextPosition - 1, query.endPosition()));
-        // The header is read last, so that it reports every deletion that the scan could have met.
-        return new StoreAdminProtocol.AuditPage(records, readHeader().audit().trimmedPosition(), nextQuery);
+        PartitionHeader header = readHeader();
+        var reader = new AuditReader(rows, partition, header.position(), header.audit());
+        int maxBytes = query.afterPosition() >= query.endPosition() ? 1 : PAGE_BYTES;
+        AuditReader.Page page = query.playerId() == 0
+                ? reader.readRecords(query.afterPosition(), maxBytes)
+                : reader.readChain(Table.AUDIT, query.afterPosition(), maxBytes);
+        return new StoreAdminProtocol.AuditPage(
+                page.records().stream()
+                        .flatMap(record -> query.filterRecord(record).stream())
+                        .toList(),
+                page.missingPosition(),
+                Optional.of(query.withPositions(page.endPosition(), query.endPosition()))
+                        .filter(_ -> page.endPosition() < query.endPosition()
+                                && page.endPosition() < reader.headerPosition()));
     }
 
     /** Returns the start of the page after {@code page}, unless the scan is complete. */

@@ -13,6 +13,9 @@ final class PartitionTable {
         /** {@link Partition#isServed} has changed. */
         default void onServingChanged(Partition partition) {}
 
+        /** The log lacks the partition's next records. */
+        default void onTruncated(Partition partition) {}
+
         default void onClosed(Partition partition) {}
 
         /** {@link PartitionTable#isDamaged} has changed. */
@@ -80,6 +83,12 @@ final class PartitionTable {
 
     void markCaughtUp(Partition partition) {
         applyChange(partition, () -> partition.isCaughtUp = true);
+    }
+
+    void markTruncated(Partition partition) {
+        partition.isTruncated = true;
+        applyChange(partition, () -> partition.isCaughtUp = false);
+        listeners.forEach(listener -> listener.onTruncated(partition));
     }
 
     void setAssigned(Partition partition, boolean isAssigned) {

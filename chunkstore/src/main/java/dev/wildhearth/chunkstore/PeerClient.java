@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.cluster.store.StoreCaller;
+import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -14,29 +15,41 @@ import java.util.function.Consumer;
 /** Sends {@link PeerProtocol} requests, and reports any failure as {@link PeerProtocol.Unavailable}. */
 final class PeerClient {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration FAILURE_PENALTY = Duration.ofSeconds(20);
 
     private final StoreContext context;
     private final Map<NodeId, StoreCaller<PeerProtocol.Request, PeerProtocol.Response>> callers = new TreeMap<>();
-    private final Map<NodeId, Long> lastFailureNanos = new TreeMap<>();
+    private final Map<NodeId, Long> penaltyEndNanos = new TreeMap<>();
+    private final Metrics.Counter receivedBytes;
 
     PeerClient(StoreContext context) {
         this.context = context;
+        receivedBytes = context.getMetrics()
+                .getCounter("store_peer_received_bytes_total", "Bytes of rows and audit records received from peers");
     }
 
     /** Returns the partition's other stores. Those that failed recently come last, and the rest share the load. */
     List<NodeId> rankPeers(int partition) {
+        long nowNanos = context.getLoop().getMonotonicNanos();
         var peers = new ArrayList<>(context.getPeers(partition));
         Collections.rotate(peers, partition);
-        peers.sort(Comparator.comparing(peer -> lastFailureNanos.getOrDefault(peer, 0L)));
+        peers.sort(Comparator.comparing(peer -> nowNanos < penaltyEndNanos.getOrDefault(peer, 0L)));
         return peers;
     }
 
     void sendRequest(NodeId peer, PeerProtocol.Request request, Consumer<PeerProtocol.Response> callback) {
         callers.computeIfAbsent(
                         peer, _ -> new StoreCaller<>(context.node(), peer, PeerProtocol.PROTOCOL, RESPONSE_TIMEOUT))
-                .sendRequest(request, callback, _ -> {
-                    lastFailureNanos.put(peer, context.getLoop().getMonotonicNanos());
-                    callback.accept(new PeerProtocol.Unavailable());
-                });
+                .sendRequest(
+                        request,
+                        response -> {
+                            receivedBytes.add(response.getPayloadBytes());
+                            callback.accept(response);
+                        },
+                        _ -> {
+                            penaltyEndNanos.put(
+                                    peer, context.getLoop().getMonotonicNanos() + FAILURE_PENALTY.toNanos());
+                            callback.accept(new PeerProtocol.Unavailable());
+                        });
     }
 }

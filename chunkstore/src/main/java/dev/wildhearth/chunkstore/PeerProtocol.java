@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
@@ -11,7 +12,7 @@ import java.util.List;
 /** Requests between chunk stores. Each gets one response, in order. */
 final class PeerProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-peer", 1, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-peer", 2, Request.class, Response.class, Role.CHUNKSTORE);
 
     private PeerProtocol() {}
 
@@ -31,7 +32,16 @@ final class PeerProtocol {
     @Tag(3)
     record ReadRows(int partition, long position, Table table, long startKey) implements Request {}
 
-    sealed interface Response {}
+    /** Reads a page of the flushed audit trail. Answered by {@link Records} or {@link BrokenTrail}. */
+    @Tag(10)
+    record ReadRecords(int partition, long afterPosition) implements Request {}
+
+    sealed interface Response {
+        /** Returns the size of the rows or records. */
+        default long getPayloadBytes() {
+            return 0;
+        }
+    }
 
     /** Describes a served copy, and whether the peer's partition map assigns the partition to the requester. */
     @Tag(1)
@@ -41,9 +51,31 @@ final class PeerProtocol {
     record CopyStarted(PartitionHeader header, GenerationPlan plan) implements Response {}
 
     @Tag(3)
-    record Rows(List<Row> rows) implements Response {}
+    record Rows(List<Row> rows) implements Response {
+        @Override
+        public long getPayloadBytes() {
+            return rows.stream()
+                    .mapToLong(row -> Long.BYTES + row.value().length)
+                    .sum();
+        }
+    }
 
     /** The peer does not serve the partition, no longer has the snapshot, or cannot be reached. */
     @Tag(4)
     record Unavailable() implements Response {}
+
+    /** Every record up to {@code endPosition}, which is the peer's flushed position if {@code isLast}. */
+    @Tag(10)
+    record Records(List<AuditRecord> records, long endPosition, boolean isLast) implements Response {
+        @Override
+        public long getPayloadBytes() {
+            return records.stream()
+                    .mapToLong(record -> 2 * Long.BYTES + record.deltas().length)
+                    .sum();
+        }
+    }
+
+    /** The peer's audit trail may lack a change after the requested position. */
+    @Tag(11)
+    record BrokenTrail() implements Response {}
 }

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.AreaId;
@@ -11,7 +12,7 @@ import java.util.List;
 /** Applies a record whose resources are all loaded, and passes its deltas to everything that depends on them. */
 final class RecordApplier {
     /** A delta, its pinned cache entry, and the end of its encoding in the record. */
-    record Step(ResourceDelta delta, CacheEntry entry, int endOffset) {}
+    record Step(ResourceDelta delta, CacheEntry entry, int endOffset) implements AuditTrail.EncodedDelta {}
 
     /** A record's bytes count once in the audit trail, and once as possible growth of its resources. */
     static final long DIRTY_BYTES_PER_RECORD_BYTE = 2;
@@ -44,7 +45,8 @@ final class RecordApplier {
         }
         appliedDeltas.add(steps.size());
 
-        checkpointer.addDirtyBytes(partition, DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.appendRecord(record));
+        checkpointer.addDirtyBytes(
+                partition, DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.appendRecord(record, steps));
         advancePosition(partition, record.position());
     }
 

@@ -85,6 +85,10 @@ final class ModelLog {
         private static final int ENTRIES_PER_POLL = 100;
 
         final Map<Integer, Long> flushedPositions = new TreeMap<>();
+
+        /** By partition: the end of the log at the last {@link #reportLost}. The real log keeps only later records. */
+        final Map<Integer, Long> lossPositions = new TreeMap<>();
+
         boolean isStalled;
         boolean isPaused;
 
@@ -128,12 +132,14 @@ final class ModelLog {
         @Override
         public void reportLost(int partition) {
             flushedPositions.remove(partition);
+            lossPositions.put(partition, getPosition());
         }
 
         private void deliverEvents(int partition) {
             long position = positions.get(partition);
             if (position < truncatedPosition) {
                 positions.remove(partition);
+                reportLost(partition);
                 listener.onTruncated(partition);
                 return;
             }

@@ -105,7 +105,8 @@ public final class StoreAdminClient {
         return readAuditPage(store, partition, query).thenCompose(page -> {
             page.records().forEach(consumer);
             return page.nextQuery()
-                    .map(nextQuery -> readAuditTrail(store, partition, nextQuery, consumer))
+                    .map(nextQuery -> readAuditTrail(store, partition, nextQuery, consumer)
+                            .thenApply(position -> Math.max(position, page.trimmedPosition())))
                     .orElseGet(() -> CompletableFuture.completedFuture(page.trimmedPosition()));
         });
     }

@@ -55,7 +55,7 @@ public final class StoreAdminProtocol {
     /**
      * A page of the audit trail; {@code nextQuery} is absent on the last.
      *
-     * @param trimmedPosition retention has deleted the records up to this position
+     * @param trimmedPosition matching records up to this position may be missing, through retention or damage
      */
     @Tag(3)
     public record AuditPage(List<AuditRecord> records, long trimmedPosition, Optional<AuditQuery> nextQuery)

@@ -1,0 +1,55 @@
+package dev.wildhearth.chunkstore.audit;
+
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.DecodingException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * One row of an audit table. Its key is the position of its last record.
+ *
+ * @param previousPosition the chain has no record between this position and the block's first, or {@link #UNLINKED}
+ */
+public record AuditBlock(long previousPosition, List<AuditRecord> records) {
+    /** A block of format 1 consists of records only, and includes those of machine steps. */
+    static final long UNLINKED = -1;
+
+    /** Begins a block of a later format. No record has this position. */
+    private static final long HEADER_TAG = 0;
+
+    private static final int FORMAT_VERSION = 2;
+
+    public static AuditBlock decode(byte[] value) {
+        var reader = new ByteReader(value);
+        long previousPosition = UNLINKED;
+        if (reader.readLong() == HEADER_TAG) {
+            int formatVersion = reader.readInt();
+            if (formatVersion != FORMAT_VERSION) {
+                throw new DecodingException("unsupported audit block: formatVersion=" + formatVersion);
+            }
+            previousPosition = reader.readLong();
+        } else {
+            reader = new ByteReader(value);
+        }
+        var records = new ArrayList<AuditRecord>();
+        while (reader.hasRemaining()) {
+            records.add(AuditRecord.CODEC.read(reader));
+        }
+        return new AuditBlock(previousPosition, records);
+    }
+
+    public byte[] encode() {
+        var writer = new ByteWriter();
+        writeHeader(writer, previousPosition);
+        records.forEach(record -> AuditRecord.CODEC.write(writer, record));
+        return writer.toByteArray();
+    }
+
+    static void writeHeader(ByteWriter writer, long previousPosition) {
+        writer.writeLong(HEADER_TAG);
+        writer.writeInt(FORMAT_VERSION);
+        writer.writeLong(previousPosition);
+    }
+}

@@ -1,0 +1,80 @@
+package dev.wildhearth.chunkstore.audit;
+
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.AuditRecord;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+
+/**
+ * Reads pages of one partition's trail, and checks its links. It blocks.
+ *
+ * @param rows may have changed since the header was read; a deletion then appears as missing records
+ * @param headerPosition the position of the header that contains {@code summary}
+ */
+public record AuditReader(RowReader rows, int partition, long headerPosition, AuditTrail.Summary summary) {
+    /**
+     * The records after the requested position, up to {@code endPosition}.
+     *
+     * @param missingPosition records up to this position may be missing, through retention or damage
+     * @param isLinked whether every block names its predecessor; otherwise a loss may go unnoticed
+     */
+    public record Page(List<AuditRecord> records, long endPosition, long missingPosition, boolean isLinked) {
+        public boolean isUnbrokenAfter(long position) {
+            return isLinked && missingPosition <= position;
+        }
+    }
+
+    /** Reads records as the commit log delivered them. {@code maxBytes} applies to each chain. */
+    public Page readRecords(long afterPosition, int maxBytes) throws IOException {
+        Page players = readChain(Table.AUDIT, afterPosition, maxBytes);
+        Page machines = readChain(Table.MACHINE_AUDIT, afterPosition, maxBytes);
+        long endPosition = Math.min(players.endPosition(), machines.endPosition());
+        var records = new TreeMap<Long, AuditRecord>();
+        players.records().forEach(record -> records.put(record.position(), record));
+        for (AuditRecord record : machines.records()) {
+            AuditRecord playerRecord = records.get(record.position());
+            var parts = new RecordParts(
+                    playerRecord == null ? RecordParts.EMPTY_PART : playerRecord.deltas(), record.deltas());
+            records.put(
+                    record.position(),
+                    new AuditRecord(record.position(), record.wallClockMillis(), parts.joinDeltas()));
+        }
+        return new Page(
+                List.copyOf(records.headMap(endPosition, true).values()),
+                endPosition,
+                Math.max(players.missingPosition(), machines.missingPosition()),
+                players.isLinked() && machines.isLinked());
+    }
+
+    /** Reads records as {@code table} stores them. Those of {@link Table#AUDIT} are valid without the other chain. */
+    public Page readChain(Table table, long afterPosition, int maxBytes) throws IOException {
+        AuditChain.Summary chain = summary.getChain(table);
+        long missingPosition = chain.trimmedPosition();
+        long position = Math.max(afterPosition, missingPosition);
+        boolean isLinked = true;
+        var records = new ArrayList<AuditRecord>();
+        if (position < chain.getLastPosition()) {
+            List<Row> blocks = rows.scanRows(table, partition, position + 1, maxBytes);
+            if (blocks.isEmpty()) {
+                missingPosition = chain.getLastPosition();
+                position = missingPosition;
+            }
+            for (Row row : blocks) {
+                AuditBlock block = AuditBlock.decode(row.value());
+                isLinked &= block.previousPosition() != AuditBlock.UNLINKED;
+                if (block.previousPosition() > position) {
+                    missingPosition = block.previousPosition();
+                }
+                records.addAll(block.records());
+                position = row.key();
+            }
+        }
+        records.removeIf(record -> record.position() <= afterPosition || record.position() > headerPosition);
+        long endPosition = position < chain.getLastPosition() ? position : headerPosition;
+        return new Page(records, endPosition, missingPosition, isLinked);
+    }
+}

@@ -1,0 +1,66 @@
+package dev.wildhearth.chunkstore.audit;
+
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.world.ResourceDelta;
+import java.util.List;
+
+/**
+ * A record's deltas, divided between the two chains. Either part may be empty.
+ *
+ * @param playerPart concatenated deltas: those that a player caused, and all that change a player's record
+ * @param machinePart each run of other deltas, after the offset in {@code playerPart} at which it was removed
+ */
+record RecordParts(byte[] playerPart, byte[] machinePart) {
+    static final byte[] EMPTY_PART = new byte[0];
+
+    static RecordParts splitDeltas(byte[] encoding, List<? extends AuditTrail.EncodedDelta> deltas) {
+        if (findRunEnd(deltas, 0, false) == deltas.size()) {
+            return new RecordParts(encoding, EMPTY_PART);
+        }
+        var playerPart = new ByteWriter();
+        var machinePart = new ByteWriter();
+        int offset = 0;
+        for (int index = 0; index < deltas.size(); ) {
+            boolean isMachineRun = isMachineDelta(deltas.get(index).delta());
+            index = findRunEnd(deltas, index, isMachineRun);
+            int runBytes = deltas.get(index - 1).endOffset() - offset;
+            if (isMachineRun) {
+                machinePart.writeInt(playerPart.size());
+                machinePart.writeInt(runBytes);
+            }
+            (isMachineRun ? machinePart : playerPart).writeRaw(encoding, offset, runBytes);
+            offset += runBytes;
+        }
+        return new RecordParts(playerPart.toByteArray(), machinePart.toByteArray());
+    }
+
+    /** Returns the encoding that was split, without the deltas of a part that is missing. */
+    byte[] joinDeltas() {
+        var encoding = new ByteWriter(playerPart.length + machinePart.length);
+        var runs = new ByteReader(machinePart);
+        int playerOffset = 0;
+        while (runs.hasRemaining()) {
+            int runOffset = Math.min(runs.readInt(), playerPart.length);
+            int runBytes = runs.readLength();
+            encoding.writeRaw(playerPart, playerOffset, runOffset - playerOffset);
+            encoding.writeRaw(machinePart, runs.getOffset(), runBytes);
+            runs.skipBytes(runBytes);
+            playerOffset = runOffset;
+        }
+        encoding.writeRaw(playerPart, playerOffset, playerPart.length - playerOffset);
+        return encoding.toByteArray();
+    }
+
+    private static int findRunEnd(List<? extends AuditTrail.EncodedDelta> deltas, int index, boolean isMachineRun) {
+        int endIndex = index;
+        while (endIndex < deltas.size() && isMachineDelta(deltas.get(endIndex).delta()) == isMachineRun) {
+            endIndex++;
+        }
+        return endIndex;
+    }
+
+    private static boolean isMachineDelta(ResourceDelta delta) {
+        return delta.cause().playerId() == 0 && delta.resourceId().isChunk();
+    }
+}

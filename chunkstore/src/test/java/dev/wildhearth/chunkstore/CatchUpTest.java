@@ -1,0 +1,185 @@
+package dev.wildhearth.chunkstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A store that is behind the log's retention, with or without its disk. */
+class CatchUpTest {
+    private static final int PARTITION_COUNT = StoreCluster.WORLD.partitionCount();
+    private static final int CUSTOM_DATA_BYTES = 50_000;
+    private static final int LARGE_CHUNK_COUNT = 100;
+    private static final String COPY_COUNT = "store_partition_copies_total";
+    private static final String RECEIVED_BYTES = "store_peer_received_bytes_total";
+
+    private final StoreCluster cluster = new StoreCluster(5);
+    private final StoreCluster.Store store = cluster.stores.getFirst();
+    private final List<StoreCluster.Store> peers = cluster.stores.subList(1, 3);
+
+    @Test
+    void logKeepsRecordsOfCopiesInProgress() {
+        storeLargeChunks();
+        store.restartOn(new MemoryRowStore());
+
+        editUntilServing(() -> Math.min(
+                getPeerFlushedPosition(),
+                store.feed.lossPositions.values().stream().min(Long::compare).orElse(0L)));
+
+        assertThat(store.getMetric(COPY_COUNT)).isEqualTo(PARTITION_COUNT);
+        assertThat(store.feed.lossPositions.values())
+                .as("log positions at the last reports of a loss")
+                .allMatch(position -> position < LARGE_CHUNK_COUNT + 1000);
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
+    void copyThatOutlastsLogRetentionIsNotRepeated() {
+        storeLargeChunks();
+        store.restartOn(new MemoryRowStore());
+
+        editUntilServing(this::getPeerFlushedPosition);
+
+        assertThat(store.getMetric(COPY_COUNT)).isEqualTo(PARTITION_COUNT);
+        assertThat(store.getMetric("store_replayed_records_total")).isPositive();
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
+    void returningStoreTransfersOnlyMissedRecords() {
+        storeLargeChunks();
+        missEdits(1000);
+        store.restartOn(store.rows);
+
+        editUntilServing(this::getPeerFlushedPosition);
+
+        assertThat(store.getMetric(COPY_COUNT)).isZero();
+        assertThat(store.getMetric(RECEIVED_BYTES)).isBetween(1L, LARGE_CHUNK_COUNT * CUSTOM_DATA_BYTES / 20L);
+        assertThat(cluster.readAuditPositions(
+                        store, AuditQuery.ofPositions(LARGE_CHUNK_COUNT, cluster.log.getPosition())))
+                .isEqualTo(LongStream.rangeClosed(LARGE_CHUNK_COUNT + 1, cluster.log.getPosition())
+                        .boxed()
+                        .toList());
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
+    void returningStoreKeepsItsCopiesWhileNoPeerAnswers() {
+        storeLargeChunks();
+        missEdits(300);
+        peers.forEach(peer -> peer.node.crash());
+        store.restartOn(store.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+        assertThat(store.server.getState()).isEqualTo(Server.State.RECOVERING);
+
+        peers.getLast().restartOn(peers.getLast().rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric(COPY_COUNT)).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "AUDIT, 1, 1, 0", "AUDIT, 1, 2, 1", "AUDIT, 0, 2, 1",
+        "MACHINE_AUDIT, 1, 1, 0", "MACHINE_AUDIT, 1, 2, 1", "MACHINE_AUDIT, 0, 2, 1"
+    })
+    void missingBlockForcesCopyOnlyIfEveryPeerLacksOne(
+            Table table, int indexFromEnd, int damagedPeerCount, int expectedCopyCount) throws IOException {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        missEdits(2500);
+        int partition = StoreCluster.WORLD.getPartition(ResourceId.ofPlayer(1));
+        for (StoreCluster.Store peer : peers.subList(0, damagedPeerCount)) {
+            long key = readBlocks(peer, table, partition)
+                    .reversed()
+                    .get(indexFromEnd)
+                    .key();
+            peer.rows.writeChanges(List.of(new RowChange.Put(table, partition, key, new byte[0])));
+            assertThat(cluster.awaitResult(
+                            cluster.admin.readAuditTrail(peer.node.getId(), partition, AuditQuery.ALL, _ -> {})))
+                    .as("reported end of the missing records")
+                    .isEqualTo(key);
+        }
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric(COPY_COUNT)).isEqualTo(expectedCopyCount);
+    }
+
+    @Test
+    void blocksOfFirstFormatAreReadableButNotReplayed() throws IOException {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        missEdits(300);
+        int partition = StoreCluster.WORLD.getPartition(ResourceId.ofPlayer(1));
+        for (StoreCluster.Store peer : peers) {
+            for (Row row : readBlocks(peer, Table.AUDIT, partition)) {
+                var records = new ByteWriter();
+                AuditBlock.decode(row.value()).records().forEach(record -> AuditRecord.CODEC.write(records, record));
+                peer.rows.writeChanges(
+                        List.of(new RowChange.Put(Table.AUDIT, partition, row.key(), records.toByteArray())));
+            }
+        }
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric(COPY_COUNT)).isEqualTo(1);
+        assertThat(cluster.readAuditPositions(store, AuditQuery.ALL)).hasSize(400);
+    }
+
+    private static List<Row> readBlocks(StoreCluster.Store peer, Table table, int partition) throws IOException {
+        return peer.rows.scanRows(table, partition, 0, Integer.MAX_VALUE);
+    }
+
+    /** Copying them takes several seconds. */
+    private void storeLargeChunks() {
+        for (StoreCluster.Store other : cluster.stores) {
+            other.settings = new ChunkStoreSettings(
+                    8 << 20, 32 << 20, Duration.ofMillis(600), 8, 64 << 20, Duration.ofHours(1), 1 << 20, 2);
+            other.restartOn(other.rows);
+        }
+        for (int index = 0; index < LARGE_CHUNK_COUNT; index++) {
+            cluster.log.commitEdit(
+                    ResourceId.ofChunk(index, 90), new Mutation.SetCustomData("key", new byte[CUSTOM_DATA_BYTES]));
+        }
+        cluster.flushAndTruncateLog();
+    }
+
+    private void missEdits(int editCount) {
+        store.node.crash();
+        cluster.commitRandomEdits(editCount);
+        cluster.waitUntil(() -> getPeerFlushedPosition() == cluster.log.getPosition());
+        cluster.log.truncateTo(cluster.log.getPosition());
+    }
+
+    private void editUntilServing(LongSupplier truncationPosition) {
+        for (int round = 0; round < 3000 && store.server.getState() != Server.State.SERVING; round++) {
+            cluster.commitRandomEdits(10);
+            cluster.log.truncateTo(truncationPosition.getAsLong());
+        }
+        assertThat(store.server.getState()).isEqualTo(Server.State.SERVING);
+    }
+
+    private long getPeerFlushedPosition() {
+        return Math.min(peers.getFirst().getFlushedPosition(), peers.getLast().getFlushedPosition());
+    }
+}
