@@ -75,6 +75,7 @@ public final class ChunkStoreServer implements Server {
                 .scheduleRepeating(REMOVAL_CHECK_INTERVAL, new PartitionRemover(context, peerClient)::checkPartitions);
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
+        new DatabaseMetrics(context).startSampling();
         new Scrubber(context).startPass();
     }
 

@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore.storage;
 
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -91,10 +92,24 @@ public final class MemoryRowStore implements RowStore {
             switch (change) {
                 case RowChange.Put(Table table, int partition, long key, byte[] value) ->
                     getWritableRows(table, partition).compute(key, (_, _) -> value.length == 0 ? null : value);
+                case RowChange.Append(Table table, int partition, long key, byte[] value) ->
+                    getWritableRows(table, partition).merge(key, value, MemoryRowStore::concatenateValues);
                 case RowChange.DeleteBelow(Table table, int partition, long endKey) ->
                     getWritableRows(table, partition).headMap(endKey).clear();
             }
         }
+    }
+
+    private static byte[] concatenateValues(byte[] first, byte[] second) {
+        return ByteBuffer.allocate(first.length + second.length)
+                .put(first)
+                .put(second)
+                .array();
+    }
+
+    @Override
+    public DatabaseStatistics readStatistics() {
+        return new DatabaseStatistics(0, 0, 0, 0);
     }
 
     @Override

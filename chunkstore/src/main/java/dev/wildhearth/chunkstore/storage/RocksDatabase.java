@@ -86,8 +86,7 @@ final class RocksDatabase implements AutoCloseable {
     void writeChanges(List<RowChange> changes) throws RocksDBException {
         // Growing the batch would copy it repeatedly into newly mapped memory.
         long byteCount = changes.stream()
-                .mapToLong(
-                        change -> ROW_OVERHEAD_BYTES + (change instanceof RowChange.Put put ? put.value().length : 0))
+                .mapToLong(change -> ROW_OVERHEAD_BYTES + change.getValueBytes())
                 .sum();
         try (var batch = new WriteBatch(Math.clamp(byteCount, 0, Integer.MAX_VALUE));
                 var writeOptions = new WriteOptions().setSync(true)) {
@@ -97,6 +96,8 @@ final class RocksDatabase implements AutoCloseable {
                     when value.length == 0 -> batch.delete(getFamily(table), encodeKey(table, partition, key));
                     case RowChange.Put(Table table, int partition, long key, byte[] value) ->
                         batch.put(getFamily(table), encodeKey(table, partition, key), value);
+                    case RowChange.Append(Table table, int partition, long key, byte[] value) ->
+                        batch.merge(getFamily(table), encodeKey(table, partition, key), value);
                     case RowChange.DeleteBelow(Table table, int partition, long endKey) ->
                         batch.deleteRange(
                                 getFamily(table), encodeKey(table, partition, 0), encodeKey(table, partition, endKey));
@@ -155,6 +156,10 @@ final class RocksDatabase implements AutoCloseable {
             }
             return 0;
         }
+    }
+
+    DatabaseStatistics readStatistics() throws RocksDBException {
+        return DatabaseStatistics.readFrom(database, families);
     }
 
     Snapshot createSnapshot() {

@@ -14,6 +14,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
 import org.rocksdb.RocksObject;
+import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WALRecoveryMode;
 
 /** The configuration of one open database, and the owner of its native objects. */
@@ -50,8 +51,10 @@ final class RocksOptions implements AutoCloseable {
                 .setMaxLogFileSize(INFO_LOG_BYTES)
                 .setKeepLogFileNum(INFO_LOG_COUNT);
         var filteredFormat = createFormat(cache).setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
+        var world = createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes);
+        world.getOptions().setMergeOperator(registerObject(new StringAppendOperator("")));
         families = List.of(
-                createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes),
+                world,
                 createAuditFamily("audit", cache, writeBufferBytes),
                 createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES),
                 createAuditFamily("machine_audit", cache, writeBufferBytes));

@@ -108,6 +108,11 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
+    public DatabaseStatistics readStatistics() throws IOException {
+        return runQuery(RocksDatabase::readStatistics);
+    }
+
+    @Override
     public long getFreeDiskBytes() throws IOException {
         return Files.getFileStore(databaseDirectory).getUsableSpace();
     }

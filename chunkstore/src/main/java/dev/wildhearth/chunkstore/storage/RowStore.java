@@ -51,6 +51,8 @@ public interface RowStore extends RowReader, Closeable {
 
     long getFreeDiskBytes() throws IOException;
 
+    DatabaseStatistics readStatistics() throws IOException;
+
     /** Returns the names of the immutable files whose rows are not recomputable. */
     List<String> listDataFiles() throws IOException;
 

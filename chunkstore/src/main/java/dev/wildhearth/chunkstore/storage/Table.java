@@ -25,7 +25,9 @@ public enum Table {
     /** Like {@link #AUDIT}, for the records of machines, which expire at another rate. */
     MACHINE_AUDIT,
     /** One row for each {@link Damage} that is not repaired yet. It describes this store, and is never copied. */
-    DAMAGE;
+    DAMAGE,
+    /** By resource id: the deltas that follow its {@link #STATE} and {@link #CUSTOM_DATA} rows. */
+    CHANGES;
 
     public boolean isAudit() {
         return this == AUDIT || this == MACHINE_AUDIT;
