@@ -14,8 +14,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Applies {@link LoadStep}s by ingesting sorted rows. A step's partition applies no other record meanwhile.
@@ -40,8 +38,6 @@ final class BulkLoader implements PartitionTable.Listener {
             this.onApplied = onApplied;
         }
     }
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(BulkLoader.class);
 
     /** Bounds the steps in memory to an eighth of the cache's size. */
     private static final int CACHE_BYTES_PER_STEP = 8 * LoadStep.MAX_BYTES;
@@ -145,7 +141,7 @@ final class BulkLoader implements PartitionTable.Listener {
                     updateEntry(entries.get(index), images.get(index));
                 }
                 loadedChunks.add(images.size());
-                LOGGER.debug("applied a load step: partition={} position={}", task.partition.index, task.position);
+                task.partition.auditTrail.breakChain(task.position);
                 task.onApplied.run();
             }
             finishTask(task);
