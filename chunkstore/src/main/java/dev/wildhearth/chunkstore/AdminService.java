@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.GenerationProgress;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
@@ -8,8 +9,11 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol.Refusal;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.Response;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Answers {@link StoreAdminProtocol} requests. */
 final class AdminService {
@@ -19,17 +23,41 @@ final class AdminService {
 
     private final StoreContext context;
     private final SnapshotRegistry snapshots;
+    private final ComparisonService comparisons;
+    private final CopyHasher hasher;
     private final GenerationScheduler generation;
     private final SequencedMap<Long, Long> deadlinesByPosition = new LinkedHashMap<>();
 
-    AdminService(StoreContext context, SnapshotRegistry snapshots, GenerationScheduler generation) {
+    AdminService(
+            StoreContext context,
+            SnapshotRegistry snapshots,
+            ComparisonService comparisons,
+            CopyHasher hasher,
+            GenerationScheduler generation) {
         this.context = context;
         this.snapshots = snapshots;
+        this.comparisons = comparisons;
+        this.hasher = hasher;
         this.generation = generation;
     }
 
     void handleRequest(StoreAdminProtocol.Request request, Consumer<Response> responder) {
         switch (request) {
+            case StoreAdminProtocol.CompareCopies(long afterPosition, List<Integer> indexes) ->
+                responder.accept(new StoreAdminProtocol.ComparisonStatus(
+                        indexes.stream()
+                                .filter(index ->
+                                        index >= 0 && index < context.world().partitionCount())
+                                .map(index -> comparisons.requestComparison(index, afterPosition))
+                                .toList(),
+                        hasher.getByteCount()));
+            case StoreAdminProtocol.ListDigests(int index, long position, long startKey) ->
+                awaitPosition(
+                        index,
+                        context.partitions()::findOpen,
+                        position,
+                        responder,
+                        partition -> listDigests(partition, position, startKey, responder));
             case StoreAdminProtocol.CountItems(int index, long position, long startKey) ->
                 scanMarker(index, position, rows -> new PartitionScanner(rows, index).countItems(startKey), responder);
             case StoreAdminProtocol.ExportResources(int index, long position, long startKey) ->
@@ -40,7 +68,12 @@ final class AdminService {
                         responder);
             case StoreAdminProtocol.ReadAuditTrail(int index, AuditQuery query) -> {
                 long minPosition = query.endPosition() == AuditQuery.LATEST_POSITION ? 0 : query.endPosition();
-                awaitPosition(index, minPosition, responder, partition -> readAuditTrail(partition, query, responder));
+                awaitPosition(
+                        index,
+                        this::findServedOrStopped,
+                        minPosition,
+                        responder,
+                        partition -> readAuditTrail(partition, query, responder));
             }
             case StoreAdminProtocol.ExportAbbreviated(int index, long position, long startKey) ->
                 scanMarker(
@@ -52,6 +85,7 @@ final class AdminService {
             case StoreAdminProtocol.AwaitPosition(int index, long position) ->
                 awaitPosition(
                         index,
+                        context.partitions()::findServed,
                         position,
                         responder,
                         _ -> context.storage()
@@ -64,9 +98,9 @@ final class AdminService {
 
     private void scanMarker(
             int index, long position, SnapshotRegistry.Scan<Response> scan, Consumer<Response> responder) {
-        String reason = "marker is unknown or has expired: partition=%d position=%d".formatted(index, position);
         awaitPosition(
                 index,
+                context.partitions()::findServed,
                 position,
                 responder,
                 partition -> snapshots.scanSnapshot(
@@ -74,7 +108,25 @@ final class AdminService {
                         SnapshotRegistry.Kind.MARKER,
                         position,
                         scan,
-                        page -> responder.accept(page.orElse(new Refusal(reason)))));
+                        page -> responder.accept(page.orElse(createMarkerRefusal(index, position)))));
+    }
+
+    private void listDigests(Partition partition, long position, long startKey, Consumer<Response> responder) {
+        List<DeltaConflict> conflicts = startKey == 0 ? partition.conflicts.listConflicts(position) : List.of();
+        hasher.readPage(
+                partition,
+                position,
+                true,
+                startKey,
+                result -> responder.accept(result.<Response>map(
+                                page -> new StoreAdminProtocol.DigestPage(page.digests(), conflicts, page.nextKey()))
+                        .orElse(createMarkerRefusal(partition.index, position))));
+    }
+
+    /** The audit trail of a stopped partition holds the edits of its branches. */
+    private @Nullable Partition findServedOrStopped(int index) {
+        Partition partition = context.partitions().findOpen(index);
+        return partition != null && (partition.isServed() || partition.history.isStopped()) ? partition : null;
     }
 
     private void readAuditTrail(Partition partition, AuditQuery query, Consumer<Response> responder) {
@@ -109,8 +161,13 @@ final class AdminService {
     }
 
     /** Passes the partition to {@code action} once it has applied {@code position}, or refuses the request. */
-    private void awaitPosition(int index, long position, Consumer<Response> responder, Consumer<Partition> action) {
-        Partition partition = context.partitions().findServed(index);
+    private void awaitPosition(
+            int index,
+            IntFunction<@Nullable Partition> finder,
+            long position,
+            Consumer<Response> responder,
+            Consumer<Partition> action) {
+        Partition partition = finder.apply(index);
         if (partition == null) {
             responder.accept(createNotServedRefusal(index));
         } else if (partition.getPosition() >= position) {
@@ -119,7 +176,7 @@ final class AdminService {
             responder.accept(new Refusal("position is not applied: partition=%d position=%d appliedPosition=%d"
                     .formatted(index, position, partition.getPosition())));
         } else {
-            context.getLoop().schedule(POLL_INTERVAL, () -> awaitPosition(index, position, responder, action));
+            context.getLoop().schedule(POLL_INTERVAL, () -> awaitPosition(index, finder, position, responder, action));
         }
     }
 
@@ -132,7 +189,14 @@ final class AdminService {
         return nowNanos >= deadlinesByPosition.computeIfAbsent(position, _ -> nowNanos + POSITION_TIMEOUT.toNanos());
     }
 
-    private static Response createNotServedRefusal(int partition) {
-        return new Refusal("partition is not served: partition=" + partition);
+    private static Response createMarkerRefusal(int partition, long position) {
+        return new Refusal("marker is unknown or has expired: partition=%d position=%d".formatted(partition, position));
+    }
+
+    private Response createNotServedRefusal(int partition) {
+        return new Refusal(context.partitionView()
+                .getHistory(partition)
+                .describeStop(partition)
+                .orElse("partition is not served: partition=" + partition));
     }
 }

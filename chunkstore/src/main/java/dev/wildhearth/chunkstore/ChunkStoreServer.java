@@ -27,6 +27,7 @@ public final class ChunkStoreServer implements Server {
     private final ViewService views;
     private final FeedFollower follower;
     private final PartitionManager manager;
+    private final ComparisonService comparisons;
 
     private boolean isStopping;
 
@@ -57,17 +58,19 @@ public final class ChunkStoreServer implements Server {
         views = new ViewService(context, cache, loader);
         var snapshots = new SnapshotRegistry(context, checkpointer);
         var compactor = new BlockCompactor(context, loader, checkpointer);
-        var applier =
-                new RecordApplier(node.metrics(), checkpointer, compactor, views, new ReadService(context, loader));
+        var applier = new RecordApplier(context, checkpointer, compactor, views, new ReadService(context, loader));
         follower = new FeedFollower(context, cache, loader, checkpointer, applier, snapshots, feedFactory);
         var generation = new GenerationScheduler(context);
         var peerClient = new PeerClient(context);
         manager = new PartitionManager(context, follower, peerClient, generation);
         var damageHandler = new DamageHandler(context, peerClient, generation);
+        var hasher = new CopyHasher(context, snapshots);
+        var trust = new CopyTrust(context, follower.getComparisonLog(), damageHandler, follower::reportFlush);
+        comparisons = new ComparisonService(context, follower.getComparisonLog(), snapshots, hasher, trust);
         stored.partitions().forEach(manager::openPartition);
         stored.damage().forEach(damageHandler::handleDamage);
 
-        var admin = new AdminService(context, snapshots, generation);
+        var admin = new AdminService(context, snapshots, comparisons, hasher, generation);
         SequentialSession.listen(
                 node, StoreAdminProtocol.PROTOCOL, (_, request, responder) -> admin.handleRequest(request, responder));
         SequentialSession.listen(node, PeerProtocol.PROTOCOL, new PeerService(context, snapshots)::handleRequest);
@@ -95,6 +98,7 @@ public final class ChunkStoreServer implements Server {
     @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
+        comparisons.stop();
         manager.stop();
         context.storage().close(onStopped);
     }
@@ -103,6 +107,14 @@ public final class ChunkStoreServer implements Server {
         List<Partition> partitions = context.partitions().getAll();
         partitions.forEach(follower::reportFlush);
 
+        setGauge(
+                "store_unverified_partitions",
+                "Assigned copies that have not passed a comparison",
+                comparisons.countUnverifiedCopies());
+        setGauge(
+                "store_comparison_age_seconds",
+                "Longest time since a copy was compared",
+                comparisons.computeMaxAge().toSeconds());
         setGauge("store_cache_bytes", "Estimated heap of cached resources", cache.getByteCount());
         setGauge("store_unflushed_bytes", "Estimated heap of unflushed changes", checkpointer.getUnflushedBytes());
         setGauge("store_subscriptions", "Active subscriptions of gateways", views.getSubscriptionCount());

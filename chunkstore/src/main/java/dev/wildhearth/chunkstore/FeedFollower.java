@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.log.ComparisonLog;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.AuditRecord;
@@ -144,6 +145,10 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         return !isPaused && getCursor(partition.index).events.isEmpty();
     }
 
+    ComparisonLog getComparisonLog() {
+        return feed.getComparisonLog();
+    }
+
     void reportLost(int partition) {
         feed.reportLost(partition);
     }
@@ -152,7 +157,11 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         if (!partition.isClosed()
                 && !partition.isTruncated
                 && partition.flushedPosition >= getCursor(partition.index).minReportedPosition) {
-            feed.reportFlushed(partition.index, partition.flushedPosition);
+            if (partition.isCounted()) {
+                feed.reportFlushed(partition.index, partition.flushedPosition);
+            } else {
+                feed.reportUnverified(partition.index, partition.flushedPosition);
+            }
         }
         updateFlowControl();
     }

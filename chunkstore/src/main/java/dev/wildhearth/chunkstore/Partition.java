@@ -1,9 +1,12 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditTrail;
+import dev.wildhearth.chunkstore.comparison.ConflictSet;
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.log.PartitionHistory;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -30,6 +33,15 @@ final class Partition {
     long checkpointPosition;
     GenerationState generation;
 
+    /** These three decide {@link #isServed}, so they change through {@link PartitionTable#applyChange}. */
+    CopyStatus status = CopyStatus.INITIAL;
+
+    final ConflictSet conflicts;
+    PartitionHistory history = PartitionHistory.INITIAL;
+
+    /** Whether the copy has matched its source while no independent copy was reachable. */
+    boolean isProvisional;
+
     /** Whether the copy has reached the end of the log since it was opened. */
     boolean isCaughtUp;
 
@@ -53,6 +65,7 @@ final class Partition {
     Partition(int index, PartitionHeader header, GenerationState generation) {
         this.index = index;
         this.generation = generation;
+        conflicts = new ConflictSet(index);
         auditTrail = new AuditTrail(index, header.audit());
         position = header.position();
         flushedPosition = position;
@@ -71,6 +84,8 @@ final class Partition {
                 PartitionHeader.CODEC.decode(header),
                 generation.length == 0 ? GenerationState.NONE : GenerationState.CODEC.decode(generation));
         rows.scanRows(Table.MACHINES, index, 0, Integer.MAX_VALUE).forEach(partition.machines::restoreRow);
+        partition.status = CopyStatus.readFrom(rows, index);
+        partition.conflicts.restoreRows(rows, partition.flushedPosition);
         return Optional.of(partition);
     }
 
@@ -86,7 +101,28 @@ final class Partition {
     }
 
     boolean isServed() {
-        return isCaughtUp && isAssigned && !isClosed;
+        return isCaughtUp && isAssigned && !isClosed && isTrusted();
+    }
+
+    /** Returns whether nothing suggests that the copy's content is wrong. */
+    boolean isTrusted() {
+        return status.isServable()
+                && conflicts.isEmpty()
+                && !history.isStopped()
+                && status.branchPosition() >= history.branchPosition();
+    }
+
+    /** Returns whether the copy may justify the deletion of another. */
+    boolean isVerified() {
+        return isTrusted() && status.isVerified();
+    }
+
+    /**
+     * Returns whether the copy confirms records to the log. A provisional one does, or the loss of a disk would block
+     * edits for as long as the third store is down. So does a stopped one, whose branch is durable and gets no edits.
+     */
+    boolean isCounted() {
+        return isVerified() || (isTrusted() && isProvisional) || history.isStopped();
     }
 
     boolean isClosed() {

@@ -103,7 +103,9 @@ final class PartitionCopy {
                 .submitWrite(
                         rows -> {
                             rows.writeChanges(List.of(
-                                    generation.toChange(index), source.header().toChange(index)));
+                                    generation.toChange(index),
+                                    source.status().toChange(index),
+                                    source.header().toChange(index)));
                             return Partition.readFrom(rows, index).orElseThrow();
                         },
                         partition -> {

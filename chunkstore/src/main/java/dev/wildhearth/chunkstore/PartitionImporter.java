@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -45,6 +46,7 @@ public final class PartitionImporter {
 
     /** Durably marks the copy as complete, and returns the items that are read back from the database. */
     public ItemCounter.Subtotal completeCopy() throws IOException {
+        changes.add(CopyStatus.INITIAL.toChange(partition));
         changes.add(PartitionHeader.createInitial(world).toChange(partition));
         writeChanges();
         var counter = new ItemCounter();

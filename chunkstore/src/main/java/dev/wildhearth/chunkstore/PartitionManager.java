@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.Metrics;
@@ -161,14 +162,17 @@ final class PartitionManager implements PartitionTable.Listener {
         clearingPartitions.set(index);
         var header = PartitionHeader.createInitial(context.world());
         context.storage().submitCommand(rows -> Partition.deleteFrom(rows, index), () -> {});
-        context.storage().submitCommand(rows -> rows.writeChanges(List.of(header.toChange(index))), () -> {
-            clearingPartitions.clear(index);
-            if (!isStopped && !context.partitions().isDamaged(index)) {
-                var partition = new Partition(index, header, GenerationState.NONE);
+        context.storage()
+                .submitCommand(
+                        rows -> rows.writeChanges(List.of(header.toChange(index), CopyStatus.INITIAL.toChange(index))),
+                        () -> {
+                            clearingPartitions.clear(index);
+                            if (!isStopped && !context.partitions().isDamaged(index)) {
+                                var partition = new Partition(index, header, GenerationState.NONE);
 
-                openPartition(partition);
-            }
-        });
+                                openPartition(partition);
+                            }
+                        });
     }
 
     private void finishCopy(int index, Optional<Partition> copy) {

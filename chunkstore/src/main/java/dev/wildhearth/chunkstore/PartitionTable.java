@@ -16,7 +16,12 @@ final class PartitionTable {
         /** The log lacks the partition's next records. */
         default void onTruncated(Partition partition) {}
 
+        default void onOpened(Partition partition) {}
+
         default void onClosed(Partition partition) {}
+
+        /** A row of {@code partition} has valid checksums, but cannot be decoded. The listener closes the copy. */
+        default void onUndecodableRow(Partition partition, String cause) {}
 
         /** {@link PartitionTable#isDamaged} has changed. */
         default void onDamageChanged(int index) {}
@@ -79,6 +84,13 @@ final class PartitionTable {
     void addPartition(Partition partition) {
         partitions[partition.index] = partition;
         openPartitions.add(partition);
+        listeners.forEach(listener -> listener.onOpened(partition));
+    }
+
+    void reportUndecodableRow(Partition partition, RuntimeException failure) {
+        if (!partition.isClosed()) {
+            listeners.forEach(listener -> listener.onUndecodableRow(partition, "a row cannot be decoded: " + failure));
+        }
     }
 
     void markCaughtUp(Partition partition) {
@@ -102,7 +114,8 @@ final class PartitionTable {
         listeners.forEach(listener -> listener.onClosed(partition));
     }
 
-    private void applyChange(Partition partition, Runnable change) {
+    /** Runs {@code change}, which may alter {@link Partition#isServed}, and notifies the listeners if it does. */
+    void applyChange(Partition partition, Runnable change) {
         boolean wasServed = partition.isServed();
         change.run();
         if (partition.isServed() != wasServed) {

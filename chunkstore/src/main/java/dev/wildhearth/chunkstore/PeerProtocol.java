@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
@@ -43,12 +44,12 @@ final class PeerProtocol {
         }
     }
 
-    /** Describes a served copy, and whether the peer's partition map assigns the partition to the requester. */
+    /** Describes a served and verified copy, and whether the peer's partition map assigns the partition to the requester. */
     @Tag(1)
     record Description(long flushedPosition, boolean isRequesterAssigned, GenerationPlan plan) implements Response {}
 
     @Tag(2)
-    record CopyStarted(PartitionHeader header, GenerationPlan plan) implements Response {}
+    record CopyStarted(PartitionHeader header, GenerationPlan plan, CopyStatus status) implements Response {}
 
     @Tag(3)
     record Rows(List<Row> rows) implements Response {

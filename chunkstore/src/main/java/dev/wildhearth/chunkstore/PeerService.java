@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.PeerProtocol.Response;
 import dev.wildhearth.chunkstore.audit.AuditReader;
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.GenerationPlan;
@@ -32,16 +33,21 @@ final class PeerService {
             return;
         }
         GenerationPlan plan = partition.generation.plan();
+        CopyStatus status = partition.status.createForCopyFrom(context.node().nodeId());
         switch (request) {
             case PeerProtocol.Describe(int index) ->
                 responder.accept(
-                        new PeerProtocol.Description(partition.flushedPosition, context.isAssigned(index, peer), plan));
+                        partition.isVerified()
+                                ? new PeerProtocol.Description(
+                                        partition.flushedPosition, context.isAssigned(index, peer), plan)
+                                : new PeerProtocol.Unavailable());
             case PeerProtocol.StartCopy(int index) ->
                 scanSnapshot(
                         partition,
                         snapshots.captureAtLeast(partition, partition.getPosition()),
                         responder,
-                        rows -> new PeerProtocol.CopyStarted(new PartitionScanner(rows, index).readHeader(), plan));
+                        rows -> new PeerProtocol.CopyStarted(
+                                new PartitionScanner(rows, index).readHeader(), plan, status));
             case PeerProtocol.ReadRows(int index, long position, Table table, long startKey) ->
                 scanSnapshot(
                         partition,

@@ -133,7 +133,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     }
 
     private static ReadProtocol.Result encodeResult(CacheEntry entry, ReadProtocol.ReadResource read, byte[] padding) {
-        if (entry.partition.isClosed()) {
+        if (!entry.partition.isServed()) {
             return new ReadProtocol.Unavailable();
         }
         long position = entry.partition.getPosition();

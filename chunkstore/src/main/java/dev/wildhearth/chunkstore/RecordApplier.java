@@ -1,15 +1,25 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditTrail;
+import dev.wildhearth.chunkstore.comparison.DeltaValidator;
+import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** Applies a record whose resources are all loaded, and passes its deltas to everything that depends on them. */
+/**
+ * Applies a record whose resources are all loaded, and passes its deltas to everything that depends on them. A delta
+ * that does not fit becomes a conflict: the copy is no longer served, but follows the log for its other resources, so
+ * that it can be compared.
+ */
 final class RecordApplier {
     /** A delta, its pinned cache entry, and the end of its encoding in the record. */
     record Step(ResourceDelta delta, CacheEntry entry, int endOffset) implements AuditTrail.EncodedDelta {}
@@ -17,19 +27,26 @@ final class RecordApplier {
     /** A record's bytes count once in the audit trail, and once as possible growth of its resources. */
     static final long DIRTY_BYTES_PER_RECORD_BYTE = 2;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(RecordApplier.class);
+
+    private final StoreContext context;
     private final Checkpointer checkpointer;
     private final BlockCompactor compactor;
     private final ViewService views;
     private final ReadService reads;
     private final Metrics.Counter appliedDeltas;
+    private final Metrics.Counter conflicts;
 
     RecordApplier(
-            Metrics metrics,
+            StoreContext context,
             Checkpointer checkpointer,
             BlockCompactor compactor,
             ViewService views,
             ReadService reads) {
+        Metrics metrics = context.getMetrics();
+        this.context = context;
         this.checkpointer = checkpointer;
+        conflicts = metrics.getCounter("store_delta_conflicts_total", "Resources that a delta did not fit");
         this.compactor = compactor;
         this.views = views;
         this.reads = reads;
@@ -39,8 +56,10 @@ final class RecordApplier {
     void applyRecord(Partition partition, AuditRecord record, List<Step> steps) {
         int offset = 0;
         for (Step step : steps) {
-            applyDelta(step.entry(), step.delta());
-            views.publishDelta(step.entry(), record, offset, step.endOffset() - offset);
+            if (acceptDelta(partition, record.position(), step)) {
+                applyDelta(step.entry(), step.delta());
+                views.publishDelta(step.entry(), record, offset, step.endOffset() - offset);
+            }
             offset = step.endOffset();
         }
         appliedDeltas.add(steps.size());
@@ -55,6 +74,29 @@ final class RecordApplier {
             partition.advancePosition(position);
             views.publishPosition();
         }
+    }
+
+    /** Returns whether the step's delta is to be applied, and records a conflict if it is the first that does not fit. */
+    private boolean acceptDelta(Partition partition, long position, Step step) {
+        if (!partition.conflicts.isEmpty() && partition.conflicts.trySkipDelta(position, step.delta())) {
+            return false;
+        }
+        Resource resource = step.entry().getResource();
+        if (DeltaValidator.canApply(resource, step.delta())) {
+            return true;
+        }
+        var conflict = new DeltaConflict(
+                resource.getId(), position, resource.getVersion(), step.delta().version());
+        if (partition.conflicts.isEmpty()) {
+            LOGGER.error(
+                    "A delta does not fit; comparing the copies: partition={} conflict={}", partition.index, conflict);
+        }
+        conflicts.increment();
+        context.partitions().applyChange(partition, () -> {
+            RowChange change = partition.conflicts.addConflict(conflict);
+            context.storage().submitCommand(rows -> rows.writeChanges(List.of(change)), () -> {});
+        });
+        return false;
     }
 
     private void applyDelta(CacheEntry entry, ResourceDelta delta) {

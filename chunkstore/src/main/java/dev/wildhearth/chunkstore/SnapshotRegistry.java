@@ -1,7 +1,5 @@
 package dev.wildhearth.chunkstore;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.SnapshotLostException;
@@ -17,8 +15,9 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.Executors;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Consistent snapshots of single partitions, for markers, peer copies and audit queries, and the thread that scans them. */
 final class SnapshotRegistry implements PartitionTable.Listener {
@@ -42,6 +41,10 @@ final class SnapshotRegistry implements PartitionTable.Listener {
 
     private record Key(Partition partition, Kind kind) {}
 
+    /** {@code failure} is present if a row could not be decoded. */
+    private record ScanOutcome<T>(Optional<T> result, Optional<RuntimeException> failure) {}
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotRegistry.class);
     private static final int MAX_SNAPSHOTS_PER_KEY = 32;
     private static final Duration EXPIRY_CHECK_INTERVAL = Duration.ofSeconds(10);
 
@@ -52,12 +55,14 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         RowStore.@Nullable Snapshot snapshot;
         long expiryNanos;
         boolean isReleased;
+
+        /** The snapshot is closed only while no scan is running. */
+        int scanCount;
     }
 
     private final StoreContext context;
     private final Checkpointer checkpointer;
 
-    /** One thread scans and closes snapshots, so none is closed during a scan. */
     private final BlockingExecutor executor;
 
     /** Entries by position, least recently used first. */
@@ -90,6 +95,17 @@ final class SnapshotRegistry implements PartitionTable.Listener {
 
     /** Runs {@code scan}. The result is empty if there is no such snapshot. */
     <T> void scanSnapshot(Partition partition, Kind kind, long position, Scan<T> scan, Consumer<Optional<T>> callback) {
+        scanSnapshot(executor, partition, kind, position, scan, callback);
+    }
+
+    /** Runs {@code scan} on {@code scanExecutor}, so that it delays no scan on the registry's own thread. */
+    <T> void scanSnapshot(
+            BlockingExecutor scanExecutor,
+            Partition partition,
+            Kind kind,
+            long position,
+            Scan<T> scan,
+            Consumer<Optional<T>> callback) {
         Entry entry = touchEntry(partition, kind, position);
         if (entry == null) {
             callback.accept(Optional.empty());
@@ -97,17 +113,26 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         }
         RowStore.Snapshot snapshot = entry.snapshot;
         if (snapshot == null) {
-            entry.waiters.add(() -> scanSnapshot(partition, kind, position, scan, callback));
+            entry.waiters.add(() -> scanSnapshot(scanExecutor, partition, kind, position, scan, callback));
         } else {
-            context.storage().submitRead(executor, _ -> runScan(scan, snapshot), outcome -> {
-                Optional<T> result = outcome.flatMap(Function.identity());
-                if (result.isEmpty() && !entry.isReleased) {
-                    requireNonNull(entries.get(new Key(partition, kind))).remove(position);
+            entry.scanCount++;
+            context.storage().submitRead(scanExecutor, _ -> runScan(scan, snapshot), outcome -> {
+                Optional<T> result = outcome.flatMap(ScanOutcome::result);
+                entry.scanCount--;
+                if (entry.isReleased) {
                     releaseEntry(entry);
+                } else if (result.isEmpty()) {
+                    releaseSnapshot(partition, kind, position);
                 }
+                outcome.flatMap(ScanOutcome::failure).ifPresent(failure -> handleFailure(partition, kind, failure));
                 callback.accept(result);
             });
         }
+    }
+
+    /** Releases the snapshot at a marker that only its creator uses, if there is one. */
+    void releaseMarker(Partition partition, long markerPosition) {
+        releaseSnapshot(partition, Kind.MARKER, markerPosition);
     }
 
     @Override
@@ -120,11 +145,30 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         }
     }
 
-    private static <T> Optional<T> runScan(Scan<T> scan, RowStore.Snapshot snapshot) throws IOException {
+    private static <T> ScanOutcome<T> runScan(Scan<T> scan, RowStore.Snapshot snapshot) throws IOException {
         try {
-            return Optional.of(scan.runOn(snapshot));
+            return new ScanOutcome<>(Optional.of(scan.runOn(snapshot)), Optional.empty());
         } catch (SnapshotLostException _) {
-            return Optional.empty();
+            return new ScanOutcome<>(Optional.empty(), Optional.empty());
+        } catch (RuntimeException e) {
+            return new ScanOutcome<>(Optional.empty(), Optional.of(e));
+        }
+    }
+
+    /** Scans at markers decode resources. The others decode audit records, whose loss does not invalidate a copy. */
+    private void handleFailure(Partition partition, Kind kind, RuntimeException failure) {
+        if (kind == Kind.MARKER) {
+            context.partitions().reportUndecodableRow(partition, failure);
+        } else {
+            LOGGER.error("A scan failed, and its request is refused: partition={}", partition.index, failure);
+        }
+    }
+
+    private void releaseSnapshot(Partition partition, Kind kind, long position) {
+        SequencedMap<Long, Entry> byPosition = entries.get(new Key(partition, kind));
+        Entry entry = byPosition == null ? null : byPosition.remove(position);
+        if (entry != null) {
+            releaseEntry(entry);
         }
     }
 
@@ -170,7 +214,8 @@ final class SnapshotRegistry implements PartitionTable.Listener {
     private void releaseEntry(Entry entry) {
         entry.isReleased = true;
         RowStore.Snapshot snapshot = entry.snapshot;
-        if (snapshot != null) {
+        if (snapshot != null && entry.scanCount == 0) {
+            entry.snapshot = null;
             executor.submit(Executors.callable(snapshot::close, true), _ -> {});
         }
         runWaiters(entry);

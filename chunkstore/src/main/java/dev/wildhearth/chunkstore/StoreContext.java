@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** What all parts of one chunk store share. */
 record StoreContext(
@@ -33,10 +34,13 @@ record StoreContext(
                 || partitionView.getJoiningStores(partition).contains(store);
     }
 
+    /** A stopped partition is left out, because the store cannot recover it. */
     int countUnservedPartitions() {
         int unservedCount = 0;
         for (int index = 0; index < world.partitionCount(); index++) {
-            if (partitions.findServed(index) == null && isAssigned(index, node.nodeId())) {
+            if (partitions.findServed(index) == null
+                    && isAssigned(index, node.nodeId())
+                    && !partitionView.getHistory(index).isStopped()) {
                 unservedCount++;
             }
         }
@@ -46,6 +50,13 @@ record StoreContext(
     /** Returns the other stores that serve {@code partition}. */
     List<NodeId> getPeers(int partition) {
         return partitionView.getServingStores(partition).stream()
+                .filter(store -> !store.equals(node.nodeId()))
+                .toList();
+    }
+
+    /** Returns the other stores that serve or join {@code partition}. */
+    List<NodeId> listAssignedPeers(int partition) {
+        return Stream.concat(getPeers(partition).stream(), partitionView.getJoiningStores(partition).stream())
                 .filter(store -> !store.equals(node.nodeId()))
                 .toList();
     }

@@ -35,6 +35,10 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
         }
 
         boolean hasVersionOf(Resource resource) {
+            // Before the choice of a branch, the same version may have had other content.
+            if (command.minPosition() < partition.status.branchPosition()) {
+                return false;
+            }
             return (command.isBlocksOnly() && resource instanceof Chunk chunk)
                     ? command.nextVersion() > chunk.getBlockVersion()
                     : command.nextVersion() == resource.getVersion() + 1;

@@ -1,6 +1,8 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.cluster.log.ComparisonLog;
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
@@ -32,11 +34,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
@@ -44,7 +49,7 @@ import java.util.stream.IntStream;
  * Measures one store on RocksDB with a synthetic feed, and four gateway clients over TLS, in one process. Arguments: a
  * new directory and a base port. CPU figures include the load generator.
  */
-final class ChunkStoreBenchmark implements RecordFeed, ViewSource.Listener {
+final class ChunkStoreBenchmark implements ComparisonLog, RecordFeed, ViewSource.Listener {
     private static final WorldSettings WORLD = new WorldSettings(1, 1, 640, 256, 0, 1);
     private static final int GATEWAY_COUNT = 4;
     private static final int RESOURCE_COUNT = 120_000;
@@ -220,6 +225,27 @@ final class ChunkStoreBenchmark implements RecordFeed, ViewSource.Listener {
 
     @Override
     public void reportFlushed(int partition, long flushedPosition) {}
+
+    @Override
+    public void reportUnverified(int partition, long flushedPosition) {}
+
+    @Override
+    public ComparisonLog getComparisonLog() {
+        return this;
+    }
+
+    @Override
+    public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {}
+
+    @Override
+    public void reportVerdict(
+            int partition,
+            long branchPosition,
+            long markerPosition,
+            Optional<PartitionHistory.StopReason> stopReason) {}
+
+    @Override
+    public void setMismatchListener(IntConsumer mismatchListener) {}
 
     @Override
     public void reportLost(int partition) {}

@@ -1,6 +1,8 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.cluster.log.ComparisonLog;
 import dev.wildhearth.cluster.log.LoadStep;
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.RecordFeed;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.FencingToken;
@@ -15,14 +17,26 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 
 /** A commit log in memory, and the world that its records produce. */
 final class ModelLog {
-    private record Entry(long position, Map<Integer, byte[]> deltasByPartition) {}
+    private static final int ALL_PARTITIONS = -1;
+
+    /** An entry without deltas is a marker of {@code markedPartition}. */
+    private record Entry(long position, Map<Integer, byte[]> deltasByPartition, int markedPartition) {
+        Entry(long position, Map<Integer, byte[]> deltasByPartition) {
+            this(position, deltasByPartition, ALL_PARTITIONS);
+        }
+    }
+
+    /** The reasons for which stores have asked to stop each partition. */
+    final Map<Integer, PartitionHistory.StopReason> stopReasons = new TreeMap<>();
 
     private final WorldSettings world;
     private final List<Entry> entries = new ArrayList<>();
@@ -81,7 +95,7 @@ final class ModelLog {
     }
 
     /** One store's feed. */
-    final class Feed implements RecordFeed {
+    final class Feed implements RecordFeed, ComparisonLog {
         private static final int ENTRIES_PER_POLL = 100;
 
         final Map<Integer, Long> flushedPositions = new TreeMap<>();
@@ -89,13 +103,16 @@ final class ModelLog {
         /** By partition: the end of the log at the last {@link #reportLost}. The real log keeps only later records. */
         final Map<Integer, Long> lossPositions = new TreeMap<>();
 
+        IntConsumer mismatchListener = _ -> {};
         boolean isStalled;
         boolean isPaused;
 
+        private final EventLoop loop;
         private final Listener listener;
         private final Map<Integer, Long> positions = new TreeMap<>();
 
         Feed(EventLoop loop, Listener listener) {
+            this.loop = loop;
             this.listener = listener;
             loop.scheduleRepeating(Duration.ofMillis(2), () -> {
                 if (!isStalled && !isPaused) {
@@ -130,6 +147,37 @@ final class ModelLog {
         }
 
         @Override
+        public void reportUnverified(int partition, long position) {
+            flushedPositions.remove(partition);
+        }
+
+        @Override
+        public ComparisonLog getComparisonLog() {
+            return this;
+        }
+
+        @Override
+        public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {
+            var marker = new Entry(getPosition() + 1, Map.of(), partition);
+            entries.add(marker);
+            loop.execute(() -> callback.accept(marker.position()));
+        }
+
+        @Override
+        public void reportVerdict(
+                int partition,
+                long branchPosition,
+                long markerPosition,
+                Optional<PartitionHistory.StopReason> stopReason) {
+            stopReason.ifPresent(reason -> stopReasons.put(partition, reason));
+        }
+
+        @Override
+        public void setMismatchListener(IntConsumer newListener) {
+            mismatchListener = newListener;
+        }
+
+        @Override
         public void reportLost(int partition) {
             flushedPositions.remove(partition);
             lossPositions.put(partition, getPosition());
@@ -151,7 +199,8 @@ final class ModelLog {
                     if (loadStep.getKey() == partition) {
                         listener.onLoadStep(partition, entry.position(), loadStep.getValue());
                     }
-                } else if (entry.deltasByPartition().isEmpty()) {
+                } else if (entry.deltasByPartition().isEmpty()
+                        && (entry.markedPartition() == ALL_PARTITIONS || entry.markedPartition() == partition)) {
                     listener.onMarker(partition, entry.position());
                 } else if (entry.deltasByPartition().containsKey(partition)) {
                     listener.onRecord(

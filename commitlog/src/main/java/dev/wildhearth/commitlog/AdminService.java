@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** Appends markers and reports the status of the storage tier. */
+/** Appends markers, changes histories and reports the status of the storage tier. */
 final class AdminService extends LeaderService<LogAdminRequest> {
     private final Topology topology;
     private final StoreLiveness liveness;
@@ -37,6 +37,14 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                 } else {
                     leadership.proposeRequest(LogCommand.CODEC.encode(
                             new LogCommand.AppendLoadStep(requestId, partition, LoadStep.CODEC.encode(step))));
+                }
+            }
+            case LogAdminRequest.ChangePartition change -> {
+                if (change.partition() < 0
+                        || change.partition() >= state.getPartitions().getPartitionCount()) {
+                    closeConnection(connection);
+                } else {
+                    leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.ChangePartition(change)));
                 }
             }
             case LogAdminRequest.FetchStatus(long requestId) ->
@@ -77,7 +85,8 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                 partitions.getMap(),
                 partitionsByStore.entrySet().stream()
                         .map(entry -> createStoreStatus(entry.getKey(), entry.getValue()))
-                        .toList());
+                        .toList(),
+                state.getHistories().listStoppedPartitions());
     }
 
     private LogStatus.Store createStoreStatus(NodeId store, List<Partition> partitions) {

@@ -188,6 +188,13 @@ public final class CommitLogServer implements Server {
         }
 
         @Override
+        public void onVersionMismatch(int partition) {
+            if (leadership.isLeader()) {
+                adminService.broadcastMessage(new LeaderMessage.VersionMismatch(partition));
+            }
+        }
+
+        @Override
         public void onMarkerAppended(long requestId, long position) {
             feedService.requestSend();
             if (leadership.isLeader()) {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.DecodingException;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,10 +59,13 @@ final class CommitService extends LeaderService<CommitRequest> {
     }
 
     void publishBlockedPartitions() {
-        List<Integer> partitions = state.getPartitions().listBlockedPartitions();
+        List<Integer> partitions = Stream.concat(
+                        state.getPartitions().listBlockedPartitions().stream(),
+                        state.getHistories().listStoppedPartitions().stream().map(PartitionHistory.Entry::partition))
+                .toList();
         if (!partitions.equals(blockedPartitions)) {
             if (blockedPartitions.isEmpty()) {
-                LOGGER.warn("blocking edits until chunk stores flush: partitions={}", partitions);
+                LOGGER.warn("blocking edits of partitions that are stopped or not flushed: partitions={}", partitions);
             }
             blockedPartitions = partitions;
             broadcastMessage(new LeaderMessage.BlockedPartitions(partitions));

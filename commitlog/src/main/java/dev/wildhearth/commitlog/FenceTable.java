@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.consensus.LongTable;
+import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.List;
@@ -122,6 +123,17 @@ final class FenceTable {
             }
         }
         return keys.length;
+    }
+
+    /** Evicts every entry whose resource {@code isSelected}, so that its holder must fence and read it again. */
+    void evictEntries(Predicate<ResourceId> isSelected) {
+        for (int bucketIndex = 0; bucketIndex < BUCKET_COUNT; bucketIndex++) {
+            for (long key : entries.getKeys(bucketIndex)) {
+                if (isSelected.test(new ResourceId(key))) {
+                    evictEntry(key, entries.findRow(key));
+                }
+            }
+        }
     }
 
     List<Supplier<byte[]>> captureEntries() {

@@ -2,6 +2,7 @@ package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
+import dev.wildhearth.cluster.log.LogAdminRequest;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.ProgressReport;
 import dev.wildhearth.codec.Codec;
@@ -54,6 +55,9 @@ sealed interface LogCommand {
 
     @Tag(10)
     record CancelMove(int partition, PartitionMap.Move move) implements LogCommand {}
+
+    @Tag(30)
+    record ChangePartition(LogAdminRequest.ChangePartition request) implements LogCommand {}
 
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}

@@ -5,6 +5,8 @@ import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LeaderMessage.FenceResults;
 import dev.wildhearth.cluster.log.LeaderMessage.StreamStatus;
+import dev.wildhearth.cluster.log.LogAdminRequest;
+import dev.wildhearth.cluster.log.PartitionChange;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
@@ -13,6 +15,7 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.consensus.verdict.DecidingStateMachine;
 import dev.wildhearth.consensus.verdict.VerdictHash;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
@@ -27,7 +30,11 @@ import org.jspecify.annotations.Nullable;
  * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
  */
 final class LogStateMachine implements DecidingStateMachine {
-    private static final int SNAPSHOT_FORMAT_VERSION = 1;
+    private static final int SNAPSHOT_FORMAT_VERSION = 2;
+
+    /** The first version whose header is followed by the partitions' histories. */
+    private static final int HISTORY_FORMAT_VERSION = 2;
+
     private static final Codec<SnapshotHeader> SNAPSHOT_HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
 
     /** Receives the results of commands, on every replica and again in a replay. */
@@ -40,6 +47,9 @@ final class LogStateMachine implements DecidingStateMachine {
 
         /** A batch was refused because its lease had ended. Resends of it do not repeat this call. */
         default void onStaleWriteRejected() {}
+
+        /** A batch was refused because its worker had read a wrong version from a copy of {@code partition}. */
+        default void onVersionMismatch(int partition) {}
 
         default void onMarkerAppended(long requestId, long position) {}
     }
@@ -58,6 +68,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private final GuardPolicy guardPolicy;
     private final Listener listener;
     private final SessionTable sessions = new SessionTable();
+    private final HistoryTable histories = new HistoryTable();
     private final FenceTable fences;
     private final PartitionTable partitions;
     private long epoch;
@@ -83,6 +94,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     SessionTable getSessions() {
         return sessions;
+    }
+
+    HistoryTable getHistories() {
+        return histories;
     }
 
     PartitionTable getPartitions() {
@@ -121,13 +136,14 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
-                partitions.appendMarker();
+                partitions.appendMarker(0, world.partitionCount());
                 listener.onMarkerAppended(requestId, partitions.getPosition());
             }
             case LogCommand.AppendLoadStep(long requestId, int index, byte[] step) -> {
                 partitions.appendLoadStep(index, step);
                 listener.onMarkerAppended(requestId, partitions.getPosition());
             }
+            case LogCommand.ChangePartition(var request) -> applyPartitionChange(request);
             case LogCommand.RecordProgress(var stores) -> {
                 stores.forEach(partitions::recordProgress);
                 partitions.truncateRecords();
@@ -152,11 +168,13 @@ final class LogStateMachine implements DecidingStateMachine {
                 partitions.takeSnapshot(),
                 entryParts.size(),
                 floorParts.size());
+        byte[] encodedHistories = histories.takeSnapshot();
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> {
             var writer = new ByteWriter();
             writer.writeInt(SNAPSHOT_FORMAT_VERSION);
             SNAPSHOT_HEADER_CODEC.write(writer, header);
+            writer.writeBytes(encodedHistories);
             return writer.toByteArray();
         });
         parts.addAll(entryParts);
@@ -167,7 +185,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
-        SnapshotHeader header = decodeSnapshotHeader(parts.getFirst());
+        var reader = new ByteReader(parts.getFirst());
+        int formatVersion = reader.readInt();
+        SnapshotHeader header = readSnapshotHeader(reader, formatVersion);
+        histories.restoreSnapshot(formatVersion < HISTORY_FORMAT_VERSION ? new byte[0] : reader.readBytes());
         int floorStartIndex = 1 + header.entryPartCount();
         int recordStartIndex = floorStartIndex + header.floorPartCount();
         epoch = header.epoch();
@@ -176,10 +197,8 @@ final class LogStateMachine implements DecidingStateMachine {
         partitions.restoreSnapshot(header.partitions(), parts.subList(recordStartIndex, parts.size()));
     }
 
-    private SnapshotHeader decodeSnapshotHeader(byte[] part) {
-        var reader = new ByteReader(part);
-        int formatVersion = reader.readInt();
-        if (formatVersion != SNAPSHOT_FORMAT_VERSION) {
+    private SnapshotHeader readSnapshotHeader(ByteReader reader, int formatVersion) {
+        if (formatVersion < 1 || formatVersion > SNAPSHOT_FORMAT_VERSION) {
             throw new IllegalStateException("unsupported commit log snapshot: formatVersion=%d supportedVersion=%d"
                     .formatted(formatVersion, SNAPSHOT_FORMAT_VERSION));
         }
@@ -198,6 +217,27 @@ final class LogStateMachine implements DecidingStateMachine {
         step.accept(partition);
         partition.getCopies().forEach(copy -> verdict.add(copy.store().index()));
         verdict.add(partition.getAssignment().servingStores().size());
+    }
+
+    private void applyPartitionChange(LogAdminRequest.ChangePartition request) {
+        int index = request.partition();
+        switch (request.change()) {
+            case PartitionChange.AppendMarker(boolean evictsFences) -> appendPartitionMarker(index, evictsFences);
+            case PartitionChange.RecordVerdict change -> histories.recordVerdict(index, change);
+            case PartitionChange.ChooseBranch(NodeId store) -> {
+                appendPartitionMarker(index, true);
+                histories.chooseBranch(index, store, partitions.getPosition());
+            }
+        }
+        verdict.add(histories.getHistory(index).decisionPosition());
+        listener.onMarkerAppended(request.requestId(), partitions.getPosition());
+    }
+
+    private void appendPartitionMarker(int index, boolean evictsFences) {
+        if (evictsFences) {
+            fences.evictEntries(resourceId -> world.getPartition(resourceId) == index);
+        }
+        partitions.appendMarker(index, index + 1);
     }
 
     private void applyFences(CommitRequest.UpdateFences request) {
@@ -266,6 +306,10 @@ final class LogStateMachine implements DecidingStateMachine {
                     ? GuardPolicy.Verdict.SESSION_ENDED
                     : fences.checkGuard(rows[index], batch.guards(), index);
             if (!guardPolicy.isAccepted(verdict)) {
+                if (verdict == GuardPolicy.Verdict.VERSION_MISMATCH) {
+                    listener.onVersionMismatch(
+                            world.getPartition(new ResourceId(batch.guards().resourceIds()[index])));
+                }
                 return new Refusal(
                         "guard failed: verdict=%s resourceId=%s token=%s expectedVersion=%s"
                                 .formatted(
@@ -277,6 +321,10 @@ final class LogStateMachine implements DecidingStateMachine {
             }
         }
         for (Submission.DeltaRange range : batch.partitions()) {
+            Optional<String> stop = histories.getHistory(range.partition()).describeStop(range.partition());
+            if (stop.isPresent()) {
+                return new Refusal(stop.get(), false);
+            }
             if (partitions.isAtHardLimit(range.partition())) {
                 return new Refusal("retention limit reached: partition=" + range.partition(), false);
             }

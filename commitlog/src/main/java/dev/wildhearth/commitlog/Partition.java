@@ -30,7 +30,9 @@ final class Partition {
         UNCONFIRMED,
         /** The store is copying from a peer, and will need the records after its position. */
         COPYING,
-        FLUSHED
+        FLUSHED,
+        /** The copy is durable up to its position, but does not count until it has matched another copy. */
+        UNVERIFIED
     }
 
     /** Whose records a truncation keeps, besides those that a majority has not flushed. */
@@ -112,6 +114,8 @@ final class Partition {
             copies.put(store, new Copy(store, CopyState.UNCONFIRMED, copy.position()));
         } else if (entry.kind() == ProgressReport.Kind.FLUSHED) {
             copies.put(store, new Copy(store, CopyState.FLUSHED, entry.position()));
+        } else if (entry.kind() == ProgressReport.Kind.UNVERIFIED) {
+            copies.put(store, new Copy(store, CopyState.UNVERIFIED, entry.position()));
         } else if (entry.kind() == ProgressReport.Kind.COPY_STARTED) {
             copies.put(store, new Copy(store, CopyState.COPYING, getOldestSourcePosition()));
         } else {
@@ -126,7 +130,10 @@ final class Partition {
             boolean isCopying = copy.state() == CopyState.COPYING;
             boolean isRetained = switch (retention) {
                 case ALL_COPIES -> isCopying || copy.position() >= records.getTruncatedPosition();
-                case CONFIRMED_COPIES -> isCopying || isComplete(copy);
+                case CONFIRMED_COPIES ->
+                    isCopying
+                            || (copy.state() != CopyState.UNCONFIRMED
+                                    && copy.position() >= records.getTruncatedPosition());
                 case MAJORITY_ONLY -> false;
             };
             if (isRetained) {

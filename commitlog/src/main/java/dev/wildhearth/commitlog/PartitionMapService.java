@@ -6,10 +6,15 @@ import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.runtime.Connection;
 import java.util.List;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Pushes the partition map to workers, gateways and stores. */
 final class PartitionMapService extends LeaderService<LogProtocols.NoRequest> {
-    private PartitionMap publishedMap = new PartitionMap(List.of());
+    private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMapService.class);
+
+    private LeaderMessage.MapChanged publishedMap =
+            new LeaderMessage.MapChanged(new PartitionMap(List.of()), List.of());
 
     PartitionMapService(Leadership leadership, LogStateMachine state) {
         super(leadership, state);
@@ -22,14 +27,19 @@ final class PartitionMapService extends LeaderService<LogProtocols.NoRequest> {
 
     @Override
     Optional<LeaderMessage> getInitialMessage() {
-        return Optional.of(new LeaderMessage.MapChanged(publishedMap));
+        return Optional.of(publishedMap);
     }
 
     void publishMap() {
-        PartitionMap map = state.getPartitions().getMap();
+        var map = new LeaderMessage.MapChanged(
+                state.getPartitions().getMap(), state.getHistories().listHistories());
         if (!map.equals(publishedMap)) {
+            map.histories().stream()
+                    .filter(entry -> !publishedMap.histories().contains(entry))
+                    .flatMap(entry -> entry.history().describeStop(entry.partition()).stream())
+                    .forEach(stop -> LOGGER.error("{}; run `wildhearth world branches`", stop));
             publishedMap = map;
-            broadcastMessage(new LeaderMessage.MapChanged(map));
+            broadcastMessage(map);
         }
     }
 }

@@ -104,11 +104,12 @@ final class PartitionTable {
         }
     }
 
-    void appendMarker() {
+    /** Appends a marker to the partitions from {@code startIndex} to {@code endIndex}, which is exclusive. */
+    void appendMarker(int startIndex, int endIndex) {
         position++;
         recordHeader.clear();
         RecordCursor.writeMarker(recordHeader, position);
-        for (int index = 0; index < partitions.length; index++) {
+        for (int index = startIndex; index < endIndex; index++) {
             appendRecord(index, NO_DELTAS, 0, 0);
         }
     }

@@ -163,12 +163,12 @@ class BrokenRuleTest {
         assertThat(runScenario(brokenAssembly, scenario).violationCounts()).containsKey(expectedInvariant);
     }
 
-    /** A second write of one version stops the stores, so the run fails before the checker sees it. */
+    /** A second write of one version stops its partition, so the checker cannot collect the final state. */
     private static void assertForkedHistory(
             BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly, Consumer<TestCluster> scenario) {
         assertThat(runScenario(ServerAssembly::new, scenario).violations()).isEmpty();
         assertThatThrownBy(() -> runScenario(brokenAssembly, scenario))
-                .hasMessageContainingAll("nodeId=chunkstore", "delta is not the next version");
+                .hasMessageContaining("partition is stopped because the history has forked");
     }
 
     private static Verdict runScenario(

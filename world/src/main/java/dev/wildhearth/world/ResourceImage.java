@@ -56,12 +56,8 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     }
 
     public static byte[] encodeState(Resource resource) {
-        var containers = new ArrayList<ContainerState>();
-        resource.getContainers()
-                .forEach((key, container) ->
-                        containers.add(new ContainerState(key, container.getSpec(), container.getSlots())));
         Details details = switch (resource) {
-            case Chunk chunk -> captureDetails(chunk);
+            case Chunk chunk -> captureDetails(chunk, captureMachines(chunk));
             case PlayerRecord player ->
                 new PlayerDetails(
                         new SetConnection(player.getEpoch(), player.getClientId()),
@@ -69,7 +65,13 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
                         player.lastSequenceNumber,
                         player.unsavedOutcomes);
         };
-        return STATE_CODEC.encode(new State(resource.version, containers, details));
+        return STATE_CODEC.encode(new State(resource.version, captureContainers(resource), details));
+    }
+
+    /** Encodes the state of {@code chunk} without its block changes, which depend on when a copy was compacted. */
+    public static byte[] encodeStateWithoutBlocks(Chunk chunk) {
+        var details = new ChunkDetails(chunk.blockVersion, new long[0], captureMachines(chunk));
+        return STATE_CODEC.encode(new State(chunk.version, captureContainers(chunk), details));
     }
 
     /** Encodes the state of {@code chunk} without its containers and machines. */
@@ -105,11 +107,19 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return resource;
     }
 
-    private static ChunkDetails captureDetails(Chunk chunk) {
+    private static List<ContainerState> captureContainers(Resource resource) {
+        var containers = new ArrayList<ContainerState>();
+        resource.getContainers()
+                .forEach((key, container) ->
+                        containers.add(new ContainerState(key, container.getSpec(), container.getSlots())));
+        return containers;
+    }
+
+    private static List<SetMachine> captureMachines(Chunk chunk) {
         var machines = new ArrayList<SetMachine>();
         chunk.getMachines()
                 .forEach((blockIndex, machine) -> machines.add(new SetMachine(blockIndex, Optional.of(machine))));
-        return captureDetails(chunk, machines);
+        return machines;
     }
 
     private static ChunkDetails captureDetails(Chunk chunk, List<SetMachine> machines) {

@@ -47,19 +47,23 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(4)
     record BlockedPartitions(List<Integer> partitions) implements LeaderMessage {}
 
-    /** Replaces the partition map. */
+    /** Replaces the partition map and the histories. */
     @Tag(5)
-    record MapChanged(PartitionMap partitionMap) implements LeaderMessage {}
+    record MapChanged(PartitionMap partitionMap, List<PartitionHistory.Entry> histories) implements LeaderMessage {}
 
     /** Lets a store detect that the replica that feeds it is behind the leader. */
     @Tag(6)
     record LeaderPosition(long position) implements LeaderMessage {}
 
-    /** Answers {@link LogAdminRequest.AppendMarker}. */
+    /** Answers {@link LogAdminRequest.AppendMarker} and {@link LogAdminRequest.ChangePartition}. */
     @Tag(7)
     record MarkerAppended(long requestId, long position) implements LeaderMessage {}
 
     /** Answers {@link LogAdminRequest.FetchStatus}. */
     @Tag(8)
     record StatusFetched(long requestId, LogStatus status) implements LeaderMessage {}
+
+    /** A batch was refused because its worker had read another version of a resource than the log knows. */
+    @Tag(20)
+    record VersionMismatch(int partition) implements LeaderMessage {}
 }

@@ -2,20 +2,24 @@ package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
 
-/** An administrator's connection to the commit log. It retries each request until it is answered or closed. */
-public final class LogAdminClient {
+/** An administrator's or a store's connection to the commit log. It retries each request until it is answered or closed. */
+public final class LogAdminClient implements ComparisonLog {
     private record PendingRequest(LogAdminRequest request, Consumer<LeaderMessage> callback) {}
 
     private final RandomGenerator random;
     private final LeaderConnection<LogAdminRequest, LeaderMessage> leader;
     private final Map<Long, PendingRequest> pendingRequests = new LinkedHashMap<>();
+    private IntConsumer mismatchListener = _ -> {};
 
     public LogAdminClient(NodeContext context) {
         random = context.random();
@@ -46,8 +50,36 @@ public final class LogAdminClient {
                 answer -> callback.accept(((LeaderMessage.StatusFetched) answer).status()));
     }
 
+    @Override
+    public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {
+        changePartition(partition, new PartitionChange.AppendMarker(evictsFences), callback);
+    }
+
+    @Override
+    public void reportVerdict(
+            int partition, long branchPosition, long markerPosition, Optional<PartitionHistory.StopReason> stopReason) {
+        changePartition(
+                partition, new PartitionChange.RecordVerdict(branchPosition, markerPosition, stopReason), _ -> {});
+    }
+
+    @Override
+    public void setMismatchListener(IntConsumer listener) {
+        mismatchListener = listener;
+    }
+
+    /** Makes the copy on {@code store} the content of {@code partition}, and passes the branch position to {@code callback}. */
+    public void chooseBranch(int partition, NodeId store, LongConsumer callback) {
+        changePartition(partition, new PartitionChange.ChooseBranch(store), callback);
+    }
+
     public void close() {
         leader.close();
+    }
+
+    private void changePartition(int partition, PartitionChange change, LongConsumer callback) {
+        sendRequest(
+                new LogAdminRequest.ChangePartition(random.nextLong(), partition, change),
+                answer -> callback.accept(((LeaderMessage.MarkerAppended) answer).position()));
     }
 
     private void sendRequest(LogAdminRequest request, Consumer<LeaderMessage> callback) {
@@ -60,6 +92,9 @@ public final class LogAdminClient {
     }
 
     private void handleMessage(LeaderMessage message) {
+        if (message instanceof LeaderMessage.VersionMismatch(int partition)) {
+            mismatchListener.accept(partition);
+        }
         PendingRequest pending = switch (message) {
             case LeaderMessage.MarkerAppended answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.StatusFetched answer -> pendingRequests.remove(answer.requestId());

@@ -2,7 +2,7 @@ package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.codec.Tag;
 
-/** An administrator's request to the leader. The answer repeats the random {@code requestId}. */
+/** A request from an administrator or a chunk store to the leader. The answer repeats the random {@code requestId}. */
 public sealed interface LogAdminRequest {
     long requestId();
 
@@ -17,4 +17,8 @@ public sealed interface LogAdminRequest {
     /** Appends a step of a bulk load to one partition. Answered like a marker. */
     @Tag(20)
     record AppendLoadStep(long requestId, int partition, LoadStep step) implements LogAdminRequest {}
+
+    /** Appends a marker to one partition, or changes its history. */
+    @Tag(2)
+    record ChangePartition(long requestId, int partition, PartitionChange change) implements LogAdminRequest {}
 }

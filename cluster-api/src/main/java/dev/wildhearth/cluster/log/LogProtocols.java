@@ -16,7 +16,7 @@ public final class LogProtocols {
 
     public static final Protocol<NoRequest, LeaderMessage> PARTITIONS = Protocol.of(
             "log-partitions",
-            1,
+            2,
             NoRequest.class,
             LeaderMessage.class,
             Role.WORKER,
@@ -25,7 +25,7 @@ public final class LogProtocols {
             Role.ADMIN);
 
     public static final Protocol<LogAdminRequest, LeaderMessage> ADMIN =
-            Protocol.of("log-admin", 1, LogAdminRequest.class, LeaderMessage.class, Role.ADMIN);
+            Protocol.of("log-admin", 2, LogAdminRequest.class, LeaderMessage.class, Role.ADMIN, Role.CHUNKSTORE);
 
     /** The request type of a protocol whose clients only listen. */
     public record NoRequest() {}

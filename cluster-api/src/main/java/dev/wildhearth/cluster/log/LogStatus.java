@@ -17,7 +17,8 @@ public record LogStatus(
         int underReplicatedPartitionCount,
         List<Integer> blockedPartitions,
         PartitionMap partitionMap,
-        List<Store> stores) {
+        List<Store> stores,
+        List<PartitionHistory.Entry> stoppedPartitions) {
     /**
      * One chunk store's progress.
      *
@@ -33,7 +34,14 @@ public record LogStatus(
                 && stores.stream().noneMatch(store -> store.nodeId().equals(storeId) && store.copyCount() > 0);
     }
 
+    /** Returns one sentence for each stopped partition. */
+    public List<String> describeStops() {
+        return stoppedPartitions.stream()
+                .flatMap(entry -> entry.history().describeStop(entry.partition()).stream())
+                .toList();
+    }
+
     public boolean isFullyReplicated() {
-        return underReplicatedPartitionCount == 0;
+        return underReplicatedPartitionCount == 0 && stoppedPartitions.isEmpty();
     }
 }

@@ -11,6 +11,15 @@ public interface PartitionView {
     /** Returns the stores that are to copy {@code partition} and then serve it. */
     List<NodeId> getJoiningStores(int partition);
 
+    default PartitionHistory getHistory(int partition) {
+        return PartitionHistory.INITIAL;
+    }
+
+    /** Returns whether {@link #getHistory} reports any partition as stopped. */
+    default boolean hasStoppedPartition() {
+        return false;
+    }
+
     /** Registers {@code listener} to run after each change. */
     void addListener(Runnable listener);
 }

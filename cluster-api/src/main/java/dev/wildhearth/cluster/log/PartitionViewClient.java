@@ -12,6 +12,8 @@ public final class PartitionViewClient implements PartitionView {
     private final LeaderConnection<LogProtocols.NoRequest, LeaderMessage> leader;
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
+    private List<PartitionHistory.Entry> histories = List.of();
+    private boolean hasStoppedPartition;
 
     public PartitionViewClient(NodeContext context) {
         leader =
@@ -29,6 +31,21 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     @Override
+    public PartitionHistory getHistory(int partition) {
+        for (PartitionHistory.Entry entry : histories) {
+            if (entry.partition() == partition) {
+                return entry.history();
+            }
+        }
+        return PartitionHistory.INITIAL;
+    }
+
+    @Override
+    public boolean hasStoppedPartition() {
+        return hasStoppedPartition;
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -42,9 +59,12 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     private void handleMessage(LeaderMessage message) {
-        if (message instanceof LeaderMessage.MapChanged(PartitionMap map)
-                && !map.assignments().equals(assignments)) {
+        if (message instanceof LeaderMessage.MapChanged(PartitionMap map, var newHistories)
+                && !(map.assignments().equals(assignments) && newHistories.equals(histories))) {
             assignments = map.assignments();
+            histories = newHistories;
+            hasStoppedPartition =
+                    histories.stream().anyMatch(entry -> entry.history().isStopped());
             List.copyOf(listeners).forEach(Runnable::run);
         }
     }

@@ -16,9 +16,15 @@ public record ProgressReport(long epoch, List<Entry> entries) {
         /** The store is about to copy from a peer, so it needs no record that all peers have flushed. */
         COPY_STARTED,
         /** The store still has no complete copy. */
-        COPYING
+        COPYING,
+        /** Like {@code FLUSHED}, but the copy has not matched another yet, so it does not count. */
+        UNVERIFIED;
+
+        boolean hasPosition() {
+            return this == FLUSHED || this == UNVERIFIED;
+        }
     }
 
-    /** One copy. {@code position} is 0 unless {@code kind} is {@code FLUSHED}. */
+    /** One copy. {@code position} is 0 unless {@code kind} is {@code FLUSHED} or {@code UNVERIFIED}. */
     public record Entry(int partition, Kind kind, long position) {}
 }

@@ -38,7 +38,7 @@ final class ProgressReporter {
     /** Stops confirming a copy that the store may delete, so that it cannot count if the partition returns. */
     void withdrawFlushedEntry(int partition) {
         entriesByPartition.computeIfPresent(
-                partition, (_, entry) -> entry.kind() == ProgressReport.Kind.FLUSHED ? null : entry);
+                partition, (_, entry) -> entry.kind().hasPosition() ? null : entry);
         pacer.requestRun();
     }
 

@@ -10,7 +10,7 @@ public interface RecordFeed {
         /** The partition's share of the batch at {@code position}: concatenated encodings of {@code ResourceDelta}. */
         void onRecord(int partition, long position, long wallClockMillis, byte[] deltas);
 
-        /** An administrator requested a consistent snapshot of the world at {@code position}, which holds no batch. */
+        /** An administrator or a comparison requested a snapshot at {@code position}, which holds no batch. */
         void onMarker(int partition, long position);
 
         /** A step of a bulk load takes effect at {@code position}, which holds no batch. */
@@ -39,6 +39,11 @@ public interface RecordFeed {
      * a joining copy that has nearly caught up into a serving one.
      */
     void reportFlushed(int partition, long position);
+
+    /** Like {@link #reportFlushed}, for a copy that needs the later records but must not count as a confirmation. */
+    void reportUnverified(int partition, long position);
+
+    ComparisonLog getComparisonLog();
 
     /** Withdraws this store's earlier reports for a copy that it has lost. */
     void reportLost(int partition);

@@ -46,6 +46,7 @@ public final class RecordFeedClient implements RecordFeed {
     private final NodeContext context;
     private final Listener listener;
     private final ProgressReporter reporter;
+    private final LogAdminClient comparisonLog;
     private final FeedReplicaSelector selector;
     private final FailoverConnection<FeedRequest, FeedMessage> feed;
     private final EventLoop.Timer checkTimer;
@@ -64,6 +65,7 @@ public final class RecordFeedClient implements RecordFeed {
         this.context = context;
         this.listener = listener;
         reporter = new ProgressReporter(context);
+        comparisonLog = new LogAdminClient(context);
         selector = new FeedReplicaSelector(context.nodeId().index());
         feed = new FailoverConnection<>(
                 context, LogProtocols.FEED, this::listReplicas, SILENCE_TIMEOUT, new FeedHandler());
@@ -102,6 +104,16 @@ public final class RecordFeedClient implements RecordFeed {
     }
 
     @Override
+    public void reportUnverified(int partition, long position) {
+        reporter.putEntry(partition, ProgressReport.Kind.UNVERIFIED, position);
+    }
+
+    @Override
+    public ComparisonLog getComparisonLog() {
+        return comparisonLog;
+    }
+
+    @Override
     public void reportLost(int partition) {
         reporter.putEntry(partition, ProgressReport.Kind.COPY_STARTED, 0);
     }
@@ -110,6 +122,7 @@ public final class RecordFeedClient implements RecordFeed {
         checkTimer.cancel();
         feed.close();
         reporter.close();
+        comparisonLog.close();
     }
 
     /** Returns the replicas in an order that differs between stores. */

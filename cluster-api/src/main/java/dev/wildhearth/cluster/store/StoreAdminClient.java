@@ -148,6 +148,24 @@ public final class StoreAdminClient {
         return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class);
     }
 
+    /** Starts the comparison of the copies of {@code partitions} on {@code store} if necessary, and returns its progress. */
+    public CompletableFuture<StoreAdminProtocol.ComparisonStatus> compareCopies(
+            NodeId store, long afterPosition, List<Integer> partitions) {
+        return sendRequest(
+                store,
+                new StoreAdminProtocol.CompareCopies(afterPosition, partitions),
+                StoreAdminProtocol.ComparisonStatus.class);
+    }
+
+    /** Reads one page of the digests of one copy's resources at a marker. */
+    public CompletableFuture<StoreAdminProtocol.DigestPage> listDigests(
+            NodeId store, int partition, long markerPosition, long startKey) {
+        return sendRequest(
+                store,
+                new StoreAdminProtocol.ListDigests(partition, markerPosition, startKey),
+                StoreAdminProtocol.DigestPage.class);
+    }
+
     /** Counts the items of one copy at a marker. */
     public CompletableFuture<ItemCounter> countPartition(NodeId store, int partition, long markerPosition) {
         return countItems(store, partition, markerPosition, 0, new ItemCounter());

@@ -41,6 +41,17 @@ public final class StoreAdminProtocol {
     @Tag(21)
     public record ExportAbbreviated(int partition, long markerPosition, long startKey) implements Request {}
 
+    /**
+     * Compares the copies of {@code partitions} at full speed, unless they have been compared after {@code
+     * afterPosition}. Answered at once by {@link ComparisonStatus}.
+     */
+    @Tag(10)
+    public record CompareCopies(long afterPosition, List<Integer> partitions) implements Request {}
+
+    /** Hashes resources from the id value {@code startKey}, also if the copy is not served. Answered by {@link DigestPage}. */
+    @Tag(11)
+    public record ListDigests(int partition, long markerPosition, long startKey) implements Request {}
+
     /** A message from the store. */
     public sealed interface Response {}
 
@@ -72,4 +83,28 @@ public final class StoreAdminProtocol {
     /** The space left on the store's volume. */
     @Tag(20)
     public record DiskStatus(long freeBytes) implements Response {}
+
+    /** The progress of a comparison. {@code hashedBytes} counts all comparisons since the store started. */
+    @Tag(10)
+    public record ComparisonStatus(List<CopyProgress> copies, long hashedBytes) implements Response {}
+
+    /** A page of digests; {@code conflicts} is empty except on the first, and {@code nextKey} is absent on the last. */
+    @Tag(11)
+    public record DigestPage(List<ResourceDigest> digests, List<DeltaConflict> conflicts, Optional<Long> nextKey)
+            implements Response {}
+
+    /** One copy's part of a {@link ComparisonStatus}. */
+    public record CopyProgress(int partition, CopyState state) {}
+
+    /** The result of a requested comparison for one copy. */
+    public enum CopyState {
+        /** The copy is waiting, or is being compared or replaced. */
+        PENDING,
+        MATCHED,
+        /** The copy differed, and its replacement has matched. */
+        REPLACED,
+        /** Too few copies are reachable. */
+        UNDECIDED,
+        STOPPED
+    }
 }

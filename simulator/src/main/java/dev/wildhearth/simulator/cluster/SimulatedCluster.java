@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
@@ -136,7 +137,8 @@ public final class SimulatedCluster {
                 .scheduleRepeating(POLL_INTERVAL.multipliedBy(5), () -> log.fetchStatus(lastStatus::set));
         waitUntil(
                 () -> isReplicated(lastStatus.get()),
-                () -> "partitions are not fully replicated: status=" + lastStatus);
+                () -> "partitions are not fully replicated: stops=%s status=%s"
+                        .formatted(Optional.ofNullable(lastStatus.get()).map(LogStatus::describeStops), lastStatus));
         timer.cancel();
         log.close();
     }

@@ -1,0 +1,102 @@
+package dev.wildhearth.chunkstore.comparison;
+
+import dev.wildhearth.cluster.store.ResourceDigest;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.Terrain;
+import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.WorldSettings;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+
+/**
+ * Hashes the logical content of resources. Copies compact block changes independently, so their rows differ. Not
+ * thread-safe.
+ *
+ * <p>Equal hashes always mean equal content. Exact hashes are also equal whenever the content is, but cost a decoding
+ * of each edited chunk's blocks. The others use the encoding that a chunk has once its compaction is due and done, so
+ * they may differ between copies that were written with another compaction threshold or compression library.
+ */
+public final class ResourceHasher {
+    private static final int BLOCK_COUNT = 1 << 16;
+    private static final byte[] ABSENT = new byte[0];
+
+    private final TerrainGenerator generator;
+    private final int compactionBlockCount;
+    private final boolean isExact;
+    private final MessageDigest sha256;
+
+    public ResourceHasher(WorldSettings world, int compactionBlockCount, boolean isExact) {
+        this.compactionBlockCount = compactionBlockCount;
+        this.isExact = isExact;
+        generator = new TerrainGenerator(world);
+        try {
+            sha256 = MessageDigest.getInstance("SHA-256");
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform supports SHA-256", e);
+        }
+    }
+
+    /** Throws a {@link RuntimeException} if {@code image} cannot be decoded. Custom data has only one encoding. */
+    public ResourceDigest hashResource(ResourceImage image) {
+        Resource resource = new ResourceImage(image.resourceId(), image.state(), image.terrain(), ABSENT).toResource();
+        if (resource instanceof Chunk chunk) {
+            addBlocks(chunk);
+            addPart(ResourceImage.encodeStateWithoutBlocks(chunk));
+        } else {
+            addPart(ResourceImage.encodeState(resource));
+        }
+        return new ResourceDigest(
+                image.resourceId(),
+                resource.getVersion(),
+                hashRow(image.resourceId().value(), image.customData()));
+    }
+
+    /** Returns the hash of the parts added so far, {@code key} and {@code value}. */
+    public long hashRow(long key, byte[] value) {
+        addPart(value);
+        return ByteBuffer.wrap(sha256.digest(
+                        ByteBuffer.allocate(Long.BYTES).putLong(key).array()))
+                .getLong();
+    }
+
+    private void addBlocks(Chunk chunk) {
+        int[] changes = chunk.getBlockChanges();
+        boolean usesTerrain = chunk.hasTerrain() || changes.length >= (isExact ? 1 : compactionBlockCount);
+        sha256.update((byte) (usesTerrain ? 1 : 0));
+        if (!usesTerrain) {
+            Arrays.sort(changes);
+            var encodedChanges = ByteBuffer.allocate(changes.length * Integer.BYTES);
+            encodedChanges.asIntBuffer().put(changes);
+            addPart(encodedChanges.array());
+            return;
+        }
+        Terrain terrain = chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
+        if (isExact) {
+            addPart(encodeBlockTypes(terrain, changes));
+        } else {
+            addPart((changes.length == 0 ? terrain : terrain.withChanges(changes)).getEncoding());
+        }
+    }
+
+    private static byte[] encodeBlockTypes(Terrain terrain, int[] changes) {
+        var blockTypes = ByteBuffer.allocate(BLOCK_COUNT * Character.BYTES);
+        for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
+            blockTypes.putChar((char) terrain.getBlock(blockIndex));
+        }
+        for (int change : changes) {
+            Mutation.SetBlock block = Mutation.SetBlock.unpack(change);
+            blockTypes.putChar(block.blockIndex() * Character.BYTES, (char) block.blockType());
+        }
+        return blockTypes.array();
+    }
+
+    private void addPart(byte[] part) {
+        sha256.update(ByteBuffer.allocate(Integer.BYTES).putInt(part.length).array());
+        sha256.update(part);
+    }
+}
