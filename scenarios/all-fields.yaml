@@ -20,7 +20,7 @@ groups:
     arrivals: {process: poisson, edits_per_s: {distribution: lognormal, mean: 2, sigma: 0.5, max: 6}}
     actions:
       - {type: trade, weight: 2, item_count: {distribution: uniform, min: 1, max: 3}, reciprocal_probability: 0.5}
-      - {type: trade, weight: 1, target: {group: builders, min_distance_chunks: 2}}
+      - {type: trade, weight: 1, target: {group: builders, min_distance_chunks: 2}, accept_delay_s: {distribution: uniform, min: 1, max: 3}}
       - {type: container_exchange, weight: 2, target: {selection: nearest}}
       - {type: container_exchange, weight: 1, target: {selection: nearest_machine_container}}
       - {type: container_withdraw, weight: 1, source: {skew: {distribution: zipf, exponent: 1}}}
@@ -56,6 +56,13 @@ groups:
     view_radius_chunks: 4
     movement: {model: random_teleport, region: entire_world, mean_period_s: 3}
     arrivals: {process: none}
+    client: {downlink_bytes_per_s: {distribution: uniform, min: 400000, max: 2000000}}
+  abusers:
+    player_count: 1
+    placement: {region: homes}
+    view_radius_chunks: 1
+    login: {phase: restart}
+    abuse: distant_explosions
 machines:
   lines: {count: 8, region: town, topology: line, chunk_count: 6, period_ticks: 10, reversed_pair_fraction: 0.5}
   rings: {count: 10, region: homes, topology: ring, chunk_count: 3, period_ticks: 10, synchronized: true}
@@ -84,6 +91,8 @@ faults:
   - {phase: process_faults, offset_s: 7, type: partition, direction: outbound, target: {role: worker, selection: previous_target}, duration_s: 2}
   - {phase: process_faults, offset_s: 11, type: partition, direction: both, isolate_each: false, target: {selection: zone_of_lock_leader}, duration_s: 3}
   - {phase: process_faults, offset_s: 17, type: kill, target: {roles: [lock, storage, worker, gateway], selection: random_zone}, duration_s: 1}
+  - {phase: process_faults, offset_s: 21, type: slow_network, delay_ms: 60, target: {role: commitlog, selection: leader}, duration_s: 3}
+  - {phase: process_faults, offset_s: 21, type: cpu_throttle, running_ms: 40, stopped_ms: 60, target: {role: worker, selection: highest_load}, duration_s: 3}
   - {phase: disk_faults, offset_s: 1, type: slow_disk, fsync_delay_ms: 200, target: {role: commitlog, selection: leader, count: 1}, duration_s: 3}
   - {phase: disk_faults, offset_s: 5, type: disk_loss, target: {role: storage, selection: random, count: 1}, duration_s: 1}
   - {phase: disk_faults, offset_s: 18, type: disk_rollback, target: {role: storage, selection: previous_target}, duration_s: 1}
@@ -92,7 +101,8 @@ faults:
 pass_criteria:
   invariants: all
   limits:
-    - {metric: saved_edit_count, min: 1, per: [group, action]}
+    - {metric: saved_edit_count, min: 1, groups: [traders, builders, unreliable, lines, rings, collectors, crops], per: [group, action]}
+    - {metric: offer_ack_p50_ms, max: 200, phases: [healthy]}
     - {metric: failed_fraction, max: 0, groups: [traders, builders]}
     - {metric: rule_rejected_fraction, max: 0.05, per: [group]}
     - {metric: ack_p50_ms, max: 200, phases: [healthy], actions: [explosion], per: [chunk_count]}

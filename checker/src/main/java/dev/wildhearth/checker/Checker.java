@@ -83,7 +83,7 @@ public final class Checker {
                                     context.world().getPartition(observation.resourceId()), observation));
                 }
             });
-            loader.checkShards();
+            boolean hasAllRequests = loader.checkShards();
 
             runInParallel(listLargestFirst(manifest.partitions()), partition -> {
                 try (var appender = effects.createAppender()) {
@@ -101,13 +101,15 @@ public final class Checker {
             });
 
             runInParallel(IntStream.range(0, bucketCount).boxed().toList(), bucketIndex -> {
-                var checker = new EditChecker(context);
+                var checker = new EditChecker(context, hasAllRequests);
                 requests.readBucket(bucketIndex, checker::addRequest);
                 effects.readBucket(bucketIndex, checker::addEffect);
                 checker.checkEdits();
             });
+            if (hasAllRequests) {
+                context.census().checkTotals(findings);
+            }
         }
-        context.census().checkTotals(findings);
     }
 
     private List<FaultTimeline.Fault> readFaults() {

@@ -44,11 +44,14 @@ final class EditChecker {
 
     private final CheckContext context;
     private final Findings findings;
+    private final boolean hasAllRequests;
     private final Map<EditKey, EditEvidence> edits = new LinkedHashMap<>();
     private final ItemCensus census = new ItemCensus();
     private final Map<String, Long> statistics = new HashMap<>();
 
-    EditChecker(CheckContext context) {
+    /** Without {@code hasAllRequests}, a stored edit that no history contains is no violation, and is not explained. */
+    EditChecker(CheckContext context, boolean hasAllRequests) {
+        this.hasAllRequests = hasAllRequests;
         this.context = context;
         findings = context.findings();
     }
@@ -104,7 +107,9 @@ final class EditChecker {
         Commit commit = effects.getFirst().commit();
         statistics.merge(storedStatus == EditStatus.SAVED ? "saved_edit_count" : "unsaved_edit_count", 1L, Long::sum);
         if (requests.isEmpty()) {
-            findings.addViolation(Invariant.EXACTLY_ONCE, "stored edit is in no client history: commit=" + commit);
+            if (hasAllRequests) {
+                findings.addViolation(Invariant.EXACTLY_ONCE, "stored edit is in no client history: commit=" + commit);
+            }
         } else if (storedStatus == EditStatus.UNKNOWN) {
             findings.addViolation(Invariant.ATOMICITY, "edit was applied without its outcome: commit=" + commit);
         } else if (storedStatus == EditStatus.SAVED) {

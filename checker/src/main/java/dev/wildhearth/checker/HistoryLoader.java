@@ -54,8 +54,8 @@ final class HistoryLoader {
         }
     }
 
-    /** Call it after all histories are loaded. */
-    void checkShards() {
+    /** Call it after all histories are loaded. Returns whether they are complete. */
+    boolean checkShards() {
         shards.sort(Comparator.comparingInt(Shard::shardIndex));
         List<Shard> expectedShards = IntStream.range(0, shards.size())
                 .mapToObj(index -> new Shard(index, shards.size()))
@@ -63,6 +63,8 @@ final class HistoryLoader {
         if (shards.isEmpty() || !shards.equals(expectedShards)) {
             findings.addViolation(
                     Invariant.COMPLETE_EVIDENCE, "each shard must have exactly one history: shards=" + shards);
+            return false;
         }
+        return true;
     }
 }

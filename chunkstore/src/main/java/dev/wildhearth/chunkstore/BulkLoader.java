@@ -1,14 +1,12 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.Row;
-import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceImage;
-import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -131,12 +129,8 @@ final class BulkLoader implements PartitionTable.Listener {
     }
 
     private void storeImages(Task task, List<CacheEntry> entries, List<ResourceImage> images) {
-        if (task.partition.isClosed()) {
-            finishTask(task);
-            return;
-        }
-        context.storage().submitWrite(rows -> ingestImages(rows, task.partition.index, images), result -> {
-            if (result.isPresent() && !task.partition.isClosed()) {
+        Runnable onIngested = () -> {
+            if (!task.partition.isClosed()) {
                 for (int index = 0; index < entries.size(); index++) {
                     updateEntry(entries.get(index), images.get(index));
                 }
@@ -145,20 +139,24 @@ final class BulkLoader implements PartitionTable.Listener {
                 task.onApplied.run();
             }
             finishTask(task);
-        });
+        };
+        Runnable ingestStates = () -> ingestPart(task, Table.STATE, images, ResourceImage::state, onIngested);
+        Runnable ingestCustomData =
+                () -> ingestPart(task, Table.CUSTOM_DATA, images, ResourceImage::customData, ingestStates);
+        ingestPart(task, Table.EDITED_TERRAIN, images, ResourceImage::terrain, ingestCustomData);
     }
 
-    private static boolean ingestImages(RowStore rows, int partition, List<ResourceImage> images) throws IOException {
-        rows.ingestRows(Table.EDITED_TERRAIN, partition, listRows(images, ResourceImage::terrain));
-        rows.ingestRows(Table.CUSTOM_DATA, partition, listRows(images, ResourceImage::customData));
-        rows.ingestRows(Table.STATE, partition, listRows(images, ResourceImage::state));
-        return true;
-    }
-
-    private static List<Row> listRows(List<ResourceImage> images, Function<ResourceImage, byte[]> part) {
-        return images.stream()
+    private void ingestPart(
+            Task task, Table table, List<ResourceImage> images, Function<ResourceImage, byte[]> part, Runnable onDone) {
+        List<Row> rows = images.stream()
                 .map(image -> new Row(image.resourceId().value(), part.apply(image)))
                 .toList();
+        if (rows.isEmpty() || task.partition.isClosed()) {
+            onDone.run();
+        } else {
+            context.storage()
+                    .submitIngestion(table, task.partition.index, rows, () -> !task.partition.isClosed(), onDone);
+        }
     }
 
     /** An entry that only the task pins leaves the cache with it, and needs no update. */

@@ -36,6 +36,11 @@ public final class FaultController {
         executeCommand(nodeId, new FaultCommand.SetSyncDelay(delay.toNanos()));
     }
 
+    /** Delays all that {@code nodeId} sends to other servers, but not to administrators or players. */
+    public void setSendDelay(NodeId nodeId, Duration delay) {
+        executeCommand(nodeId, new FaultCommand.SetSendDelay(delay.toNanos()));
+    }
+
     public void stepWallClock(NodeId nodeId, Duration step) {
         executeCommand(nodeId, new FaultCommand.StepWallClock(step.toMillis()));
     }

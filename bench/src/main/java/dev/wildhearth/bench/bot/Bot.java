@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.LongConsumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One player: it moves, edits on its schedule and reconnects, through the public SDK. */
 final class Bot implements ClientListener {
@@ -45,6 +46,7 @@ final class Bot implements ClientListener {
     private final BlockBehaviour blocks;
     private final ContainerBehaviour containers;
     private final TradeBehaviour trades;
+    private final @Nullable AbuseBehaviour abuse;
     private final boolean isSampledViewer;
     private final int viewRadiusChunks;
 
@@ -58,7 +60,14 @@ final class Bot implements ClientListener {
         this.player = player;
         Group group = player.group();
         random = shard.population().getSeeds().createRandom("bot", player.index());
-        transport = new BotTransport(sockets, shard, group.client(), random);
+        AbusiveTransport abusiveSockets =
+                group.abuse().isPresent() ? new AbusiveTransport(sockets, shard.scheduler()) : null;
+        transport = new BotTransport(
+                abusiveSockets == null ? sockets : abusiveSockets,
+                shard.scheduler(),
+                shard.delayedFrame(),
+                player,
+                random);
         viewTimer = new ViewTimer(shard, player);
         isSampledViewer = VisibilitySampler.isSampledViewer(player);
         viewRadiusChunks = group.viewRadiusChunks().drawCount(random);
@@ -86,6 +95,7 @@ final class Bot implements ClientListener {
         blocks = new BlockBehaviour(session);
         containers = new ContainerBehaviour(session);
         trades = new TradeBehaviour(session);
+        abuse = abusiveSockets == null ? null : new AbuseBehaviour(session, abusiveSockets);
     }
 
     Player getPlayer() {
@@ -126,6 +136,9 @@ final class Bot implements ClientListener {
             checkMovement();
         });
         scheduleSessionEnd(firstSeconds);
+        if (abuse != null) {
+            scheduleAbuse(abuse, firstSeconds + random.nextDouble() * abuse.getPeriodSeconds());
+        }
         scheduleArrival(new ArrivalSchedule(
                 scenario.phases(),
                 player.group(),
@@ -138,7 +151,7 @@ final class Bot implements ClientListener {
             return;
         }
         sendMove(scheduledMicros / 1e6, true);
-        var edit = new ScheduledEdit(scheduledMicros, player.groupIndex(), action.type(), List.of());
+        var edit = new ScheduledEdit(scheduledMicros, player.sampleGroup(), action.type(), List.of());
         boolean wasSubmitted = switch (action.type()) {
             case BLOCK_EDIT -> blocks.editBlock(action, edit);
             case EXPLOSION -> blocks.triggerExplosion(action, edit);
@@ -151,7 +164,7 @@ final class Bot implements ClientListener {
         Group.Client options = player.group().client();
         if (random.nextDouble() < options.conflictingSpendProbability()) {
             blocks.spendItemTwice(
-                    new ScheduledEdit(scheduledMicros, player.groupIndex(), Action.Type.BLOCK_EDIT, List.of()));
+                    new ScheduledEdit(scheduledMicros, player.sampleGroup(), Action.Type.BLOCK_EDIT, List.of()));
         }
         if (random.nextDouble() < options.disconnectBeforeAckProbability() && client.isConnected()) {
             // The SDK has already queued the task that sends the edit.
@@ -217,6 +230,13 @@ final class Bot implements ClientListener {
                     shard.population().getScenario().findPhaseAt(timeSeconds).orElseThrow();
             Action.drawAction(phase.getActions(player.group()), random)
                     .ifPresent(action -> performAction(action, scheduledMicros));
+        });
+    }
+
+    private void scheduleAbuse(AbuseBehaviour behaviour, double timeSeconds) {
+        scheduleInRun(timeSeconds, scheduledMicros -> {
+            scheduleAbuse(behaviour, timeSeconds + behaviour.getPeriodSeconds());
+            behaviour.performStep(scheduledMicros);
         });
     }
 

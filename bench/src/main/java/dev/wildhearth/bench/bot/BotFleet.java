@@ -163,7 +163,7 @@ final class BotFleet {
         shard.clock().scheduleAt(endSecond, endMicros -> {
             botsByPlayerIndex.values().stream()
                     .filter(bot -> bot.getPlayer().loginSeconds() < endSecond)
-                    .collect(Collectors.groupingBy(bot -> bot.getPlayer().groupIndex()))
+                    .collect(Collectors.groupingBy(bot -> bot.getPlayer().sampleGroup()))
                     .forEach((groupIndex, bots) -> shard.recorder()
                             .recordSample(new Sample.Traffic(
                                     endMicros - 500_000,

@@ -12,6 +12,7 @@ import dev.wildhearth.client.netty.ClientLoop;
 import dev.wildhearth.client.netty.ClientRuntime;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.operations.StealTime;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.os.TimeSlice;
 import java.io.IOException;
@@ -123,8 +124,10 @@ public final class BotShard {
         loop.execute(() -> fleet.scheduleRun(TimeUnit.MILLISECONDS.toNanos(startUnixMillis) - clockOffsetNanos));
         sleepUntil(startUnixMillis);
         Duration initialCpuTime = process.getCpuTimePerShard();
+        double initialStealSeconds = StealTime.readSeconds();
         sleepUntil(startUnixMillis + (long) (durationSeconds * 1e3));
         double cpuCores = process.getCpuTimePerShard().minus(initialCpuTime).toMillis() / 1e3 / durationSeconds;
+        double stealCores = (StealTime.readSeconds() - initialStealSeconds) / durationSeconds;
         control.awaitRepair();
         awaitSettlement(loop, fleet);
         control.awaitDrain();
@@ -143,6 +146,7 @@ public final class BotShard {
                     startUnixMillis,
                     control.hasReferenceClock() ? clockDriftRatio : null,
                     cpuCores,
+                    stealCores,
                     recorder.listUnsupported(),
                     recorder.listErrors(),
                     recorder.getRejectionCounts());

@@ -1,5 +1,7 @@
 package dev.wildhearth.bench.bot;
 
+import dev.wildhearth.bench.model.Player;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
@@ -18,32 +20,42 @@ final class BotTransport implements Transport {
 
     private static final int MAX_DUPLICATE_DELAY_MILLIS = 100;
 
+    /** A downlink that has this much queued takes no more from the socket. */
+    private static final long DOWNLINK_QUEUE_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final Transport sockets;
     private final BotScheduler scheduler;
     private final ReceivedFrame delayedFrame;
     private final Group.Client options;
     private final RandomGenerator random;
     private final long oneWayDelayNanos;
+    private final double downlinkBytesPerSecond;
     private final boolean isSlowReader;
 
     private @Nullable Link currentLink;
     private boolean isMisbehaving;
 
-    BotTransport(Transport sockets, ShardContext shard, Group.Client options, RandomGenerator random) {
+    BotTransport(
+            Transport sockets,
+            BotScheduler scheduler,
+            ReceivedFrame delayedFrame,
+            Player player,
+            RandomGenerator random) {
         this.sockets = sockets;
-        scheduler = shard.scheduler();
-        delayedFrame = shard.delayedFrame();
-        this.options = options;
+        this.scheduler = scheduler;
+        this.delayedFrame = delayedFrame;
+        options = player.group().client();
         this.random = random;
         oneWayDelayNanos = (long) (options.roundTripMillis().drawValue(random) * 1e6 / 2);
-        isSlowReader = random.nextDouble() < options.slowReader().fraction();
+        downlinkBytesPerSecond = options.downlinkBytesPerSecond().drawValue(random);
+        isSlowReader = player.kind() == ClientKind.SLOW_READER;
     }
 
     boolean isSlowReader() {
         return isSlowReader;
     }
 
-    /** Enables every option except the round trip, which always applies. */
+    /** Enables every option except the round trip and the downlink rate, which always apply. */
     void setMisbehaving(boolean isEnabled) {
         isMisbehaving = isEnabled;
         if (isEnabled && isSlowReader && options.slowReader().stallSeconds() > 0) {
@@ -101,10 +113,13 @@ final class BotTransport implements Transport {
         private long resumeReadingNanos = scheduler.getMonotonicNanos();
         private boolean closesSilently;
 
+        /** When the downlink has carried all frames that were read. */
+        private long downlinkIdleNanos = resumeReadingNanos;
+
         Link(int gatewayIndex, Handler handler) {
             this.handler = handler;
             socket = sockets.connect(gatewayIndex, this);
-            if (isSlowReader) {
+            if (isSlowReader || downlinkBytesPerSecond > 0) {
                 socket.setReceiveBufferBytes(SLOW_READER_BUFFER_BYTES);
             }
         }
@@ -144,11 +159,14 @@ final class BotTransport implements Transport {
             if (isSlowReader && isMisbehaving && options.slowReader().bytesPerSecond() > 0) {
                 suspendReading(frame.getSizeBytes() / options.slowReader().bytesPerSecond());
             }
-            if (oneWayDelayNanos == 0) {
+            if (downlinkBytesPerSecond > 0) {
+                queueOnDownlink(frame.getSizeBytes());
+            }
+            if (oneWayDelayNanos == 0 && downlinkBytesPerSecond == 0) {
                 scheduler.runTask(() -> handler.onFrameReceived(frame));
             } else {
                 byte[] encoding = frame.copyEncoding();
-                runAfterDelay(() -> {
+                deliverAfterQueue(() -> {
                     delayedFrame.decodeBytes(ByteBuffer.wrap(encoding));
                     handler.onFrameReceived(delayedFrame);
                 });
@@ -158,7 +176,26 @@ final class BotTransport implements Transport {
 
         @Override
         public void onClose(String reason) {
-            runAfterDelay(() -> handler.onClose(reason));
+            deliverAfterQueue(() -> handler.onClose(reason));
+        }
+
+        private void queueOnDownlink(int byteCount) {
+            long nowNanos = scheduler.getMonotonicNanos();
+            downlinkIdleNanos =
+                    Math.max(downlinkIdleNanos, nowNanos) + (long) (1e9 * byteCount / downlinkBytesPerSecond);
+            if (downlinkIdleNanos - nowNanos > DOWNLINK_QUEUE_NANOS) {
+                socket.setReading(false);
+                scheduler.scheduleAt(downlinkIdleNanos - DOWNLINK_QUEUE_NANOS, this::resumeReadingIfDue);
+            }
+        }
+
+        private void deliverAfterQueue(Runnable event) {
+            if (downlinkBytesPerSecond == 0) {
+                runAfterDelay(event);
+            } else {
+                scheduler.scheduleAt(
+                        Math.max(downlinkIdleNanos, scheduler.getMonotonicNanos()) + oneWayDelayNanos, event);
+            }
         }
 
         void suspendReading(double durationSeconds) {
@@ -169,9 +206,11 @@ final class BotTransport implements Transport {
         }
 
         void resumeReadingIfDue() {
-            if (isSlowReader
+            long nowNanos = scheduler.getMonotonicNanos();
+            if ((isSlowReader || downlinkBytesPerSecond > 0)
                     && !closesSilently
-                    && (!isMisbehaving || scheduler.getMonotonicNanos() >= resumeReadingNanos)) {
+                    && (!isMisbehaving || nowNanos >= resumeReadingNanos)
+                    && downlinkIdleNanos - nowNanos <= DOWNLINK_QUEUE_NANOS) {
                 socket.setReading(true);
             }
         }

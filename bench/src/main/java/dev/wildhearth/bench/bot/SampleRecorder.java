@@ -56,13 +56,13 @@ final class SampleRecorder {
     void recordInterval(Metric.Latency metric, Player player, long startMicros) {
         if (startMicros >= 0) {
             output.accept(
-                    new Sample.Interval(metric, startMicros, clock.getMicros() - startMicros, player.groupIndex()));
+                    new Sample.Interval(metric, startMicros, clock.getMicros() - startMicros, player.sampleGroup()));
         }
     }
 
     void recordUnfinishedInterval(Metric.Latency metric, Player player, long startMicros) {
         output.accept(
-                new Sample.Interval(metric, Math.max(0, startMicros), Latencies.INFINITE_MICROS, player.groupIndex()));
+                new Sample.Interval(metric, Math.max(0, startMicros), Latencies.INFINITE_MICROS, player.sampleGroup()));
     }
 
     void recordEdit(ScheduledEdit edit, EditResult result) {
@@ -86,6 +86,15 @@ final class SampleRecorder {
                 outcome,
                 result.lockWaitMicros(),
                 edit.chunkIds()));
+    }
+
+    /** Like an edit's {@code ack}, an offer's excludes rule rejections and is infinite for a failure. */
+    void recordOffer(Player player, ScheduledEdit edit, EditResult result) {
+        if (result.isSaved()) {
+            recordInterval(Metric.Latency.OFFER_ACK, player, edit.scheduledMicros());
+        } else if (result.status() != EditResult.Status.REJECTED) {
+            recordUnfinishedInterval(Metric.Latency.OFFER_ACK, player, edit.scheduledMicros());
+        }
     }
 
     /** Counts a scheduled action, which was skipped if nothing satisfied its source and target. */

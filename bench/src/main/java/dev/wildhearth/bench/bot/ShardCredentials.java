@@ -2,6 +2,7 @@ package dev.wildhearth.bench.bot;
 
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.Role;
@@ -29,7 +30,11 @@ public record ShardCredentials(List<URI> gateways, String trustedCertificates, M
                 population.getScenario().getDurationSeconds());
         Map<Long, String> tokens = population.listShardPlayers(shard.index(), shard.count()).parallelStream()
                 .collect(Collectors.toMap(
-                        Player::getId, player -> issuer.issueToken(player.getId(), PERMISSIONS, expiration)));
+                        Player::getId,
+                        player -> issuer.issueToken(
+                                player.getId(),
+                                player.kind() == ClientKind.ABUSIVE ? List.of() : PERMISSIONS,
+                                expiration)));
         return new ShardCredentials(
                 listGateways(cluster),
                 DurableFiles.readText(cluster.getDirectory().getTrustedCertificatesFile()),

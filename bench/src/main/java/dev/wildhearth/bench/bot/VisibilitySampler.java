@@ -66,7 +66,7 @@ final class VisibilitySampler {
         for (int index = 0; index < delta.getBlockChangeCount(); index++) {
             int changeKey = selectChange(chunkId, delta.getBlockChange(index));
             if (changeKey != NOT_SAMPLED) {
-                recorder.recordSample(new Sample.ChangeReceived(chunkId, changeKey, timeMicros, viewer.groupIndex()));
+                recorder.recordSample(new Sample.ChangeReceived(chunkId, changeKey, timeMicros, viewer.sampleGroup()));
             }
         }
     }

@@ -23,6 +23,9 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
@@ -32,10 +35,13 @@ public final class CoordinatorClient implements ShardControl, AutoCloseable {
     private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
     private static final int MAX_CONSECUTIVE_FAILURES = 20;
     private static final int CLOCK_PROBE_COUNT = 40;
+    private static final Duration HEARTBEAT_INTERVAL = ShardProgress.LOSS_TIMEOUT.dividedBy(10);
 
     private final CoordinatorAccess access;
     private final String shardPath;
     private final HttpClient client;
+    private final ScheduledExecutorService heartbeatThread =
+            Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().factory());
 
     public CoordinatorClient(CoordinatorAccess access, int shardIndex) throws IOException {
         this.access = access;
@@ -45,6 +51,8 @@ public final class CoordinatorClient implements ShardControl, AutoCloseable {
                 .proxy(HttpClient.Builder.NO_PROXY)
                 .sslContext(createTlsContext(access.certificate()))
                 .build();
+        var _ = heartbeatThread.scheduleWithFixedDelay(
+                this::sendHeartbeat, 0, HEARTBEAT_INTERVAL.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     public void requireDefinition(RunDefinition expected) {
@@ -117,7 +125,17 @@ public final class CoordinatorClient implements ShardControl, AutoCloseable {
 
     @Override
     public void close() {
-        client.close();
+        heartbeatThread.shutdownNow();
+        client.shutdownNow();
+    }
+
+    /** A failed heartbeat needs no handling: another follows, and the shard's own requests report a lasting failure. */
+    private void sendHeartbeat() {
+        var _ = client.sendAsync(
+                createRequest(shardPath + "heartbeat")
+                        .timeout(ShardProgress.LOSS_TIMEOUT)
+                        .build(),
+                HttpResponse.BodyHandlers.discarding());
     }
 
     private RunStart reportStage(ShardProgress.Stage stage) {

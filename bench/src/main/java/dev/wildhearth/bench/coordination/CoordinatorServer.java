@@ -71,7 +71,7 @@ public final class CoordinatorServer implements AutoCloseable {
                         () -> credentialIssuer.apply(new ShardId(index, definition.shardCount()))))
                 .toList();
         this.shardDirectories = shardDirectories;
-        progress = new ShardProgress(definition.shardCount());
+        progress = new ShardProgress(definition.shardCount(), System::nanoTime);
         // Nagle's algorithm would delay replies by 40 ms, and so bias the measured clock offsets.
         System.setProperty("sun.net.httpserver.nodelay", "true");
         // Above the default of 200, each poll of a shard would need a new TLS handshake.
@@ -150,7 +150,10 @@ public final class CoordinatorServer implements AutoCloseable {
         var shard = new ShardId(Integer.parseInt(request.group(2)), definition.shardCount());
         boolean isPut = request.group(1).equals("PUT");
         Optional<ShardProgress.Stage> stage = Names.findConstant(ShardProgress.Stage.class, request.group(3));
-        if (request.group(3).equals("credentials")) {
+        progress.recordContact(shard.index());
+        if (request.group(3).equals("heartbeat")) {
+            sendReply(exchange, HTTP_OK, "");
+        } else if (request.group(3).equals("credentials")) {
             boolean isReady = isWorldReady;
             sendReply(
                     exchange,

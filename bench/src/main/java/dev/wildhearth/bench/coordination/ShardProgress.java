@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,9 @@ public final class ShardProgress {
 
     private static final Duration START_DELAY_PER_SHARD = Duration.ofMillis(10);
 
+    /** A shard that sends no request for this long is lost, and the others stop waiting for it. */
+    static final Duration LOSS_TIMEOUT = Duration.ofSeconds(30);
+
     public enum Stage {
         READY,
         DRAINED,
@@ -25,14 +29,23 @@ public final class ShardProgress {
     }
 
     private final int shardCount;
+    private final LongSupplier clockNanos;
+    private final long[] lastContactNanos;
     private final Map<Stage, BitSet> shardsByStage = new EnumMap<>(Stage.class);
     private @Nullable RunStart start;
 
-    ShardProgress(int shardCount) {
+    ShardProgress(int shardCount, LongSupplier clockNanos) {
         this.shardCount = shardCount;
+        this.clockNanos = clockNanos;
+        lastContactNanos = new long[shardCount];
+    }
+
+    synchronized void recordContact(int shardIndex) {
+        lastContactNanos[shardIndex] = clockNanos.getAsLong();
     }
 
     synchronized void reportStage(int shardIndex, Stage stage) {
+        recordContact(shardIndex);
         getShards(stage).set(shardIndex);
         if (start == null && isReachedByAll(Stage.READY)) {
             start = new RunStart(ReferenceClock.getUnixMillis()
@@ -42,8 +55,11 @@ public final class ShardProgress {
         }
     }
 
+    /** Once the run has started, this disregards lost shards. */
     public synchronized boolean isReachedByAll(Stage stage) {
-        return getShards(stage).cardinality() == shardCount;
+        long nowNanos = clockNanos.getAsLong();
+        return listMissingShards(stage).stream()
+                .allMatch(index -> start != null && nowNanos - lastContactNanos[index] > LOSS_TIMEOUT.toNanos());
     }
 
     public synchronized List<Integer> listMissingShards(Stage stage) {

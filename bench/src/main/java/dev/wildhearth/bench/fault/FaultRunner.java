@@ -61,8 +61,8 @@ public final class FaultRunner implements TargetSelector.ClusterView {
     /** Returns whether {@code fault} needs {@code testing.fault_injection} in the cluster file. */
     public static boolean needsFaultInjection(Fault fault) {
         return switch (fault.type()) {
-            case POWER_LOSS, DISK_FULL, SLOW_DISK, WALL_CLOCK_STEP, PARTITION -> true;
-            case KILL, PAUSE, DISK_LOSS, DISK_ROLLBACK, DISK_CORRUPTION, ROLLING_RESTART -> false;
+            case POWER_LOSS, DISK_FULL, SLOW_DISK, WALL_CLOCK_STEP, PARTITION, SLOW_NETWORK -> true;
+            case KILL, PAUSE, DISK_LOSS, DISK_ROLLBACK, DISK_CORRUPTION, ROLLING_RESTART, CPU_THROTTLE -> false;
         };
     }
 

@@ -14,6 +14,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 
 /** Applies and reverts the faults of one local node, which may overlap, and records them for the checker. */
@@ -35,7 +36,8 @@ final class NodeFaults {
 
     private volatile boolean isStopped;
     private int killCount;
-    private int pauseCount;
+    private final AtomicInteger pauseCount = new AtomicInteger();
+    private Duration sendDelay = Duration.ZERO;
 
     NodeFaults(Cluster cluster, NodeId nodeId, FaultTimeline timeline, FileCorrupter corrupter) {
         this.cluster = cluster;
@@ -79,11 +81,13 @@ final class NodeFaults {
             case PAUSE -> pauseProcess();
             case SLOW_DISK ->
                 injectInProcess(
-                        () -> cluster.getFaults().setSyncDelay(nodeId, toDuration(fault.fsyncDelayMillis())),
+                        () -> cluster.getFaults().setSyncDelay(nodeId, toDuration(fault.delayMillis())),
                         () -> cluster.getFaults().setSyncDelay(nodeId, Duration.ZERO),
                         _ -> {});
             case WALL_CLOCK_STEP -> stepWallClock(toDuration(fault.stepMillis()));
             case PARTITION -> cutLinks(fault, targets);
+            case SLOW_NETWORK -> delaySends(toDuration(fault.delayMillis()));
+            case CPU_THROTTLE -> throttleProcess(fault.dutyCycle());
         };
         return () -> {
             synchronized (this) {
@@ -100,6 +104,7 @@ final class NodeFaults {
         endRecorders.clear();
         deferredCommands.clear();
         cuts.clear();
+        sendDelay = Duration.ZERO;
         if (type == Fault.Type.ROLLING_RESTART) {
             cluster.stopNodes(List.of(nodeId));
         } else {
@@ -124,7 +129,7 @@ final class NodeFaults {
     }
 
     private Runnable pauseProcess() {
-        pauseCount++;
+        pauseCount.incrementAndGet();
         isStopped = true;
         if (killCount == 0) {
             cluster.pauseNodes(List.of(nodeId));
@@ -136,7 +141,7 @@ final class NodeFaults {
             if (isSameProcess) {
                 timeline.addNodeOutage(nodeId.toString(), startMillis, ReferenceClock.getUnixMillis());
             }
-            if (--pauseCount == 0 && killCount == 0) {
+            if (pauseCount.decrementAndGet() == 0 && killCount == 0) {
                 cluster.resumeNodes(List.of(nodeId));
                 isStopped = false;
                 deferredCommands.forEach(Runnable::run);
@@ -153,6 +158,23 @@ final class NodeFaults {
                 () -> cluster.getFaults().stepWallClock(nodeId, step.negated()),
                 startMillis -> timeline.addClockStep(
                         nodeId.toString(), startMillis - marginMillis, ReferenceClock.getUnixMillis() + marginMillis));
+    }
+
+    /** Overlapping delays add up. */
+    private Runnable delaySends(Duration delay) {
+        return injectInProcess(() -> addSendDelay(delay), () -> addSendDelay(delay.negated()), _ -> {});
+    }
+
+    private void addSendDelay(Duration difference) {
+        sendDelay = sendDelay.plus(difference);
+        cluster.getFaults().setSendDelay(nodeId, sendDelay);
+    }
+
+    /** The throttle takes no lock, because a holder of this object's lock may be waiting for the process to answer. */
+    private Runnable throttleProcess(Fault.DutyCycle cycle) {
+        var throttle = new CpuThrottle(
+                () -> isStopped ? OptionalLong.empty() : cluster.findPid(nodeId), () -> pauseCount.get() > 0);
+        return throttle.startCycles(toDuration(cycle.runningMillis()), toDuration(cycle.stoppedMillis()));
     }
 
     private Runnable cutLinks(Fault fault, List<NodeId> targets) {

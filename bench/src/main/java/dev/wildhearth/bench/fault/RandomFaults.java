@@ -4,6 +4,7 @@ import dev.wildhearth.bench.scenario.Fault;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.runtime.Role;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.random.RandomGenerator;
@@ -17,6 +18,10 @@ public final class RandomFaults {
     private static final List<Fault.Selection> SINGLE_SELECTIONS =
             List.of(Fault.Selection.LEADER, Fault.Selection.RANDOM);
 
+    /** Adding a type here would change the faults of every seed. */
+    private static final List<Fault.Type> TYPES =
+            List.copyOf(EnumSet.range(Fault.Type.KILL, Fault.Type.ROLLING_RESTART));
+
     private RandomFaults() {}
 
     public static List<Fault> drawFaults(long seed, Scenario scenario) {
@@ -25,7 +30,7 @@ public final class RandomFaults {
         double timeSeconds = random.nextDouble(1, MIN_GAP_SECONDS);
         while (timeSeconds + MAX_DURATION_SECONDS < scenario.getDurationSeconds()) {
             double durationSeconds = random.nextDouble(0.5, MAX_DURATION_SECONDS);
-            Fault.Type type = drawElement(List.of(Fault.Type.values()), random);
+            Fault.Type type = drawElement(TYPES, random);
             faults.add(new Fault(
                     type,
                     timeSeconds,
@@ -39,7 +44,8 @@ public final class RandomFaults {
                     random.nextBoolean() ? Fault.SERVER_ROLES : List.of(drawElement(Fault.SERVER_ROLES, random)),
                     random.nextBoolean(),
                     1,
-                    0));
+                    0,
+                    Fault.DutyCycle.NONE));
             timeSeconds += durationSeconds + random.nextDouble(MIN_GAP_SECONDS, MAX_GAP_SECONDS);
         }
         return faults;

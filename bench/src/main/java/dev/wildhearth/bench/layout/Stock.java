@@ -16,6 +16,18 @@ public record Stock(int itemCount, int typeCount, int uniqueItemCount) {
     /** A block type of which a player that makes conflicting spends holds exactly one item. */
     public static final int SINGLE_ITEM_TYPE = Scenario.World.MAX_ITEM_TYPE_COUNT + 1;
 
+    /** The block type with which abusive players build and fill their chests. */
+    public static final int ABUSE_ITEM_TYPE = SINGLE_ITEM_TYPE + 1;
+
+    /** The most containers that one conveyor can link. */
+    public static final int ABUSE_CHEST_COUNT = 16;
+
+    /** What an abusive player holds besides its ordinary stock. */
+    public static final List<Items> ABUSE_ITEMS = List.of(
+            Actions.createItems(ABUSE_ITEM_TYPE, 1000),
+            Actions.createItems(Materials.CHEST, ABUSE_CHEST_COUNT),
+            Actions.createItems(Materials.CONVEYOR, 1000));
+
     /** Returns the stacks of interchangeable items. */
     public List<Items> listItems() {
         return IntStream.rangeClosed(1, Math.min(typeCount, itemCount))

@@ -1,6 +1,7 @@
 package dev.wildhearth.bench.metrics;
 
 import dev.wildhearth.bench.result.ServerSample;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Limit;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Metric.Latency;
@@ -12,13 +13,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Applies a limit's filters, splits the samples into its classes and compares each value with its bounds. */
 public record LimitEvaluator(Measurements measurements) {
-    private static final String ALL_CLASSES = "all";
+    /** The label of a result that is not split into classes. */
+    public static final String ALL_CLASSES = "all";
 
     /** Events that need not occur. One that starts and never ends is sampled as infinite, so none is no violation. */
     private static final Set<Latency> OPTIONAL_EVENTS =
@@ -26,9 +30,25 @@ public record LimitEvaluator(Measurements measurements) {
 
     /** Returns one result for each non-empty class, or one without a value if all are empty. */
     public List<LimitResult> evaluateLimit(Limit limit) {
+        List<LimitResult> results = evaluateClasses(limit, kind -> MetricCalculator.coversKind(limit.metric(), kind));
+        if (!results.isEmpty()) {
+            return results;
+        }
+        boolean isOptional = limit.metric() instanceof Metric.LatencyStatistic statistic
+                && OPTIONAL_EVENTS.contains(statistic.latency());
+        boolean hasOnlyOmittedSamples = !evaluateClasses(limit, _ -> true).isEmpty();
+        return List.of(createResult(
+                limit,
+                "",
+                null,
+                hasOnlyOmittedSamples || (isOptional && limit.min().isEmpty())));
+    }
+
+    /** Returns one result for each non-empty class of the clients that {@code kindFilter} selects. */
+    public List<LimitResult> evaluateClasses(Limit limit, Predicate<ClientKind> kindFilter) {
         var calculator = new MetricCalculator(measurements);
         var results = new ArrayList<LimitResult>();
-        splitByPhase(limit, selectSamples(limit))
+        splitByPhase(limit, selectSamples(limit).filterClasses(sampleClass -> kindFilter.test(sampleClass.kind())))
                 .forEach((phaseLabel, phaseSelection) -> splitByClass(limit, phaseSelection)
                         .forEach((classLabel, selection) -> calculator
                                 .computeValue(limit, selection)
@@ -38,11 +58,6 @@ public record LimitEvaluator(Measurements measurements) {
                                     results.add(createResult(
                                             limit, (phaseLabel + " " + classLabel).strip(), value, passed));
                                 })));
-        if (results.isEmpty()) {
-            boolean isOptional = limit.metric() instanceof Metric.LatencyStatistic statistic
-                    && OPTIONAL_EVENTS.contains(statistic.latency());
-            results.add(createResult(limit, "", null, isOptional && limit.min().isEmpty()));
-        }
         return results;
     }
 
@@ -54,16 +69,22 @@ public record LimitEvaluator(Measurements measurements) {
     }
 
     public Map<String, Double> computeCpuCoresByRole() {
+        return computeRates(
+                ServerSample.Series.CPU_SECONDS, sample -> sample.role().toString());
+    }
+
+    /** Returns the mean rate of {@code series} in the measured phases, summed over the nodes with each key. */
+    public Map<String, Double> computeRates(ServerSample.Series series, Function<ServerSample, String> getKey) {
         Selection selection = measurements
                 .selectAll()
                 .filterSegments(segment -> segment.phase().isMeasured());
-        var coresByRole = new TreeMap<String, Double>();
+        var ratesByKey = new TreeMap<String, Double>();
         measurements.getRun().serverSamples().stream()
-                .collect(Collectors.groupingBy(ServerSample::role))
-                .forEach((role, samples) -> new ServerStatistics(samples, selection)
-                        .computeRate(ServerSample.Series.CPU_SECONDS)
-                        .ifPresent(cores -> coresByRole.put(role.toString(), cores)));
-        return coresByRole;
+                .collect(Collectors.groupingBy(getKey))
+                .forEach((key, samples) -> new ServerStatistics(samples, selection)
+                        .computeRate(series)
+                        .ifPresent(rate -> ratesByKey.put(key, rate)));
+        return ratesByKey;
     }
 
     /** Returns the number of machine steps that failed or were skipped in the measured phases. */

@@ -6,6 +6,7 @@ import dev.wildhearth.bench.result.Latencies;
 import dev.wildhearth.bench.result.RunRecord;
 import dev.wildhearth.bench.result.ServerSample;
 import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Metric.Latency;
 import dev.wildhearth.bench.scenario.Scenario;
 import java.util.List;
@@ -33,6 +34,7 @@ record MachineStepAttribution(Scenario scenario, RunRecord run, AggregateLookup 
                                 label.setIndex() < scenario.machineSets().size())
                         .map(label -> new SampleClass(
                                 scenario.machineSets().get(label.setIndex()).name(),
+                                ClientKind.NORMAL,
                                 Action.MACHINE_STEP,
                                 label.chunkCount()))
                         .ifPresent(sampleClass -> addSteps(sample, steps, sampleClass));

@@ -7,6 +7,7 @@ import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.result.SampleLog;
 import dev.wildhearth.bench.result.ShardSummary;
 import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Limit;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Metric.Latency;
@@ -26,7 +27,7 @@ import java.util.stream.Stream;
 public final class Measurements {
     private final Scenario scenario;
     private final RunRecord run;
-    private final List<String> groupNames;
+    private final List<SampleClass> groups;
     private final List<String> actionNames =
             Stream.of(Action.Type.values()).map(Names::formatName).toList();
     private final NavigableMap<Double, Segment> segmentsByStart;
@@ -41,7 +42,7 @@ public final class Measurements {
     Measurements(Scenario scenario, RunRecord run) {
         this.scenario = scenario;
         this.run = run;
-        groupNames = List.copyOf(scenario.groups().keySet());
+        groups = SampleClass.listGroups(scenario);
         segmentsByStart = Segment.splitRun(scenario, run.faults());
         timeline = new Timeline(scenario.getDurationSeconds());
         tracksAvailability = Stream.concat(
@@ -86,7 +87,7 @@ public final class Measurements {
                 findSegment(read.timeMicros())
                         .ifPresent(segment -> segment.readChunkIds().add(read.chunkId()));
             case Sample.Traffic traffic ->
-                findAggregate(traffic.timeMicros(), SampleClass.ofGroup(groupNames.get(traffic.groupIndex())))
+                findAggregate(traffic.timeMicros(), groups.get(traffic.groupIndex()))
                         .ifPresent(aggregate -> {
                             aggregate.egressBytes += traffic.byteCount();
                             aggregate.playerSeconds += traffic.playerCount();
@@ -115,6 +116,9 @@ public final class Measurements {
         if (edit.outcome() == Sample.Outcome.SAVED) {
             findAggregate(edit.scheduledMicros() + edit.durationMicros(), sampleClass)
                     .ifPresent(aggregate -> aggregate.savedCount++);
+        }
+        if (sampleClass.kind() != ClientKind.NORMAL) {
+            return;
         }
         if (edit.outcome() != Sample.Outcome.REJECTED) {
             timeline.addAck(edit.scheduledMicros(), getAckMicros(edit));
@@ -153,7 +157,7 @@ public final class Measurements {
     }
 
     private void addInterval(Sample.Interval interval) {
-        findAggregate(interval.startMicros(), SampleClass.ofGroup(groupNames.get(interval.groupIndex())))
+        findAggregate(interval.startMicros(), groups.get(interval.groupIndex()))
                 .ifPresent(aggregate ->
                         aggregate.getLatencies(interval.metric()).recordMicros(interval.durationMicros(), 1));
     }
@@ -164,10 +168,10 @@ public final class Measurements {
 
     @SuppressWarnings("EnumOrdinal") // actionNames is indexed in declaration order.
     private SampleClass classifyEdit(Sample.Edit edit) {
-        return new SampleClass(
-                groupNames.get(edit.groupIndex()),
-                actionNames.get(edit.action().ordinal()),
-                edit.chunkIds().size());
+        return groups.get(edit.groupIndex())
+                .withAction(
+                        actionNames.get(edit.action().ordinal()),
+                        edit.chunkIds().size());
     }
 
     private Optional<Aggregate> findAggregate(long timeMicros, SampleClass sampleClass) {

@@ -3,6 +3,7 @@ package dev.wildhearth.bench.metrics;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.RunRecord;
 import dev.wildhearth.bench.result.ServerSample.Series;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Limit;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Phase;
@@ -28,6 +29,7 @@ record MetricCalculator(Measurements measurements) {
                     case FAILED_FRACTION,
                             RULE_REJECTED_FRACTION,
                             SAVED_RATE_RATIO,
+                            ACK_P99_RATIO,
                             ACK_P99_DRIFT_RATIO,
                             SAVED_EDIT_COUNT,
                             SAVED_EDITS_PER_S -> !sampleClass.action().isEmpty();
@@ -35,6 +37,22 @@ record MetricCalculator(Measurements measurements) {
                     default -> false;
                 };
         };
+    }
+
+    /** Returns whether a limit on {@code metric} includes clients of {@code kind}. The bots' own lag is no server's latency. */
+    static boolean coversKind(Metric metric, ClientKind kind) {
+        return kind == ClientKind.NORMAL
+                || switch (metric) {
+                    case Metric.LatencyStatistic statistic ->
+                        kind == ClientKind.SLOW_READER
+                                && (statistic.latency() == Metric.Latency.GENERATOR_LAG
+                                        || statistic.latency() == Metric.Latency.GENERATOR_READ_LAG);
+                    case Metric.Scalar scalar ->
+                        switch (scalar) {
+                            case FAILED_FRACTION, RULE_REJECTED_FRACTION, ACK_P99_RATIO, ACK_P99_DRIFT_RATIO -> false;
+                            default -> true;
+                        };
+                };
     }
 
     Optional<Double> computeValue(Limit limit, Selection selection) {
@@ -70,10 +88,12 @@ record MetricCalculator(Measurements measurements) {
             case STORE_TRANSFER_BYTES -> servers.countEvents(Series.STORE_TRANSFER_BYTES);
             case SAVED_RATE_RATIO ->
                 divide(computeSavedRate(selection), computeSavedRate(selectReference(limit, selection)));
-            case ACK_P99_DRIFT_RATIO ->
-                computeDrift(
-                        selection,
-                        quarter -> quarter.mergeLatencies(Metric.Latency.ACK).computeMillis(Metric.Statistic.P99));
+            case ACK_P99_RATIO ->
+                computeAckP99(selection)
+                        .flatMap(millis -> computeAckP99(selectReference(limit, selection))
+                                .filter(Double::isFinite)
+                                .flatMap(referenceMillis -> divide(millis, referenceMillis)));
+            case ACK_P99_DRIFT_RATIO -> computeDrift(selection, MetricCalculator::computeAckP99);
             case MEMORY_DRIFT_RATIO -> computeDrift(selection, this::computeMeanMemory);
             case SAVED_EDIT_COUNT -> Optional.of(selection.sumCounts(aggregate -> aggregate.savedCount));
             case SAVED_EDITS_PER_S -> Optional.of(computeSavedRate(selection));
@@ -112,6 +132,10 @@ record MetricCalculator(Measurements measurements) {
 
     private static Optional<Double> computeFraction(Selection selection, ToLongFunction<Aggregate> counter) {
         return divide(selection.sumCounts(counter), selection.sumCounts(aggregate -> aggregate.scheduledCount));
+    }
+
+    private static Optional<Double> computeAckP99(Selection selection) {
+        return selection.mergeLatencies(Metric.Latency.ACK).computeMillis(Metric.Statistic.P99);
     }
 
     private static double computeSavedRate(Selection selection) {

@@ -6,6 +6,7 @@ import dev.wildhearth.bench.layout.RegionInstance;
 import dev.wildhearth.bench.layout.Seeds;
 import dev.wildhearth.bench.layout.SkewSampler;
 import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Group;
 import dev.wildhearth.bench.scenario.Scenario;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -49,7 +50,15 @@ public final class Population {
                         instances.size(),
                         loginSeconds,
                         random);
-                players.add(new Player(players.size(), group, groupIndex, instances.get(instanceIndex), loginSeconds));
+                ClientKind kind = drawKind(group, players.size());
+                players.add(new Player(
+                        players.size(),
+                        group,
+                        groupIndex,
+                        kind,
+                        kind.toSampleGroup(groupIndex, scenario),
+                        instances.get(instanceIndex),
+                        loginSeconds));
             }
             playersByGroup.put(group.name(), List.copyOf(players.subList(firstIndex, players.size())));
         }
@@ -85,10 +94,15 @@ public final class Population {
                 : Optional.empty();
     }
 
-    /** Deals the players in turn, so that every shard has the same share of each group. */
+    /**
+     * Deals the players in turn, so that every shard has the same share of each group. Abusive players get the last shard
+     * to themselves, so that their traffic delays no other bot.
+     */
     public List<Player> listShardPlayers(int shardIndex, int shardCount) {
+        int sharedCount = scenario.hasAbuse() ? Math.max(1, shardCount - 1) : shardCount;
         return players.stream()
-                .filter(player -> player.index() % shardCount == shardIndex)
+                .filter(player -> shardIndex
+                        == (player.kind() == ClientKind.ABUSIVE ? shardCount - 1 : player.index() % sharedCount))
                 .toList();
     }
 
@@ -97,5 +111,15 @@ public final class Population {
         Trajectory trajectory = trajectories.computeIfAbsent(player.index(), _ -> new Trajectory(this, player));
         trajectory.advanceTo(timeSeconds);
         return trajectory;
+    }
+
+    private ClientKind drawKind(Group group, int playerIndex) {
+        if (group.abuse().isPresent()) {
+            return ClientKind.ABUSIVE;
+        }
+        return seeds.createRandom("slow_reader", playerIndex).nextDouble()
+                        < group.client().slowReader().fraction()
+                ? ClientKind.SLOW_READER
+                : ClientKind.NORMAL;
     }
 }

@@ -36,11 +36,8 @@ final class HtmlReport {
                 "<h2>Acknowledgement latency of player edits</h2>",
                 "<p><b class='p50'>p50</b>, <b class='p99'>p99</b> and <b class='max'>maximum</b> by scheduled second. Faults are shaded.</p>",
                 LatencyChart.drawChart(report),
-                formatTable(
-                        "Classes",
-                        Stream.concat(Stream.of("class"), Report.CLASS_METRICS.stream())
-                                .toList(),
-                        report.classes().stream().map(TextReport::listCells)),
+                formatClasses("Classes", Report.CLASS_METRICS, report.classes()),
+                formatClasses("Clients that limits omit", Report.OMITTED_CLIENT_METRICS, report.omittedClients()),
                 formatTable(
                         "Invariants",
                         List.of("invariant", "result"),
@@ -67,12 +64,20 @@ final class HtmlReport {
                                         formatNumber(fault.startSeconds()),
                                         formatNumber(fault.endSeconds())))),
                 formatValues("CPU cores", report.cpuCoresByRole()),
+                formatValues("Steal time, in cores", report.stealCoresByMachine()),
                 formatValues("Metrics", report.summary()),
                 "</html>");
     }
 
     static String escapeText(String text) {
         return text.replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    }
+
+    private static String formatClasses(String heading, List<String> metrics, List<Report.ClassSummary> classes) {
+        return formatTable(
+                heading,
+                Stream.concat(Stream.of("class"), metrics.stream()).toList(),
+                classes.stream().map(summary -> TextReport.listCells(summary, metrics)));
     }
 
     private static String formatValues(String heading, Map<String, Double> values) {

@@ -10,7 +10,9 @@ import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
 import dev.wildhearth.bench.result.RunRecord;
 import dev.wildhearth.bench.result.RunResults;
+import dev.wildhearth.bench.result.ServerSample;
 import dev.wildhearth.bench.result.ShardSummary;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Limit;
 import dev.wildhearth.bench.scenario.Limit.Dimension;
 import dev.wildhearth.bench.scenario.Metric;
@@ -21,16 +23,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
  * The contents of {@code report.json}.
  *
  * @param errors reasons other than limits and invariants for which the run is invalid
+ * @param unchecked what the loss of bot machines left unmeasured and unchecked
+ * @param omittedClients the groups of slow readers and abusive players, which latency and failure limits omit
+ * @param stealCoresByMachine processor time per second that a machine's hypervisor gave to others
  */
 public record Report(
         String scenario,
@@ -38,12 +45,15 @@ public record Report(
         boolean passed,
         List<String> unsupported,
         List<String> errors,
+        List<String> unchecked,
         Map<String, Boolean> invariants,
         List<String> violations,
         List<LimitResult> limits,
         Map<String, Double> summary,
         List<ClassSummary> classes,
+        List<ClassSummary> omittedClients,
         Map<String, Double> cpuCoresByRole,
+        Map<String, Double> stealCoresByMachine,
         Map<String, Long> rejectionCounts,
         List<FaultEvent> faults,
         List<Timeline.Point> timeline) {
@@ -52,6 +62,15 @@ public record Report(
     /** Columns of the table of classes. */
     static final List<String> CLASS_METRICS =
             List.of("saved_edits_per_s", "ack_p50_ms", "ack_p99_ms", "ack_max_ms", "rule_rejected_fraction");
+
+    /** Columns of the table of omitted clients. */
+    static final List<String> OMITTED_CLIENT_METRICS = List.of(
+            "ack_p99_ms",
+            "failed_fraction",
+            "visibility_p99_ms",
+            "chunk_load_p99_ms",
+            "reconnect_p99_ms",
+            "egress_bytes_per_player_s");
 
     public record ClassSummary(String name, Map<String, Double> metrics) {}
 
@@ -86,6 +105,7 @@ public record Report(
                 shard.rejectionCounts().forEach((reason, count) -> rejectionCounts.merge(reason, count, Long::sum)));
         boolean passed = unsupported.isEmpty()
                 && errors.isEmpty()
+                && results.run().listLostShards().isEmpty()
                 && !invariants.isEmpty()
                 && !invariants.containsValue(false)
                 && limits.stream().allMatch(LimitResult::passed);
@@ -95,12 +115,20 @@ public record Report(
                 passed,
                 unsupported,
                 errors,
+                listUnchecked(results),
                 invariants,
                 violations,
                 limits,
                 computeSummary(evaluator, results.run()),
-                summarizeClasses(evaluator),
+                summarizeClasses(
+                        evaluator, EnumSet.allOf(ClientKind.class), CLASS_METRICS, Dimension.GROUP, Dimension.ACTION),
+                summarizeClasses(
+                        evaluator,
+                        EnumSet.complementOf(EnumSet.of(ClientKind.NORMAL)),
+                        OMITTED_CLIENT_METRICS,
+                        Dimension.GROUP),
                 cpuCores,
+                computeStealCores(evaluator, results),
                 rejectionCounts,
                 results.run().faults(),
                 measurements.getTimeline().listPoints());
@@ -124,13 +152,40 @@ public record Report(
         Files.writeString(outputDirectory.resolve("report.html"), HtmlReport.formatPage(this));
     }
 
+    private static List<String> listUnchecked(RunResults results) {
+        List<Integer> lostShards = results.run().listLostShards();
+        return lostShards.isEmpty()
+                ? List.of()
+                : List.of(
+                        "metrics and limits omit the players of lost shards, whose load may have stopped: shard_indexes="
+                                + lostShards,
+                        "checked only for the other shards' players: durability, exactly_once, atomicity, rejected_not_applied, no_isolated_saves, monotonic_views, no_unsaved_views, convergence",
+                        "not checked, because it needs every request: item_conservation");
+    }
+
+    /** Every node and shard of a machine reports that machine's value. A node that was down reports less. */
+    private static Map<String, Double> computeStealCores(LimitEvaluator evaluator, RunResults results) {
+        var coresByMachine = new TreeMap<String, Double>();
+        RunRecord.Setting setting = results.run().setting();
+        if (setting != null) {
+            evaluator
+                    .computeRates(ServerSample.Series.STEAL_SECONDS, ServerSample::node)
+                    .forEach((node, cores) -> coresByMachine.merge(
+                            "servers " + setting.hostsByNode().get(node), cores, Math::max));
+        }
+        results.shardsByDirectory()
+                .values()
+                .forEach(shard -> coresByMachine.merge("bots " + shard.hostName(), shard.stealCores(), Math::max));
+        return coresByMachine;
+    }
+
     private static List<String> listUnsupported(RunResults results) {
         Collection<ShardSummary> shards = results.shardsByDirectory().values();
         var unsupported = new LinkedHashSet<>(results.run().unsupported());
         shards.forEach(shard -> unsupported.addAll(shard.unsupported()));
         long hostCount = shards.stream().map(ShardSummary::hostName).distinct().count();
         int botMachineCount = results.scenario().deployment().botMachineCount();
-        if (hostCount < botMachineCount) {
+        if (hostCount < botMachineCount && results.run().listLostShards().isEmpty()) {
             unsupported.add(
                     "deployment.bot_machine_count: requested=%d actual=%d".formatted(botMachineCount, hostCount));
         }
@@ -161,15 +216,22 @@ public record Report(
         return summary;
     }
 
-    private static List<ClassSummary> summarizeClasses(LimitEvaluator evaluator) {
+    private static List<ClassSummary> summarizeClasses(
+            LimitEvaluator evaluator, Set<ClientKind> kinds, List<String> metrics, Dimension... per) {
         var classes = new LinkedHashMap<String, ClassSummary>();
-        for (String metric : CLASS_METRICS) {
-            for (LimitResult result :
-                    evaluator.evaluateLimit(Limit.createUnbounded(metric, Dimension.GROUP, Dimension.ACTION))) {
-                if (result.value() != null) {
-                    classes.computeIfAbsent(result.className(), name -> new ClassSummary(name, new LinkedHashMap<>()))
-                            .metrics()
-                            .put(metric, result.value());
+        for (ClientKind kind : kinds) {
+            String suffix = kind == ClientKind.NORMAL ? "" : " client=" + Names.formatName(kind);
+            for (String metric : metrics) {
+                for (LimitResult result : evaluator.evaluateClasses(Limit.createUnbounded(metric, per), kind::equals)) {
+                    // A rate exists even without samples, and then has no class.
+                    if (result.value() != null
+                            && (kind == ClientKind.NORMAL || !result.className().equals(LimitEvaluator.ALL_CLASSES))) {
+                        classes.computeIfAbsent(
+                                        result.className() + suffix,
+                                        name -> new ClassSummary(name, new LinkedHashMap<>()))
+                                .metrics()
+                                .put(metric, result.value());
+                    }
                 }
             }
         }

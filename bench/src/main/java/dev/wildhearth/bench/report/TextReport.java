@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.StringJoiner;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +23,7 @@ public final class TextReport {
             "generator_read_lag_p99_ms",
             "server_cpu_cores",
             "server_memory_gib");
-    private static final String CLASS_ROW = "%-48s %9s %9s %9s %9s %9s";
+    private static final String CLASS_ROW = "%-64s %9s %9s %9s %9s %9s";
     private static final int MAX_PRINTED_VIOLATIONS = 20;
 
     private TextReport() {}
@@ -35,6 +36,10 @@ public final class TextReport {
         var cpuCores = new StringJoiner(" ", "CPU cores: ", "");
         report.cpuCoresByRole().forEach((role, cores) -> cpuCores.add(role + "=" + formatNumber(cores)));
         lines.add(cpuCores.toString());
+        report.stealCoresByMachine().entrySet().stream()
+                .max(Map.Entry.comparingByValue())
+                .ifPresent(worst -> lines.add("Highest steal time: %s cores on %s"
+                        .formatted(formatNumber(worst.getValue()), worst.getKey())));
         lines.add("Invariants that hold: %d of %d"
                 .formatted(
                         Collections.frequency(report.invariants().values(), true),
@@ -48,8 +53,8 @@ public final class TextReport {
         var lines = new ArrayList<>(
                 List.of(CLASS_ROW.formatted("class", "saved/s", "p50 ms", "p99 ms", "max ms", "rejected")));
         report.classes()
-                .forEach(summary ->
-                        lines.add(CLASS_ROW.formatted(listCells(summary).toArray())));
+                .forEach(summary -> lines.add(CLASS_ROW.formatted(
+                        listCells(summary, Report.CLASS_METRICS).toArray())));
         return lines;
     }
 
@@ -68,14 +73,15 @@ public final class TextReport {
                                 formatNumber(limit.min()),
                                 formatNumber(limit.max()))));
         report.unsupported().forEach(field -> lines.add("Unsupported: " + field));
+        report.unchecked().forEach(gap -> lines.add("Unchecked: " + gap));
         report.errors().forEach(error -> lines.add("Invalid run: " + error));
         return lines;
     }
 
-    static List<String> listCells(Report.ClassSummary summary) {
+    static List<String> listCells(Report.ClassSummary summary, List<String> metrics) {
         return Stream.concat(
                         Stream.of(summary.name()),
-                        Report.CLASS_METRICS.stream()
+                        metrics.stream()
                                 .map(metric -> formatNumber(summary.metrics().get(metric))))
                 .toList();
     }

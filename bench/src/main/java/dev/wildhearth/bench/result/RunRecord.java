@@ -1,6 +1,8 @@
 package dev.wildhearth.bench.result;
 
+import dev.wildhearth.bench.scenario.ScenarioSource;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -8,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * What the coordinator observed during a run.
  *
  * @param roundTripMillis the TCP round trip from the coordinator to the farthest lock replica
+ * @param setting {@code null} unless a coordinator started the bots
  */
 public record RunRecord(
         List<ServerSample> serverSamples,
@@ -15,11 +18,21 @@ public record RunRecord(
         List<ProcessExit> processExits,
         List<String> unsupported,
         List<String> errors,
-        @Nullable Double roundTripMillis) {
+        @Nullable Double roundTripMillis,
+        @Nullable Setting setting) {
     public static final String FILE_NAME = "run.json";
 
     /** The record of bots that ran without a coordinator. */
-    public static final RunRecord EMPTY = new RunRecord(List.of(), List.of(), List.of(), List.of(), List.of(), null);
+    public static final RunRecord EMPTY =
+            new RunRecord(List.of(), List.of(), List.of(), List.of(), List.of(), null, null);
+
+    /** What a report needs even if no shard delivers its results. */
+    public record Setting(
+            ScenarioSource scenario,
+            int shardCount,
+            long startUnixMillis,
+            Map<String, String> hostsByNode,
+            List<Integer> lostShards) {}
 
     /** A node's process ended between two times. */
     public record ProcessExit(String node, double afterSeconds, double beforeSeconds) {}
@@ -34,7 +47,12 @@ public record RunRecord(
                 processExits,
                 unsupported,
                 errors,
-                roundTripMillis);
+                roundTripMillis,
+                setting);
+    }
+
+    public List<Integer> listLostShards() {
+        return setting == null ? List.of() : setting.lostShards();
     }
 
     public List<ProcessExit> listUnplannedExits() {

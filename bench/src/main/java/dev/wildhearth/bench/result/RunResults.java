@@ -23,30 +23,34 @@ public record RunResults(Scenario scenario, RunRecord run, Map<Path, ShardSummar
         for (Path file : findFiles(directories, ShardSummary.FILE_NAME)) {
             shards.put(requireNonNull(file.getParent()), Json.MAPPER.readValue(file.toFile(), ShardSummary.class));
         }
-        if (shards.isEmpty()) {
-            throw new ConfigurationException(
-                    "no %s found: directories=%s".formatted(ShardSummary.FILE_NAME, directories));
-        }
-        ShardSummary firstShard = shards.firstEntry().getValue();
-        List<Integer> shardIndexes =
-                shards.values().stream().map(ShardSummary::shardIndex).sorted().toList();
-        if (!shardIndexes.equals(
-                IntStream.range(0, firstShard.shardCount()).boxed().toList())) {
-            throw new ConfigurationException("each shard must be present once: shardCount=%d shardIndexes=%s"
-                    .formatted(firstShard.shardCount(), shardIndexes));
-        }
-        if (shards.values().stream().anyMatch(shard -> !shard.scenario().equals(firstShard.scenario()))) {
-            throw new ConfigurationException("the shards ran different scenarios or sizes: directories=" + directories);
-        }
         SortedSet<Path> runFiles = findFiles(directories, RunRecord.FILE_NAME);
         RunRecord run = runFiles.isEmpty()
                 ? RunRecord.EMPTY
                 : Json.MAPPER.readValue(runFiles.first().toFile(), RunRecord.class);
+        RunRecord.Setting setting = Optional.ofNullable(run.setting())
+                .or(() -> shards.values().stream()
+                        .findFirst()
+                        .map(shard -> new RunRecord.Setting(
+                                shard.scenario(), shard.shardCount(), shard.startUnixMillis(), Map.of(), List.of())))
+                .orElseThrow(() -> new ConfigurationException(
+                        "no %s found: directories=%s".formatted(ShardSummary.FILE_NAME, directories)));
+        List<Integer> shardIndexes = Stream.concat(
+                        shards.values().stream().map(ShardSummary::shardIndex), setting.lostShards().stream())
+                .sorted()
+                .toList();
+        if (!shardIndexes.equals(
+                IntStream.range(0, setting.shardCount()).boxed().toList())) {
+            throw new ConfigurationException("each shard must be present once: shardCount=%d shardIndexes=%s"
+                    .formatted(setting.shardCount(), shardIndexes));
+        }
+        if (shards.values().stream().anyMatch(shard -> !shard.scenario().equals(setting.scenario()))) {
+            throw new ConfigurationException("the shards ran different scenarios or sizes: directories=" + directories);
+        }
         if (externalFaultsFile.isPresent()) {
             run = run.withAdditionalFaults(
-                    ExternalFault.readEvents(externalFaultsFile.get(), firstShard.startUnixMillis()));
+                    ExternalFault.readEvents(externalFaultsFile.get(), setting.startUnixMillis()));
         }
-        return new RunResults(firstShard.scenario().parseScenario(), run, shards);
+        return new RunResults(setting.scenario().parseScenario(), run, shards);
     }
 
     public static SortedSet<Path> findFiles(List<Path> directories, String nameSuffix) throws IOException {

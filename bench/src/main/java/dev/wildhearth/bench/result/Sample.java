@@ -1,11 +1,12 @@
 package dev.wildhearth.bench.result;
 
 import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.codec.Tag;
 import java.util.List;
 
-/** One observation by a bot. Times count from the start of the first phase; groups are indexed in file order. */
+/** One observation by a bot. Times count from the start of the first phase; a group index comes from {@link ClientKind#toSampleGroup}. */
 public sealed interface Sample {
     enum Outcome {
         SAVED,

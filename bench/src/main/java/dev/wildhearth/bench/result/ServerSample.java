@@ -14,6 +14,7 @@ public record ServerSample(
         List<MachineSteps> machineSteps) {
     public enum Series {
         CPU_SECONDS("process_cpu_seconds_total"),
+        STEAL_SECONDS("machine_steal_seconds_total"),
         MEMORY_BYTES("process_resident_memory_bytes"),
         DISK_BYTES("process_disk_written_bytes_total"),
         TICKS("wildhearth_worker_ticks_total"),

@@ -20,6 +20,7 @@ public record ShardSummary(
         long startUnixMillis,
         @Nullable Double clockDriftRatio,
         double cpuCores,
+        double stealCores,
         List<String> unsupported,
         List<String> errors,
         Map<String, Long> rejectionCounts) {

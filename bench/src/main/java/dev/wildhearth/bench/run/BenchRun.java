@@ -32,6 +32,7 @@ import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -40,6 +41,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,7 +77,7 @@ public final class BenchRun {
                 options.cluster().findServerCoreLimit(scenario));
         int defaultShardCount = options.listenAddress().isPresent()
                 ? scenario.deployment().botMachineCount()
-                : ShardSizing.chooseShardCount(scenario, cpus);
+                : ShardSizing.chooseShardCount(scenario, cpus) + (scenario.hasAbuse() ? 1 : 0);
         definition = new RunDefinition(
                 options.source(), options.shardCount() > 0 ? options.shardCount() : defaultShardCount);
         historyDirectory = options.output().getHistoryDirectory();
@@ -101,7 +103,7 @@ public final class BenchRun {
                 stockWorld(cluster, sessions);
             }
             new FaultTimeline().writeTo(historyDirectory);
-            writeRunRecord(new ServerMonitor(cluster), List.of(), null);
+            writeRunRecord(new ServerMonitor(cluster), List.of(), null, null);
         });
     }
 
@@ -146,6 +148,7 @@ public final class BenchRun {
         var monitor = new ServerMonitor(cluster);
         var faults = new FaultRunner(cluster, monitor, log, scenario);
         double roundTripMillis = monitor.measureRoundTripMillis();
+        RunRecord.Setting setting;
         InetSocketAddress address =
                 options.listenAddress().orElseGet(() -> new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
         try (var coordinator = new CoordinatorServer(
@@ -179,16 +182,31 @@ public final class BenchRun {
             coordinator.reportRepair();
             // Written now, so that an interrupted upload or audit keeps the servers' metrics.
             faults.getTimeline().writeTo(historyDirectory);
-            writeRunRecord(monitor, faults.listEvents(), roundTripMillis);
-            awaitResults(coordinator.getProgress(), shards);
+            writeRunRecord(monitor, faults.listEvents(), roundTripMillis, describeSetting(cluster, start, List.of()));
+            setting = describeSetting(cluster, start, awaitResults(coordinator.getProgress(), shards));
         } finally {
             Files.deleteIfExists(options.output().getAccessFile());
+        }
+        for (int shardIndex : setting.lostShards()) {
+            log.addError("a shard was lost before it delivered its results: shard_index=" + shardIndex);
+            DurableFiles.deleteRecursively(options.output().getShardDirectory(shardIndex));
         }
         try {
             auditCluster(cluster);
         } finally {
-            writeRunRecord(monitor, faults.listEvents(), roundTripMillis);
+            writeRunRecord(monitor, faults.listEvents(), roundTripMillis, setting);
         }
+    }
+
+    private RunRecord.Setting describeSetting(Cluster cluster, RunStart start, List<Integer> lostShards) {
+        var hostsByNode = new TreeMap<String, String>();
+        cluster.getConfig()
+                .getAllNodes()
+                .forEach(nodeId -> hostsByNode.put(
+                        nodeId.toString(),
+                        cluster.getConfig().getNode(nodeId).host().name()));
+        return new RunRecord.Setting(
+                definition.scenario(), definition.shardCount(), start.unixMillis(), hostsByNode, lostShards);
     }
 
     /** In the run's own cluster, workers and gateways end first, so that no machine step competes with the audit. */
@@ -220,15 +238,19 @@ public final class BenchRun {
         return progress.findStart().orElseThrow();
     }
 
-    private void awaitResults(ShardProgress progress, ShardProcesses shards) {
+    /** Returns the shards on other machines that went silent, or did not finish in time. */
+    private List<Integer> awaitResults(ShardProgress progress, ShardProcesses shards) {
         log.printProgress("Waiting for pending edits and final views");
+        if (options.listenAddress().isPresent()) {
+            Polling.pollUntil(() -> progress.isReachedByAll(ShardProgress.Stage.UPLOADED), RESULTS_TIMEOUT);
+            return progress.listMissingShards(ShardProgress.Stage.UPLOADED);
+        }
         Polling.waitUntil(
-                () -> options.listenAddress().isPresent()
-                        ? progress.isReachedByAll(ShardProgress.Stage.UPLOADED)
-                        : shards.checkExits(),
+                shards::checkExits,
                 RESULTS_TIMEOUT,
                 () -> "shards have not finished: shard_indexes="
-                        + progress.listMissingShards(ShardProgress.Stage.UPLOADED));
+                        + progress.listMissingShards(ShardProgress.Stage.DRAINED));
+        return List.of();
     }
 
     private void printProgress(Cluster cluster, ServerMonitor monitor, RunStart start) {
@@ -248,7 +270,11 @@ public final class BenchRun {
         }
     }
 
-    private void writeRunRecord(ServerMonitor monitor, List<FaultEvent> faults, @Nullable Double roundTripMillis)
+    private void writeRunRecord(
+            ServerMonitor monitor,
+            List<FaultEvent> faults,
+            @Nullable Double roundTripMillis,
+            RunRecord.@Nullable Setting setting)
             throws IOException {
         Json.MAPPER.writeValue(
                 historyDirectory.resolve(RunRecord.FILE_NAME).toFile(),
@@ -258,7 +284,8 @@ public final class BenchRun {
                         monitor.listExits(),
                         log.listUnsupported(),
                         log.listErrors(),
-                        roundTripMillis));
+                        roundTripMillis,
+                        setting));
     }
 
     private List<Fault> listAllFaults() {

@@ -14,7 +14,8 @@ public record Action(
         Selector target,
         Quantity chunkCount,
         Quantity blocksPerChunk,
-        double reciprocalProbability) {
+        double reciprocalProbability,
+        Quantity acceptDelaySeconds) {
     /** The name under which machine steps are reported. */
     public static final String MACHINE_STEP = "machine_step";
 

@@ -34,7 +34,15 @@ record BehaviourParser(Set<String> regionNames, Set<String> groupNames, List<Str
                 field.getChild("movement").readOptional(this::parseMovement).orElseGet(Movement.Stationary::new),
                 parseArrivals(field.getChild("arrivals")),
                 parseActions(field.getChild("actions")),
-                parseClient(field.getChild("client")));
+                parseClient(field.getChild("client")),
+                parseAbuse(field));
+    }
+
+    private static Optional<Group.Abuse> parseAbuse(Field group) {
+        Field abuse = group.getChild("abuse");
+        abuse.require(
+                !abuse.isPresent() || !group.getChild("movement").isPresent(), "must not be combined with movement");
+        return abuse.readOptional(field -> field.readEnum(Group.Abuse.class));
     }
 
     List<Phase> parsePhases(Field list) {
@@ -154,7 +162,10 @@ record BehaviourParser(Set<String> regionNames, Set<String> groupNames, List<Str
                         : new Quantity.Constant(1),
                 type == Action.Type.TRADE
                         ? field.getChild("reciprocal_probability").readFraction()
-                        : 0);
+                        : 0,
+                type == Action.Type.TRADE
+                        ? parseQuantity(field.getChild("accept_delay_s"), 0)
+                        : new Quantity.Constant(0));
     }
 
     private Action.Selector parseSelector(Field field) {
@@ -181,6 +192,7 @@ record BehaviourParser(Set<String> regionNames, Set<String> groupNames, List<Str
         Field stallPeriod = slowReader.getChild("stall_period_s");
         return new Group.Client(
                 parseQuantity(field.getChild("round_trip_ms"), 0),
+                parseQuantity(field.getChild("downlink_bytes_per_s"), 0),
                 field.getChild("mean_session_s").readNonNegative(0),
                 field.getChild("half_open_disconnect_fraction").readFraction(),
                 field.getChild("duplicate_send_probability").readFraction(),

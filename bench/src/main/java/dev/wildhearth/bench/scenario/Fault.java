@@ -9,6 +9,7 @@ import java.util.List;
  * @param startSeconds counted from the start of the first phase
  * @param durationSeconds the time until it is reverted; if infinite, it lasts until the last phase ends
  * @param awaitsRepair whether it, and each later fault by the same time, is delayed until all earlier ones are repaired
+ * @param delayMillis of each sync of a slow disk, or each message on a slow network
  * @param peerRoles the roles from which a partition separates its targets
  */
 public record Fault(
@@ -18,13 +19,14 @@ public record Fault(
         boolean awaitsRepair,
         Target target,
         Damage damage,
-        double fsyncDelayMillis,
+        double delayMillis,
         double stepMillis,
         Direction direction,
         List<Role> peerRoles,
         boolean isolateEach,
         int batchSize,
-        double intervalSeconds) {
+        double intervalSeconds,
+        DutyCycle dutyCycle) {
     public static final List<Role> SERVER_ROLES =
             List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY);
 
@@ -39,7 +41,9 @@ public record Fault(
         SLOW_DISK,
         WALL_CLOCK_STEP,
         PARTITION,
-        ROLLING_RESTART;
+        ROLLING_RESTART,
+        SLOW_NETWORK,
+        CPU_THROTTLE;
 
         public boolean losesData() {
             return this == DISK_LOSS || this == DISK_ROLLBACK || this == DISK_CORRUPTION;
@@ -69,6 +73,11 @@ public record Fault(
         RANDOM_ZONE,
         ZONE_OF_LOCK_LEADER,
         STORES_OF_PARTITION
+    }
+
+    /** The periods for which a throttled process runs and is stopped. */
+    public record DutyCycle(double runningMillis, double stoppedMillis) {
+        public static final DutyCycle NONE = new DutyCycle(0, 0);
     }
 
     /** Selects at most {@code count} nodes in each of {@code roles}. */

@@ -39,7 +39,11 @@ record FaultParser(List<Phase> phases) {
                 type == Fault.Type.DISK_CORRUPTION
                         ? field.getChild("damage").readEnum(Fault.Damage.class)
                         : Fault.Damage.FLIP_BYTES,
-                type == Fault.Type.SLOW_DISK ? field.getChild("fsync_delay_ms").readNonNegative() : 0,
+                switch (type) {
+                    case SLOW_DISK -> field.getChild("fsync_delay_ms").readNonNegative();
+                    case SLOW_NETWORK -> field.getChild("delay_ms").readNonNegative();
+                    default -> 0;
+                },
                 type == Fault.Type.WALL_CLOCK_STEP ? field.getChild("step_ms").readNumber() : 0,
                 isPartition ? field.getChild("direction").readEnum(Fault.Direction.BOTH) : Fault.Direction.BOTH,
                 isPartition
@@ -49,7 +53,12 @@ record FaultParser(List<Phase> phases) {
                         : Fault.SERVER_ROLES,
                 isPartition && field.getChild("isolate_each").readBoolean(false),
                 isRollingRestart ? field.getChild("batch_size").readInt(1, 1) : 1,
-                isRollingRestart ? field.getChild("interval_s").readNonNegative(0) : 0);
+                isRollingRestart ? field.getChild("interval_s").readNonNegative(0) : 0,
+                type == Fault.Type.CPU_THROTTLE
+                        ? new Fault.DutyCycle(
+                                field.getChild("running_ms").readPositive(),
+                                field.getChild("stopped_ms").readNonNegative())
+                        : Fault.DutyCycle.NONE);
     }
 
     private static Fault.Target parseTarget(Field field, boolean isRollingRestart) {

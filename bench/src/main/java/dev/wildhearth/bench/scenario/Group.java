@@ -14,7 +14,16 @@ public record Group(
         Movement movement,
         Arrivals arrivals,
         List<Action> actions,
-        Client client) {
+        Client client,
+        Optional<Abuse> abuse) {
+    /** What the group's players do from their login, with tokens without permissions, to exhaust the servers. */
+    public enum Abuse {
+        DISTANT_EXPLOSIONS,
+        REPEATED_LOGINS,
+        UNKNOWN_FIELDS,
+        CONVEYOR_BUILDING
+    }
+
     public record Placement(String region, Skew instanceSkew, Skew chunkSkew) {}
 
     /** Without a {@code phase}, the players log in before the first phase. */
@@ -37,6 +46,7 @@ public record Group(
     /** Network conditions and client misbehaviour. The value 0 disables each of them. */
     public record Client(
             Quantity roundTripMillis,
+            Quantity downlinkBytesPerSecond,
             double meanSessionSeconds,
             double halfOpenDisconnectFraction,
             double duplicateSendProbability,

@@ -36,7 +36,8 @@ public sealed interface Metric {
         RECONNECT,
         CHUNK_UNAVAILABLE,
         GENERATOR_LAG,
-        GENERATOR_READ_LAG
+        GENERATOR_READ_LAG,
+        OFFER_ACK
     }
 
     enum Statistic {
@@ -70,6 +71,7 @@ public sealed interface Metric {
         REDUNDANCY_RESTORED_S,
         STORE_TRANSFER_BYTES,
         SAVED_RATE_RATIO,
+        ACK_P99_RATIO,
         ACK_P99_DRIFT_RATIO,
         MEMORY_DRIFT_RATIO,
         SAVED_EDIT_COUNT,

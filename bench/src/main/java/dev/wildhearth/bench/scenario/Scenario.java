@@ -68,6 +68,10 @@ public record Scenario(
         return groups.values().stream().mapToInt(Group::playerCount).sum();
     }
 
+    public boolean hasAbuse() {
+        return groups.values().stream().anyMatch(group -> group.abuse().isPresent());
+    }
+
     public Group getGroup(String groupName) {
         return requireNonNull(groups.get(groupName), groupName);
     }

@@ -7,6 +7,7 @@ import dev.wildhearth.bench.layout.MachineSite;
 import dev.wildhearth.bench.layout.Stock;
 import dev.wildhearth.bench.layout.WorldLayout;
 import dev.wildhearth.bench.model.Player;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
@@ -37,6 +38,9 @@ final class SetupActions {
         var items = new ArrayList<>(stock.listItems());
         if (player.group().client().conflictingSpendProbability() > 0) {
             items.add(Actions.createItems(Stock.SINGLE_ITEM_TYPE, 1));
+        }
+        if (player.kind() == ClientKind.ABUSIVE) {
+            items.addAll(Stock.ABUSE_ITEMS);
         }
         return Actions.grantItemsToPlayer(player.getId(), items, slotCount, STACK_LIMIT);
     }

@@ -4,10 +4,13 @@ import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.cluster.RunLog;
 import dev.wildhearth.bench.layout.ContainerSite;
 import dev.wildhearth.bench.layout.MachineSite;
+import dev.wildhearth.bench.layout.Stock;
 import dev.wildhearth.bench.layout.WorldLayout;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.model.Population;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
@@ -49,7 +52,19 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
                 population.getPlayers(),
                 this::locateInitially,
                 player -> actions.createGrant(player, layout.computeInventory(player.index())));
+        population.getPlayers().stream()
+                .filter(player -> player.kind() == ClientKind.ABUSIVE)
+                .forEach(this::savePosition);
         installContainersAndMachines(layout, actions);
+    }
+
+    /** A player who may not teleport logs in where it last logged out. Any saved edit shows that it has arrived. */
+    private void savePosition(Player player) {
+        try (PlayerSession session = sessions.openSession(player.getId(), PERMISSIONS, locateInitially(player))) {
+            session.saveEdits(
+                    List.of(Actions.grantItems(List.of(Actions.createItems(Stock.ABUSE_ITEM_TYPE, 1)), 0, 0)),
+                    _ -> false);
+        }
     }
 
     /** Installs machines last, and conveyors after producers, because they start to run at once. */

@@ -17,6 +17,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -72,6 +73,24 @@ class CoordinatorTest {
                     .map(DurableFiles::readText)
                     .containsExactly("summary");
         }
+    }
+
+    @Test
+    void stopsWaitingForSilentShardOnceTheRunHasStarted() {
+        var clockNanos = new AtomicLong();
+        var progress = new ShardProgress(2, clockNanos::get);
+        progress.reportStage(0, ShardProgress.Stage.READY);
+        clockNanos.addAndGet(2 * ShardProgress.LOSS_TIMEOUT.toNanos());
+        assertThat(progress.isReachedByAll(ShardProgress.Stage.READY)).isFalse();
+
+        progress.reportStage(1, ShardProgress.Stage.READY);
+        progress.reportStage(0, ShardProgress.Stage.DRAINED);
+        assertThat(progress.isReachedByAll(ShardProgress.Stage.DRAINED)).isFalse();
+
+        clockNanos.addAndGet(2 * ShardProgress.LOSS_TIMEOUT.toNanos());
+        assertThat(progress.isReachedByAll(ShardProgress.Stage.DRAINED)).isTrue();
+        progress.recordContact(1);
+        assertThat(progress.isReachedByAll(ShardProgress.Stage.DRAINED)).isFalse();
     }
 
     @Test

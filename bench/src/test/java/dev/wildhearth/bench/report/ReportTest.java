@@ -18,7 +18,9 @@ import dev.wildhearth.bench.result.SampleLog;
 import dev.wildhearth.bench.result.ServerSample;
 import dev.wildhearth.bench.result.ShardSummary;
 import dev.wildhearth.bench.scenario.Action;
+import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Metric;
+import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.runtime.Role;
 import java.io.IOException;
@@ -31,6 +33,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks metrics and limits on synthetic results. The measured phase lasts from 10 s to 30 s. */
 class ReportTest {
@@ -38,6 +42,8 @@ class ReportTest {
     private final List<FaultEvent> faults = new ArrayList<>();
     private final List<ServerSample> serverSamples = new ArrayList<>();
     private final List<RunRecord.ProcessExit> exits = new ArrayList<>();
+
+    private final List<Integer> lostShards = new ArrayList<>();
 
     @TempDir
     private Path directory;
@@ -210,6 +216,61 @@ class ReportTest {
                 .hasMessageContaining("shardCount=2 shardIndexes=[1]");
     }
 
+    @Test
+    void reportsSlowReadersInTheirOwnRowsAndOmitsThemFromLatencyAndFailureLimits() throws IOException {
+        Scenario scenario = Scenarios.createSource().parseScenario();
+        addEdit(15, 1, 0, Outcome.SAVED);
+        addEdit(15, 900, ClientKind.SLOW_READER.toSampleGroup(0, scenario), Outcome.SAVED);
+        addEdit(15, 900, ClientKind.SLOW_READER.toSampleGroup(1, scenario), Outcome.TIMED_OUT);
+
+        Report report = createReport(
+                "{metric: ack_max_ms, max: 2}, {metric: failed_fraction, max: 0}, {metric: ack_p99_ms, max: 2, groups: [second]}, {metric: saved_edit_count, min: 2}");
+
+        assertThat(report.passed()).isTrue();
+        assertThat(report.classes())
+                .extracting(Report.ClassSummary::name)
+                .containsExactly(
+                        "group=first action=block_edit",
+                        "group=first action=block_edit client=slow_reader",
+                        "group=second action=block_edit client=slow_reader");
+        assertThat(report.omittedClients().getLast().metrics()).containsEntry("failed_fraction", 1.0);
+    }
+
+    @Test
+    void comparesLatencyWithReferencePhase() throws IOException {
+        addEdit(5, 1, 0, Outcome.SAVED);
+        addEdit(15, 2, 0, Outcome.SAVED);
+        assertThat(computeValue("ack_p99_ratio, reference_phase: warmup")).isEqualTo(2);
+    }
+
+    @Test
+    void sumsTransfersAndReportsStealTimeOncePerMachine() throws IOException {
+        for (String node : List.of("worker-0", "worker-1")) {
+            serverSamples.add(new ServerSample(
+                    node,
+                    Role.WORKER,
+                    12,
+                    13,
+                    Map.of(ServerSample.Series.STEAL_SECONDS, 10.0, ServerSample.Series.STORE_TRANSFER_BYTES, 7.0),
+                    List.of()));
+        }
+        assertThat(computeValue("store_transfer_bytes")).isEqualTo(14);
+        assertThat(createReport("").stealCoresByMachine()).isEqualTo(Map.of("servers first", 0.5, "bots host", 0.25));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void saysWhatLostShardsLeftUnchecked(int lostCount) throws IOException {
+        IntStream.range(0, lostCount).forEach(lostShards::add);
+
+        Report report = createReport("");
+        report.writeFiles(directory);
+
+        assertThat(report.passed()).isFalse();
+        assertThat(report.unchecked().getFirst()).endsWith("shard_indexes=" + lostShards);
+        assertThat(directory.resolve("report.html")).content().contains("item_conservation");
+    }
+
     private void addEdit(double scheduledSeconds, long durationMillis, int groupIndex, Outcome outcome) {
         samples.add(new Sample.Edit(
                 Math.round(scheduledSeconds * 1e6),
@@ -239,6 +300,9 @@ class ReportTest {
                 "machines: {timers: {count: 1, region: town, topology: one_per_chunk, period_ticks: 20}}",
                 "pass_criteria: {limits: [" + limits + "]}");
         for (int shardIndex = 0; shardIndex < 2; shardIndex++) {
+            if (lostShards.contains(shardIndex)) {
+                continue;
+            }
             Path shardDirectory = Files.createDirectories(directory.resolve(String.valueOf(shardIndex)));
             try (var log = new SampleLog(shardDirectory)) {
                 IntStream.iterate(shardIndex, index -> index < samples.size(), index -> index + 2)
@@ -247,11 +311,19 @@ class ReportTest {
             }
             Json.MAPPER.writeValue(
                     shardDirectory.resolve(ShardSummary.FILE_NAME).toFile(),
-                    new ShardSummary(source, shardIndex, 2, "host", 0, 0.0, 0, List.of(), List.of(), Map.of()));
+                    new ShardSummary(source, shardIndex, 2, "host", 0, 0.0, 0, 0.25, List.of(), List.of(), Map.of()));
         }
         Json.MAPPER.writeValue(
                 directory.resolve(RunRecord.FILE_NAME).toFile(),
-                new RunRecord(serverSamples, faults, exits, List.of(), List.of(), null));
+                new RunRecord(
+                        serverSamples,
+                        faults,
+                        exits,
+                        List.of(),
+                        List.of(),
+                        null,
+                        new RunRecord.Setting(
+                                source, 2, 0, Map.of("worker-0", "first", "worker-1", "first"), lostShards)));
         RunResults results = RunResults.loadResults(List.of(directory), Optional.empty());
         return Report.createReport(results, Measurements.mergeResults(results), Map.of("durability", true), List.of());
     }

@@ -6,14 +6,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.wildhearth.bench.Scenarios;
+import dev.wildhearth.bench.cluster.WorldGeneration;
+import dev.wildhearth.bench.layout.WorldLayout;
+import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.world.ResourceId;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ScenarioParserTest {
     @ParameterizedTest
@@ -23,7 +29,11 @@ class ScenarioParserTest {
         "faults,12000,12000",
         "tenfold,24000,120000",
         "smoke,60,60",
-        "all-fields,86,86"
+        "repair,12000,12000",
+        "degraded,12000,12000",
+        "lean,12000,12000",
+        "town-abuse,1180,1180",
+        "all-fields,87,87"
     })
     void parsesBundledScenariosAtBothSizes(String name, int oneMachinePlayerCount, int fullPlayerCount) {
         assertThat(Scenarios.readScenario(name, Size.ONE_MACHINE).getPlayerCount())
@@ -37,6 +47,9 @@ class ScenarioParserTest {
             schema_version: 2 | schema_version must be 1: value=2
             world: {side_chunks: 64, height: 3} | world.height is an unknown field
             world: {side_chunks: -1} | world.side_chunks must be an integer of at least 1: value=-1
+            world: {side_chunks: 64, stored_as: loaded} | world.stored_as must be one of [generated, edited]
+            world: {side_chunks: 64, chunk_bytes: {distribution: uniform, min: 1, max: 9000000}} | world.chunk_bytes must be at most
+            faults: [{phase: steady, type: cpu_throttle, running_ms: 0, stopped_ms: 5, target: {role: lock}}] | faults[0].running_ms must be positive
             world: {side_chunks: 4} | regions.town.size_chunks must be
             groups: {first: {player_count: 1, placement: {region: city}}} | groups.first.placement.region must be one of [town]
             phases: [{name: only, duration_s: 1, measured: false}] | phases must contain a measured phase
@@ -91,5 +104,27 @@ class ScenarioParserTest {
                             .orElseThrow())
                     .isCloseTo(21, within(0.3));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "30000",
+                "{distribution: uniform, min: 0, max: 60000}",
+                "{distribution: weighted, values: [10000, 90000, 5], weights: [3, 1, 0]}",
+                "{distribution: lognormal, mean: 30000, sigma: 1, max: 900000}",
+                "{distribution: lognormal, mean: 30000, sigma: 1}"
+            })
+    void drawsEachChunksSizeWithTheStatedMean(String chunkBytes) {
+        Scenario scenario = createScenario("world: {side_chunks: 400, chunk_bytes: " + chunkBytes + "}");
+        GenerationPlan plan = WorldGeneration.ofScenario(scenario, WorldLayout.computeComplete(scenario))
+                .plan();
+
+        IntSummaryStatistics sizes = IntStream.range(0, 400 * 400)
+                .map(index -> plan.getChunkBytes(ResourceId.ofChunk(index % 400, index / 400)))
+                .summaryStatistics();
+
+        assertThat(sizes.getAverage()).isCloseTo(30_000, within(400.0));
+        assertThat(sizes.getMin() == sizes.getMax()).isEqualTo(chunkBytes.equals("30000"));
     }
 }

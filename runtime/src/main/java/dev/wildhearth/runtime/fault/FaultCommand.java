@@ -27,4 +27,8 @@ public sealed interface FaultCommand {
 
     @Tag(4)
     record ClearFaults() implements FaultCommand {}
+
+    /** Replaces the delay of all that the node sends to other servers. */
+    @Tag(5)
+    record SetSendDelay(long delayNanos) implements FaultCommand {}
 }

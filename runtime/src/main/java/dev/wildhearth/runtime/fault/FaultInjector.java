@@ -53,10 +53,12 @@ public final class FaultInjector {
         switch (command) {
             case FaultCommand.BlockTraffic block -> partition.blockTraffic(block.inboundPeers(), block.outboundPeers());
             case FaultCommand.SetSyncDelay delay -> disk.setSyncDelay(Duration.ofNanos(delay.delayNanos()));
+            case FaultCommand.SetSendDelay delay -> partition.setSendDelay(Duration.ofNanos(delay.delayNanos()));
             case FaultCommand.StepWallClock step -> loop.offsetMillis += step.stepMillis();
             case FaultCommand.SetDiskFull full -> disk.setFull(full.isFull());
             case FaultCommand.ClearFaults _ -> {
                 partition.blockTraffic(List.of(), List.of());
+                partition.setSendDelay(Duration.ZERO);
                 disk.setSyncDelay(Duration.ZERO);
                 disk.setFull(false);
                 loop.offsetMillis = 0;

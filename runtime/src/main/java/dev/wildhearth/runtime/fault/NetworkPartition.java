@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime.fault;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.transport.NettyNetwork;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -10,6 +11,7 @@ import io.netty.channel.ChannelPromise;
 import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Holds the data and the close of connections with blocked peers, and releases them when the partition heals, as TCP
  * retransmission would. A new connection carries nothing until both of its directions are unblocked. The keepalive
- * timeout bounds what is held.
+ * timeout bounds what is held. It also delays what a slow node sends, in order.
  */
 public final class NetworkPartition implements NettyNetwork.Interceptor {
     private static final int MAX_CLOSE_DELAY_SECONDS = 30;
@@ -28,6 +30,7 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
     private final Set<HoldingHandler> handlers = new LinkedHashSet<>();
     private Set<NodeId> blockedInboundPeers = Set.of();
     private Set<NodeId> blockedOutboundPeers = Set.of();
+    private Duration sendDelay = Duration.ZERO;
 
     @Override
     public void onAuthenticated(NodeId peer, Channel channel) {
@@ -43,6 +46,10 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
         blockedInboundPeers = Set.copyOf(inboundPeers);
         blockedOutboundPeers = Set.copyOf(outboundPeers);
         List.copyOf(handlers).forEach(HoldingHandler::releaseEvents);
+    }
+
+    void setSendDelay(Duration delay) {
+        sendDelay = delay;
     }
 
     /** Drops the TLS reply to a peer's close. It would provoke a reset, which a partition cannot hold. */
@@ -69,6 +76,7 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
         private final Channel channel;
         private final Queue<Runnable> inboundEvents = new ArrayDeque<>();
         private final Queue<Runnable> outboundEvents = new ArrayDeque<>();
+        private final Queue<Runnable> delayedEvents = new ArrayDeque<>();
         private boolean isEstablished;
         private boolean isClosedByPeer;
 
@@ -105,7 +113,7 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
 
         @Override
         public void write(ChannelHandlerContext context, Object bytes, ChannelPromise promise) {
-            enqueueEvent(outboundEvents, blockedOutboundPeers, () -> {
+            sendEvent(() -> {
                 if (isClosedByPeer) {
                     // The write would provoke a reset, which would reveal the close through the partition.
                     ReferenceCountUtil.release(bytes);
@@ -119,8 +127,8 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
         @Override
         public void close(ChannelHandlerContext context, ChannelPromise promise) {
             promise.trySuccess();
-            enqueueEvent(outboundEvents, blockedOutboundPeers, () -> closeChannel(context));
-            if (!outboundEvents.isEmpty()) {
+            sendEvent(() -> closeChannel(context));
+            if (!outboundEvents.isEmpty() || !delayedEvents.isEmpty()) {
                 var _ = context.executor()
                         .schedule(() -> closeChannel(context), MAX_CLOSE_DELAY_SECONDS, TimeUnit.SECONDS);
             }
@@ -130,6 +138,20 @@ public final class NetworkPartition implements NettyNetwork.Interceptor {
         void releaseEvents() {
             runEvents(outboundEvents, blockedOutboundPeers);
             runEvents(inboundEvents, blockedInboundPeers);
+        }
+
+        /** Each timer releases the oldest delayed event, so a change of the delay reorders nothing. */
+        private void sendEvent(Runnable event) {
+            if (delayedEvents.isEmpty() && (sendDelay.isZero() || peer.role() == Role.ADMIN)) {
+                enqueueEvent(outboundEvents, blockedOutboundPeers, event);
+                return;
+            }
+            delayedEvents.add(event);
+            var _ = channel.eventLoop()
+                    .schedule(
+                            () -> enqueueEvent(outboundEvents, blockedOutboundPeers, delayedEvents.remove()),
+                            sendDelay.toNanos(),
+                            TimeUnit.NANOSECONDS);
         }
 
         private void enqueueEvent(Queue<Runnable> events, Set<NodeId> blockedPeers, Runnable event) {

@@ -87,6 +87,12 @@ public final class PrometheusMetrics implements Metrics {
             ProcessMetrics.builder().register(registry);
             JvmGarbageCollectorMetrics.builder().register(registry);
             JvmMemoryMetrics.builder().register(registry);
+            double initialStealSeconds = StealTime.readSeconds();
+            CounterWithCallback.builder()
+                    .name("machine_steal_seconds_total")
+                    .help("Processor time that the hypervisor took from this machine since the first scrape")
+                    .callback(callback -> callback.call(Math.max(0, StealTime.readSeconds() - initialStealSeconds)))
+                    .register(registry);
             if (Files.isReadable(IO_COUNTERS_FILE)) {
                 CounterWithCallback.builder()
                         .name("process_disk_written_bytes_total")
