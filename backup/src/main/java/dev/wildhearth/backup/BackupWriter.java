@@ -12,9 +12,8 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.TreeSet;
 
 /**
  * Writes a backup, with one page in flight at a time.
@@ -50,10 +49,13 @@ public record BackupWriter(
     }
 
     private Set<String> copyClusterFiles(Path directory) {
-        var filesByName = new TreeMap<>(Map.of(Backup.CONFIG_FILE_NAME, source.getConfigFile()));
-        source.listPluginJars().forEach(jar -> filesByName.put(Backup.PLUGIN_PREFIX + jar.getFileName(), jar));
-        filesByName.forEach((fileName, file) -> DurableFiles.copyFile(file, directory.resolve(fileName)));
-        return filesByName.keySet();
+        DurableFiles.copyFile(source.getConfigFile(), directory.resolve(Backup.CONFIG_FILE_NAME));
+        Path pluginDirectory = directory.resolve(Backup.PLUGIN_PREFIX);
+        snapshot.copyPlugins(pluginDirectory);
+        var fileNames = new TreeSet<>(Set.of(Backup.CONFIG_FILE_NAME));
+        ClusterDirectory.listJars(pluginDirectory)
+                .forEach(jar -> fileNames.add(Backup.PLUGIN_PREFIX + jar.getFileName()));
+        return fileNames;
     }
 
     private String exportPartition(int partition, Path directory) throws IOException, InterruptedException {

@@ -1,14 +1,10 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDigests;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -24,7 +20,7 @@ record ChecksumList(Path directory, SortedMap<String, String> digestsByFileName)
     static ChecksumList computeFor(Path directory, List<String> fileNames) throws IOException {
         var digests = new TreeMap<String, String>();
         for (String fileName : fileNames) {
-            digests.put(fileName, computeDigest(directory.resolve(fileName)));
+            digests.put(fileName, FileDigests.computeSha256(directory.resolve(fileName)));
         }
         return new ChecksumList(directory, digests);
     }
@@ -55,20 +51,11 @@ record ChecksumList(Path directory, SortedMap<String, String> digestsByFileName)
     Path verifyFile(String fileName) throws IOException {
         Path file = directory.resolve(fileName);
         String expected = digestsByFileName.get(fileName);
-        String actual = computeDigest(file);
+        String actual = FileDigests.computeSha256(file);
         if (!actual.equals(expected)) {
             throw new BackupException(
                     "checksum mismatch: file=%s expected=%s actual=%s".formatted(file, expected, actual));
         }
         return file;
-    }
-
-    private static String computeDigest(Path file) throws IOException {
-        try (var input = new DigestInputStream(Files.newInputStream(file), MessageDigest.getInstance("SHA-256"))) {
-            input.transferTo(OutputStream.nullOutputStream());
-            return HexFormat.of().formatHex(input.getMessageDigest().digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException("the JDK lacks SHA-256", e);
-        }
     }
 }

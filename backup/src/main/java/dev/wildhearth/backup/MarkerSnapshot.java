@@ -4,14 +4,22 @@ import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.NodeStatus;
+import dev.wildhearth.launcher.plugin.PluginSnapshot;
+import dev.wildhearth.launcher.plugin.RunningPlugins;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
+import java.nio.file.Path;
+import java.util.List;
 
 /** The snapshots that the stores of a running cluster keep at a marker. */
-public record MarkerSnapshot(AdminSession session, long position) implements WorldSnapshot {
+public record MarkerSnapshot(Cluster cluster, AdminSession session, long position) implements WorldSnapshot {
     /** The result includes every edit that was saved before this call. */
     public static MarkerSnapshot capture(Cluster cluster) {
         AdminSession session = AdminSession.open(cluster);
-        return new MarkerSnapshot(session, session.holdMarker());
+        return new MarkerSnapshot(cluster, session, session.holdMarker());
     }
 
     @Override
@@ -27,5 +35,21 @@ public record MarkerSnapshot(AdminSession session, long position) implements Wor
     @Override
     public ItemCounter.Subtotal countItems(int partition) {
         return session.countItems(partition, position);
+    }
+
+    @Override
+    public void copyPlugins(Path outputDirectory) {
+        RunningPlugins.findPlugins(cluster)
+                .ifPresentOrElse(
+                        plugins -> plugins.downloadJars(outputDirectory), () -> copyInstalledPlugins(outputDirectory));
+    }
+
+    /** With all workers stopped, the jars that they will run are known only if they all start from this directory. */
+    private void copyInstalledPlugins(Path outputDirectory) {
+        List<NodeId> workers = cluster.getConfig().getNodes(Role.WORKER);
+        if (cluster.fetchStatuses(workers).stream().anyMatch(status -> status.state() != NodeStatus.State.DOWN)) {
+            throw new ClusterException("no worker answered, so the plug-ins are unknown; start one: ids=" + workers);
+        }
+        var _ = PluginSnapshot.copyInstalledJars(cluster.getDirectory(), outputDirectory);
     }
 }

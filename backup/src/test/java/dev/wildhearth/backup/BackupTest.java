@@ -40,7 +40,7 @@ class BackupTest {
         target = new ClusterDirectory(root.resolve("target"));
         config = new ClusterSpec(3, 5, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile());
         source.saveConfig(config);
-        DurableFiles.replaceFile(source.root().resolve("plugins/rules.jar"), "rules");
+        DurableFiles.replaceFile(source.root().resolve("plugins/rules.jar"), "jar that no worker runs");
         new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, NO_PROGRESS)
                 .writeBackup(backupDirectory);
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
@@ -9,6 +10,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
+import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -31,6 +33,11 @@ record InMemorySnapshot(WorldSettings world, long position, int exportedPlayerCo
         var counter = new ItemCounter();
         streamPlayers(partition, countedPlayerCount).forEach(counter::addResource);
         return counter.toSubtotal();
+    }
+
+    @Override
+    public void copyPlugins(Path outputDirectory) {
+        DurableFiles.replaceFile(outputDirectory.resolve("rules.jar"), "rules");
     }
 
     private Stream<Resource> streamPlayers(int partition, int playerCount) {

@@ -16,6 +16,7 @@ import dev.wildhearth.cli.simulate.SimulateCommand;
 import dev.wildhearth.cli.world.WorldCommand;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.Durations;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
 import java.util.function.Function;
@@ -68,6 +69,7 @@ public final class Main {
         var commandLine = new CommandLine(new Main())
                 .registerConverter(NodeId.class, createConverter(NodeId::parse))
                 .registerConverter(Duration.class, createConverter(Durations::parseDuration))
+                .registerConverter(Path.class, createConverter(Main::parseLocalPath))
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExecutionExceptionHandler((failure, command, _) -> {
                     Failures.reportFailure(failure, command.getErr());
@@ -78,6 +80,15 @@ public final class Main {
                 .usageMessage()
                 .footer("In a source checkout, `test` runs all checks and `package --output DIR` builds the archive.");
         return commandLine;
+    }
+
+    /** Refuses what would otherwise name a local directory such as {@code s3:} or {@code ~}. */
+    private static Path parseLocalPath(String text) {
+        if (text.matches("(?s)([\\w.@+-]+:/|~(/|$)).*")) {
+            throw new IllegalArgumentException(
+                    "expected a local path, not a URL, a remote path or an unexpanded ~: value=" + text);
+        }
+        return Path.of(text);
     }
 
     private static <T> CommandLine.ITypeConverter<T> createConverter(Function<String, T> parser) {

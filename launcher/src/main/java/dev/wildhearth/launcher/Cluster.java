@@ -122,7 +122,7 @@ public final class Cluster implements Closeable {
         ClusterConfig config = getConfig();
         var machineNodes = new TreeSet<>(getLocalNodes());
         machineNodes.addAll(config.getNode(nodeId).host().getNodeIds());
-        Path temporaryDirectory = NodeCommandLine.getTemporaryDirectory(directory, nodeId);
+        Path temporaryDirectory = directory.getTemporaryDirectory(nodeId);
         try (var _ = directory.lockDataDirectory(nodeId)) {
             DurableFiles.deleteRecursively(temporaryDirectory);
             DurableFiles.createDirectories(temporaryDirectory);

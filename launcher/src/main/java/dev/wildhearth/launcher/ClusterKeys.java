@@ -1,7 +1,6 @@
 package dev.wildhearth.launcher;
 
 import dev.wildhearth.protocol.auth.SigningKeys;
-import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -14,6 +13,7 @@ import dev.wildhearth.runtime.tls.Credential;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -40,10 +40,18 @@ public record ClusterKeys(ClusterDirectory directory) {
     /** Stops trusting all authorities but the newest, once that has issued every credential. */
     public void retireAuthorities(ClusterConfig config) {
         List<X509Certificate> newestAuthority = loadAuthority().credential().chain();
-        for (NodeId nodeId : config.getAllNodes()) {
-            if (!isIssuedByAny(directory.getCredentialFile(nodeId), newestAuthority)) {
+        var files = new ArrayList<>(
+                List.of(directory.getCredentialFile(NodeRuntime.ADMIN_ID), directory.getMonitorCredentialFile()));
+        config.getAllNodes().forEach(nodeId -> files.add(directory.getCredentialFile(nodeId)));
+        config.getNodes(Role.GATEWAY).stream()
+                .map(directory::getPlayerCredentialFile)
+                .filter(file -> !CertificateAuthority.isExternal(file))
+                .forEach(files::add);
+        for (Path file : files) {
+            if (!Files.exists(file)
+                    || Credential.load(file).findIssuer(newestAuthority).isEmpty()) {
                 throw new ConfigurationException(
-                        "a certificate is from an earlier authority; run `keys renew` first: id=" + nodeId);
+                        "a certificate is not from the newest authority; run `keys renew` first: file=" + file);
             }
         }
         Credential.saveCertificates(directory.getTrustedCertificatesFile(), newestAuthority);
@@ -71,12 +79,9 @@ public record ClusterKeys(ClusterDirectory directory) {
                 .issueCredential(node.id().toString(), listAliases(node.host().address()))
                 .save(directory.getCredentialFile(node.id()));
         Path playerFile = directory.getPlayerCredentialFile(node.id());
-        if (node.id().role() == Role.GATEWAY
-                && (!Files.exists(playerFile)
-                        || isIssuedByAny(
-                                playerFile, Credential.loadCertificates(directory.getTrustedCertificatesFile())))) {
+        if (node.id().role() == Role.GATEWAY && !CertificateAuthority.isExternal(playerFile)) {
             authority
-                    .issueCredential("player endpoint", listAliases(node.host().getEffectivePlayerAddress()))
+                    .issuePlayerCredential(listAliases(node.host().getEffectivePlayerAddress()))
                     .save(playerFile);
         }
     }
@@ -96,11 +101,5 @@ public record ClusterKeys(ClusterDirectory directory) {
 
     private static List<String> listAliases(String address) {
         return address.equals("127.0.0.1") ? List.of(address, "localhost") : List.of(address);
-    }
-
-    private static boolean isIssuedByAny(Path credentialFile, List<X509Certificate> authorities) {
-        var issuer = Credential.loadCertificates(credentialFile).getFirst().getIssuerX500Principal();
-        return authorities.stream()
-                .anyMatch(authority -> authority.getSubjectX500Principal().equals(issuer));
     }
 }

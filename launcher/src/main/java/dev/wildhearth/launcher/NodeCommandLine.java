@@ -59,7 +59,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
             command.add("-XX:TieredStopAtLevel=1");
         }
         command.add("-XX:ErrorFile=" + directory.getLogFile(nodeId).resolveSibling(nodeId + "-crash.log"));
-        command.add("-Djava.io.tmpdir=" + getTemporaryDirectory(directory, nodeId));
+        command.add("-Djava.io.tmpdir=" + directory.getTemporaryDirectory(nodeId));
         List<String> overrides = Stream.of(JvmSettings.ALL_NODES, nodeId.role().toString(), nodeId.toString())
                 .flatMap(key -> settings.options().getOrDefault(key, List.of()).stream())
                 .toList();
@@ -89,11 +89,6 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.addAll(
                 List.of("-XX:+UseCompactObjectHeaders", "-XX:+ExitOnOutOfMemoryError", "-XX:ParallelGCThreads=2"));
         return command;
-    }
-
-    /** Native libraries are unpacked here. A killed process leaves them behind, so each start empties it. */
-    static Path getTemporaryDirectory(ClusterDirectory directory, NodeId nodeId) {
-        return directory.root().resolve("tmp/" + nodeId);
     }
 
     static boolean isOnPath(String program) {

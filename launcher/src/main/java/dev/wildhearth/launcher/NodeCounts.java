@@ -26,7 +26,7 @@ public final class NodeCounts {
         requireMinimumCounts(topology);
     }
 
-    static void requireMinimumCounts(Topology topology) {
+    public static void requireMinimumCounts(Topology topology) {
         for (Role role : Role.values()) {
             int minCount = switch (role) {
                 case LOCK, COMMITLOG, CHUNKSTORE -> 3;

@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 
 /** One observation of a node. The pid of a remote node belongs to its own machine. */
 public record NodeStatus(NodeId id, OptionalLong pid, State state, boolean leader) {
-    /** The states of {@link Server}, and two for a node that does not answer. */
+    /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */
         DOWN,
@@ -14,6 +14,8 @@ public record NodeStatus(NodeId id, OptionalLong pid, State state, boolean leade
         UNREACHABLE,
         RECOVERING,
         SERVING,
+        /** Would serve, but has a problem that keeps it from saving edits. */
+        FAILING,
         STOPPING,
         STANDBY,
         RETIRED;

@@ -5,8 +5,10 @@ import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /**
  * The {@code world} section of the cluster file, which must not change once a cluster exists. With another partition
@@ -15,6 +17,9 @@ import java.nio.file.Path;
 public final class WorldSection {
     public static final String NAME = "world";
 
+    private static final Pattern IDENTITY_FORMAT = Pattern.compile(
+            "\\{seed: -?\\d+, generator_version: \\d+, side_chunks: \\d+, partition_count: \\d+, generation: \\d+, instance_id: -?\\d+}");
+
     private WorldSection() {}
 
     /** Returns the section of {@code config}, unless it differs from the one that {@code directory} has recorded. */
@@ -22,11 +27,20 @@ public final class WorldSection {
         WorldSettings world = config.getSettings(NAME, WorldSettings.DEFAULTS);
         Path identityFile = directory.getWorldIdentityFile();
         if (Files.exists(identityFile)) {
-            String expectedIdentity = DurableFiles.readText(identityFile).strip();
+            String expectedIdentity = new String(DurableFiles.readBytes(identityFile), StandardCharsets.UTF_8).strip();
+            if (!IDENTITY_FORMAT.matcher(expectedIdentity).matches()) {
+                throw new ConfigurationException(
+                        "%s: the file is damaged; copy it from the administrator's directory or another host"
+                                .formatted(identityFile));
+            }
             if (!expectedIdentity.equals(formatIdentity(world))) {
                 throw new ConfigurationException(
-                        "%s: field world: cannot change after `cluster init`: value=%s expected=%s"
-                                .formatted(directory.getConfigFile(), formatIdentity(world), expectedIdentity));
+                        "%s: field world: cannot change after `cluster init`, and differs from %s; restore the file that was changed: value=%s expected=%s"
+                                .formatted(
+                                        directory.getConfigFile(),
+                                        identityFile,
+                                        formatIdentity(world),
+                                        expectedIdentity));
             }
         }
         return world;

@@ -37,7 +37,7 @@ final class ExportCommand implements Runnable {
     public void run() {
         ClusterDirectory directory = directoryOption.getDirectory();
         ClusterConfig config = directory.loadConfig();
-        List<Path> issuerFiles = ClusterSettings.bindSections(config).tokens().issuers().values().stream()
+        List<Path> issuerFiles = ClusterSettings.bindSections(config).tokens().getKeySetFiles().stream()
                 .map(file -> directory.root().resolve(file).normalize())
                 .filter(file -> file.startsWith(directory.root()))
                 .toList();

@@ -6,9 +6,12 @@ import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.JvmSettings;
+import dev.wildhearth.launcher.NodeCounts;
+import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.lock.LockSettings;
-import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.fault.TestingSettings;
 import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
@@ -29,19 +32,6 @@ public record ClusterSettings(
         TokenSettings tokens,
         JvmSettings jvm,
         TestingSettings testing) {
-    /**
-     * The {@code tokens} section.
-     *
-     * @param issuers the JWK set file, relative to the cluster directory, of each further issuer of player tokens
-     */
-    public record TokenSettings(Map<String, String> issuers) {
-        public TokenSettings {
-            if (issuers.containsKey(TokenIssuer.ISSUER)) {
-                throw new IllegalArgumentException(
-                        "issuers must not contain the built-in issuer: issuer=" + TokenIssuer.ISSUER);
-            }
-        }
-    }
 
     /** Some defaults depend on this JVM, and on the size of the file system of the existing {@code dataDirectory}. */
     public static ClusterSettings bindSections(ClusterConfig config, Path dataDirectory) throws IOException {
@@ -69,7 +59,18 @@ public record ClusterSettings(
 
     /** Fails if a node of {@code cluster} would refuse the cluster file, so that a command can stop before it acts. */
     public static void validateSections(Cluster cluster) {
-        var _ = bindSections(cluster.getConfig());
-        var _ = cluster.getWorldSettings();
+        validateConfig(cluster.getDirectory(), cluster.getDirectory().loadConfig());
+    }
+
+    /** Runs the checks that every version of the cluster file must pass, at start-up and at each reload. */
+    public static void validateConfig(ClusterDirectory directory, ClusterConfig config) {
+        var _ = bindSections(config);
+        var _ = WorldSection.readSettings(directory, config);
+        try {
+            NodeCounts.requireMinimumCounts(config);
+        } catch (ConfigurationException e) {
+            throw new ConfigurationException(
+                    "%s: field hosts: %s".formatted(directory.getConfigFile(), e.getMessage()), e);
+        }
     }
 }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,11 @@ final class ListeningGateway implements Server {
     public State getState() {
         State state = gateway.getState();
         return state == State.SERVING && sockets == null ? State.RECOVERING : state;
+    }
+
+    @Override
+    public List<String> getProblems() {
+        return gateway.getProblems();
     }
 
     /** Stops only once the gateway's last frames have left its socket threads. */

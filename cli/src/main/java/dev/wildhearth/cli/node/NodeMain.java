@@ -3,7 +3,6 @@ package dev.wildhearth.cli.node;
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
 import dev.wildhearth.launcher.ClassArchive;
-import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
@@ -53,15 +52,23 @@ public final class NodeMain {
             throws IOException, InterruptedException {
         ClusterConfig config = directory.loadConfig();
         NodeConfig node = config.getNode(nodeId);
-        var _ = WorldSection.readSettings(directory, config);
+        ClusterSettings.validateConfig(directory, config);
         // The lock is held until the process exits, because any thread may still be writing.
         var _ = directory.lockDataDirectory(node.id());
         ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(node.id()));
         Logging.startNodeLogging(directory.getLogFile(node.id()), !flags.contains("--quiet"));
-        directory.syncConfiguration(node.id(), settings.tokens().issuers().values());
+
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltAfterFailure(failure));
-        var runtime = new NodeRuntime(directory, node.id(), NodeMain::haltAfterFailure);
-        Server server = runtime.submitTask(new ServerFactory(directory, settings, runtime.getContext())::createServer)
+        var runtime = new NodeRuntime(
+                directory,
+                node.id(),
+                newConfig -> ClusterSettings.validateConfig(directory, newConfig),
+                NodeMain::haltAfterFailure);
+        runtime.getFileMonitor()
+                .startSyncing(() ->
+                        directory.listCopiedFiles(node.id(), settings.tokens().getKeySetFiles()));
+        Server server = runtime.submitTask(new ServerFactory(
+                        directory, settings, runtime.getContext(), runtime.getFileMonitor())::createServer)
                 .join();
         runtime.bindPorts(server);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server), "shutdown"));

@@ -1,16 +1,15 @@
 package dev.wildhearth.cli.node;
 
-import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cli.plugin.PluginLoader;
-import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
-import dev.wildhearth.protocol.auth.JwtVerifier;
-import dev.wildhearth.protocol.auth.TokenIssuer;
+import dev.wildhearth.launcher.plugin.PluginSnapshot;
+import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.tls.TlsContexts;
@@ -18,16 +17,17 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.URL;
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
-record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeContext context) {
+record ServerFactory(
+        ClusterDirectory directory, ClusterSettings settings, NodeContext context, FileMonitor fileMonitor) {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ServerFactory.class);
+
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException, ExecutionException, InterruptedException {
         requireHeap();
@@ -62,7 +62,11 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
 
     private Server createWorker(ServerAssembly assembly) throws IOException {
         RulePreloader.runActions();
-        return assembly.createWorker(settings.worker(), new RuleRegistry(loadPlugins()));
+        var plugins = PluginSnapshot.copyInstalledJars(
+                directory, directory.getTemporaryDirectory(context.nodeId()).resolve("plugins"));
+        plugins.startServing(context);
+        LOGGER.info("loading plug-ins: jars={}", plugins.getJars());
+        return assembly.createWorker(settings.worker(), PluginLoader.loadRules(plugins.getFiles()));
     }
 
     private Server createChunkStore(ServerAssembly assembly)
@@ -78,16 +82,10 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
     }
 
     private Server createGateway(ServerAssembly assembly) throws IOException {
-        var keySetFiles = new HashMap<String, Path>();
-        settings.tokens()
-                .issuers()
-                .forEach((issuer, file) ->
-                        keySetFiles.put(issuer, directory.root().resolve(file)));
-        keySetFiles.put(TokenIssuer.ISSUER, directory.getTokenPublicKeysFile());
-        var gateway = assembly.createGateway(
-                settings.gateway(), new JwtVerifier(settings.world().instanceId(), keySetFiles));
-        var tlsContexts = new TlsContexts(
-                directory.getPlayerCredentialFile(context.nodeId()), directory.getTrustedCertificatesFile());
+        TokenVerifier verifier = new TokenVerifierFactory(directory, fileMonitor)
+                .createVerifier(settings.tokens(), settings.world().instanceId());
+        var gateway = assembly.createGateway(settings.gateway(), verifier);
+        var tlsContexts = TlsContexts.createForPlayers(directory, context.nodeId(), fileMonitor);
         Supplier<SslContext> sslContexts = tlsContexts.createServerContexts(ClientAuth.NONE);
         InetSocketAddress address =
                 directory.loadConfig().getNode(context.nodeId()).resolvePlayerBindAddress();
@@ -97,13 +95,5 @@ record ServerFactory(ClusterDirectory directory, ClusterSettings settings, NodeC
                 address,
                 () -> WebSocketServer.start(
                         address, sslContexts, context.loop(), settings.gateway(), gateway::acceptPlayer));
-    }
-
-    private Iterable<GamePlugin> loadPlugins() throws IOException {
-        var jars = new ArrayList<URL>();
-        for (Path jar : directory.listPluginJars()) {
-            jars.add(jar.toUri().toURL());
-        }
-        return PluginLoader.loadPlugins(jars);
     }
 }

@@ -6,15 +6,39 @@ import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import java.io.IOException;
 import java.net.URL;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 
 /** Finds the game's plug-ins, and limits the run time of the rules that come from plug-in jars. */
 public final class PluginLoader {
     private PluginLoader() {}
+
+    /** Registers the rules of all plug-ins. A plug-in that cannot be loaded or registered is an error that names the jars. */
+    public static RuleRegistry loadRules(List<Path> jars) throws IOException {
+        var urls = new ArrayList<URL>();
+        for (Path jar : jars) {
+            urls.add(jar.toUri().toURL());
+        }
+        try {
+            return new RuleRegistry(loadPlugins(urls));
+        } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
+            throw new ConfigurationException(
+                    "cannot load the plug-ins: files=%s cause=%s%s"
+                            .formatted(
+                                    jars.stream().map(Path::getFileName).toList(),
+                                    e,
+                                    e.getCause() == null ? "" : ": " + e.getCause()),
+                    e);
+        }
+    }
 
     /** Returns the plug-ins of the class path and of {@code jars}. Their rules must all run on one thread. */
     public static List<GamePlugin> loadPlugins(List<URL> jars) {

@@ -8,10 +8,8 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.spi.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -115,19 +113,8 @@ class PluginLoaderTest {
     }
 
     private TestWorld loadPlugin(String statement) throws IOException {
-        Path source = Files.writeString(directory.resolve("TestPlugin.java"), SOURCE.replace("STATEMENT", statement));
-        Path classes = directory.resolve("classes");
-        Path services = Files.createDirectories(classes.resolve("META-INF/services"));
-        Files.writeString(services.resolve(GamePlugin.class.getName()), "TestPlugin");
-        Path jar = directory.resolve("plugin.jar");
-        runTool("javac", "-cp", System.getProperty("java.class.path"), "-d", classes.toString(), source.toString());
-        runTool("jar", "-cf", jar.toString(), "-C", classes.toString(), ".");
+        Path jar = PluginJars.buildJar(directory, "TestPlugin", SOURCE.replace("STATEMENT", statement));
         return new TestWorld(
                 PluginLoader.loadPlugins(List.of(jar.toUri().toURL())).toArray(GamePlugin[]::new));
-    }
-
-    private static void runTool(String name, String... arguments) {
-        assertThat(ToolProvider.findFirst(name).orElseThrow().run(System.out, System.err, arguments))
-                .isZero();
     }
 }

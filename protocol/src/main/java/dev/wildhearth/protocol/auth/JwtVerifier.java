@@ -2,68 +2,78 @@ package dev.wildhearth.protocol.auth;
 
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JOSEObjectType;
-import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.proc.BadJOSEException;
 import com.nimbusds.jose.proc.DefaultJOSEObjectTypeVerifier;
-import com.nimbusds.jose.proc.JWSVerificationKeySelector;
 import com.nimbusds.jose.proc.SecurityContext;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
-import java.io.IOException;
-import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 
 /** Verifies the signature, issuer, audience and expiration of player tokens. A key is valid for its own issuer only. */
 public final class JwtVerifier implements TokenVerifier {
-    /** Asymmetric only, so that the keys on a gateway cannot create tokens. */
-    private static final Set<JWSAlgorithm> ALGORITHMS =
-            Set.of(JWSAlgorithm.ES256, JWSAlgorithm.ES384, JWSAlgorithm.RS256, JWSAlgorithm.PS256);
+    /** An issuer of tokens. {@code keySource} returns its current keys, and is called for each token. */
+    public record TrustedIssuer(Supplier<PublicKeySet> keySource, IssuerScope scope) {}
 
-    private final Map<String, JWTProcessor<SecurityContext>> processorsByIssuer = new HashMap<>();
+    private record IssuerVerifier(JWTProcessor<SecurityContext> processor, IssuerScope scope) {}
 
-    /**
-     * Reads the keys, which are reloaded within a second of a change.
-     *
-     * @param keySetFilesByIssuer the JWK set file of {@link TokenIssuer#ISSUER} and of each other trusted issuer
-     */
-    public JwtVerifier(long instanceId, Map<String, Path> keySetFilesByIssuer) throws IOException {
-        for (Map.Entry<String, Path> entry : keySetFilesByIssuer.entrySet()) {
+    private final Map<String, IssuerVerifier> verifiersByIssuer = new HashMap<>();
+
+    /** {@code issuersByName} has {@link TokenIssuer#ISSUER} and each other trusted issuer. */
+    public JwtVerifier(long instanceId, Map<String, TrustedIssuer> issuersByName) {
+        issuersByName.forEach((name, issuer) -> {
             var processor = new DefaultJWTProcessor<SecurityContext>();
             processor.setJWSTypeVerifier(
                     new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-            processor.setJWSKeySelector(new JWSVerificationKeySelector<>(ALGORITHMS, new KeySetFile(entry.getValue())));
+            processor.setJWSKeySelector((header, _) -> issuer.keySource().get().selectKeys(header));
             processor.setJWTClaimsSetVerifier(
                     new DefaultJWTClaimsVerifier<>(TokenIssuer.formatAudience(instanceId), null, Set.of("sub", "exp")));
-            processorsByIssuer.put(entry.getKey(), processor);
-        }
+            verifiersByIssuer.put(name, new IssuerVerifier(processor, issuer.scope()));
+        });
     }
 
     @Override
     public PlayerIdentity verifyToken(String token) throws InvalidTokenException {
         try {
             SignedJWT jwt = SignedJWT.parse(token);
-            JWTProcessor<SecurityContext> processor =
-                    processorsByIssuer.get(jwt.getJWTClaimsSet().getIssuer());
-            if (processor == null) {
+            IssuerVerifier verifier =
+                    verifiersByIssuer.get(jwt.getJWTClaimsSet().getIssuer());
+            if (verifier == null) {
                 throw new InvalidTokenException("invalid token: the issuer is not trusted");
             }
-            JWTClaimsSet claims = processor.process(jwt, null);
+            JWTClaimsSet claims = verifier.processor().process(jwt, null);
             // The claims verifier counts a JSON null as present.
             if (claims.getExpirationTime() == null) {
                 throw new InvalidTokenException("invalid token: exp is null");
             }
             List<String> permissions = claims.getStringListClaim(TokenIssuer.PERMISSIONS_CLAIM);
-            return new PlayerIdentity(
-                    Long.parseLong(claims.getSubject()), permissions == null ? List.of() : permissions);
+            if (permissions != null && permissions.stream().anyMatch(Objects::isNull)) {
+                throw new InvalidTokenException("invalid token: a permission is null");
+            }
+            var identity = new PlayerIdentity(
+                    parsePlayerId(claims.getSubject()), permissions == null ? List.of() : permissions);
+            verifier.scope().validateIdentity(identity);
+            return identity;
         } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {
             throw new InvalidTokenException("invalid token: " + e.getMessage(), e);
         }
+    }
+
+    /** An issuer regards {@code 7}, {@code 007} and {@code +7} as different accounts, so only one may name player 7. */
+    private static long parsePlayerId(String subject) throws InvalidTokenException {
+        long playerId = Long.parseLong(subject);
+        if (!Long.toString(playerId).equals(subject)) {
+            throw new InvalidTokenException(
+                    "invalid token: sub must be ASCII digits without a sign or leading zero: sub=" + subject);
+        }
+        return playerId;
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 
 /** The claims of a verified token. */
 public record PlayerIdentity(long playerId, List<String> permissions) {
-    private static final long MAX_PLAYER_ID = Long.MAX_VALUE >> 1;
+    static final long MAX_PLAYER_ID = Long.MAX_VALUE >> 1;
 
     public PlayerIdentity {
         if (playerId < 1 || playerId > MAX_PLAYER_ID) {

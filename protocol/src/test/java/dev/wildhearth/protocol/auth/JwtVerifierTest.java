@@ -2,42 +2,40 @@ package dev.wildhearth.protocol.auth;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.ECDSASigner;
 import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.crypto.opts.AllowWeakRSAKey;
+import com.nimbusds.jose.jwk.Curve;
+import com.nimbusds.jose.jwk.ECKey;
+import com.nimbusds.jose.jwk.JWK;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
-import org.junit.jupiter.api.BeforeEach;
+import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 class JwtVerifierTest {
     private static final long INSTANCE_ID = -77;
     private static final PlayerIdentity IDENTITY = new PlayerIdentity(42, List.of("teleport"));
 
     private final SigningKeys keys = SigningKeys.generate();
-    private Path keyFile;
-    private JwtVerifier verifier;
-
-    @BeforeEach
-    void createVerifier(@TempDir Path directory) throws IOException {
-        keyFile = Files.writeString(directory.resolve("public.json"), keys.toPublicJson());
-        verifier = new JwtVerifier(INSTANCE_ID, Map.of(TokenIssuer.ISSUER, keyFile));
-    }
+    private String keySetJson = keys.toPublicJson();
+    private JwtVerifier verifier = new JwtVerifier(
+            INSTANCE_ID, Map.of(TokenIssuer.ISSUER, trustIssuer(() -> keySetJson, IssuerScope.UNRESTRICTED)));
 
     @Test
     void verifiesTokenWithPublicKeysOnly() throws Exception {
@@ -68,8 +66,7 @@ class JwtVerifierTest {
     @Test
     void acceptsStudioKeyForItsOwnIssuerOnly() throws Exception {
         RSAKey studioKey = new RSAKeyGenerator(2048).generate();
-        Path studioFile = Files.writeString(keyFile.resolveSibling("studio.json"), new JWKSet(studioKey).toString());
-        verifier = new JwtVerifier(INSTANCE_ID, Map.of(TokenIssuer.ISSUER, keyFile, "studio", studioFile));
+        trustStudio(IssuerScope.UNRESTRICTED, studioKey);
         var claims = new JWTClaimsSet.Builder(SignedJWT.parse(issueToken(keys)).getJWTClaimsSet());
 
         assertThat(isAccepted(signClaims(claims, studioKey))).isFalse();
@@ -81,19 +78,99 @@ class JwtVerifierTest {
     }
 
     @Test
-    @Timeout(60)
-    void followsKeyRotation() throws Exception {
+    void followsKeyRotation() {
         String oldToken = issueToken(keys);
         SigningKeys rotatedKeys = keys.withNewKey();
         String newToken = issueToken(rotatedKeys);
 
-        Files.writeString(keyFile, rotatedKeys.toPublicJson());
-        waitUntil(() -> isAccepted(newToken));
-        assertThat(isAccepted(oldToken)).isTrue();
+        keySetJson = rotatedKeys.toPublicJson();
+        assertThat(List.of(oldToken, newToken)).allMatch(this::isAccepted);
 
-        Files.writeString(keyFile, rotatedKeys.withoutOldKeys().toPublicJson());
-        waitUntil(() -> !isAccepted(oldToken));
+        keySetJson = rotatedKeys.withoutOldKeys().toPublicJson();
+        assertThat(isAccepted(oldToken)).isFalse();
         assertThat(isAccepted(newToken)).isTrue();
+    }
+
+    @Test
+    void acceptsOneSpellingOfPlayerId() throws Exception {
+        RSAKey studioKey = new RSAKeyGenerator(2048).generate();
+        trustStudio(IssuerScope.UNRESTRICTED, studioKey);
+
+        assertThat(isAccepted(signClaims(createStudioClaims("7"), studioKey))).isTrue();
+        for (String subject : List.of("007", "+7", "\u0667", " 7", "7.0", "")) {
+            assertThat(isAccepted(signClaims(createStudioClaims(subject), studioKey)))
+                    .as(subject)
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void confinesIssuerToItsPlayerIdsAndPermissions() throws Exception {
+        RSAKey studioKey = new RSAKeyGenerator(2048).generate();
+        trustStudio(new IssuerScope(10, 20, List.of("teleport")), studioKey);
+
+        assertThat(isAccepted(signClaims(createStudioClaims("10"), studioKey))).isTrue();
+        assertThat(isAccepted(signClaims(createStudioClaims("20", "teleport"), studioKey)))
+                .isTrue();
+        for (var claims : List.of(
+                createStudioClaims("9"),
+                createStudioClaims("21"),
+                createStudioClaims("10", "teleport", "admin"),
+                createStudioClaims("10", "teleport", null))) {
+            assertThat(isAccepted(signClaims(claims, studioKey)))
+                    .as("%s", claims.build())
+                    .isFalse();
+        }
+    }
+
+    @Test
+    void refusesTokenOfShortRsaKey() throws Exception {
+        RSAKey shortKey = new RSAKeyGenerator(1024, true).generate();
+        trustStudio(IssuerScope.UNRESTRICTED, shortKey);
+        var token = new SignedJWT(
+                new JWSHeader(JWSAlgorithm.RS256), createStudioClaims("7").build());
+        token.sign(new RSASSASigner(shortKey, Set.of(AllowWeakRSAKey.getInstance())));
+
+        assertThat(isAccepted(token.serialize())).isFalse();
+        assertThat(PublicKeySet.parse(new JWKSet(shortKey).toString()).getSkippedKeyReasons())
+                .singleElement()
+                .asString()
+                .contains("bit_count=1024");
+    }
+
+    @Test
+    void triesOnlyKeysOnCurveOfToken() throws Exception {
+        ECKey signingKey = new ECKeyGenerator(Curve.P_256).generate();
+        trustStudio(IssuerScope.UNRESTRICTED, new ECKeyGenerator(Curve.P_384).generate(), signingKey);
+        var token = new SignedJWT(
+                new JWSHeader(JWSAlgorithm.ES256), createStudioClaims("7").build());
+        token.sign(new ECDSASigner(signingKey));
+
+        assertThat(isAccepted(token.serialize())).isTrue();
+    }
+
+    private void trustStudio(IssuerScope scope, JWK... studioKeys) {
+        verifier = new JwtVerifier(
+                INSTANCE_ID,
+                Map.of(
+                        TokenIssuer.ISSUER,
+                        trustIssuer(() -> keySetJson, IssuerScope.UNRESTRICTED),
+                        "studio",
+                        trustIssuer(new JWKSet(List.of(studioKeys))::toString, scope)));
+    }
+
+    private static JwtVerifier.TrustedIssuer trustIssuer(Supplier<String> jsonSource, IssuerScope scope) {
+        return new JwtVerifier.TrustedIssuer(
+                () -> assertDoesNotThrow(() -> PublicKeySet.parse(jsonSource.get())), scope);
+    }
+
+    private static JWTClaimsSet.Builder createStudioClaims(String subject, String... permissions) {
+        return new JWTClaimsSet.Builder()
+                .issuer("studio")
+                .subject(subject)
+                .audience(TokenIssuer.formatAudience(INSTANCE_ID))
+                .claim("exp", Instant.now().plusSeconds(600).getEpochSecond())
+                .claim("permissions", Arrays.asList(permissions));
     }
 
     private boolean isAccepted(String token) {
@@ -117,11 +194,5 @@ class JwtVerifierTest {
         var token = new SignedJWT(new JWSHeader(JWSAlgorithm.RS256), claims.build());
         token.sign(new RSASSASigner(key));
         return token.serialize();
-    }
-
-    private static void waitUntil(BooleanSupplier condition) throws InterruptedException {
-        while (!condition.getAsBoolean()) {
-            Thread.sleep(20);
-        }
     }
 }

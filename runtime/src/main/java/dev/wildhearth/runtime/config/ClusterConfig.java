@@ -22,9 +22,7 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.yaml.snakeyaml.DumperOptions;
-import org.yaml.snakeyaml.LoaderOptions;
 import org.yaml.snakeyaml.Yaml;
-import org.yaml.snakeyaml.constructor.SafeConstructor;
 import org.yaml.snakeyaml.error.YAMLException;
 
 /** One immutable version of the cluster file. Hosts are validated on parsing, and each section when it is bound. */
@@ -80,7 +78,7 @@ public final class ClusterConfig implements Topology {
     public static ClusterConfig load(Path file) {
 
         try (InputStream input = Files.newInputStream(file)) {
-            return new ClusterConfig(file, createParser().load(input));
+            return new ClusterConfig(file, YamlParsers.createParser().load(input));
         } catch (NoSuchFileException e) {
             throw new ConfigurationException(file + ": no such file; `wildhearth cluster init` creates one", e);
         } catch (IOException | YAMLException e) {
@@ -157,7 +155,8 @@ public final class ClusterConfig implements Topology {
         }
         try {
             fields.put(
-                    names.getLast(), Objects.requireNonNullElse(createParser().<Object>load(yamlValue), ""));
+                    names.getLast(),
+                    Objects.requireNonNullElse(YamlParsers.createParser().<Object>load(yamlValue), ""));
         } catch (YAMLException _) {
             throw binder.createError(dottedPath, "expected YAML: value=" + yamlValue);
         }
@@ -223,12 +222,6 @@ public final class ClusterConfig implements Topology {
                 .findFirst()
                 .orElseThrow(
                         () -> binder.createError(RETIRING_FIELD, "expected a node that a host lists: value=" + value)));
-    }
-
-    static Yaml createParser() {
-        var options = new LoaderOptions();
-        options.setAllowDuplicateKeys(false);
-        return new Yaml(new SafeConstructor(options));
     }
 
     private static Map<String, Object> createDocument(

@@ -10,7 +10,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
-import org.slf4j.LoggerFactory;
 
 /** The layout of a cluster directory: the cluster file, keys, data and logs. */
 public record ClusterDirectory(Path root) {
@@ -56,6 +55,11 @@ public record ClusterDirectory(Path root) {
         return root.resolve("keys/" + gatewayId + "-players.pem");
     }
 
+    /** Returns an export's copy of the players' credential. Its own name keeps it from replacing one of the host. */
+    public Path getExportedPlayerCredentialFile(NodeId gatewayId) {
+        return root.resolve("keys/" + gatewayId + "-players.exported.pem");
+    }
+
     /** Returns a key and certificate that can only read metrics and status. */
     public Path getMonitorCredentialFile() {
         return root.resolve("keys/monitor.pem");
@@ -69,10 +73,24 @@ public record ClusterDirectory(Path root) {
         return root.resolve("keys/token-public-keys.json");
     }
 
+    public Path getPluginDirectory() {
+        return root.resolve("plugins");
+    }
+
+    /** Returns the plug-ins that an export brings along. They are installed only if there is no plug-in directory. */
+    public Path getInitialPluginDirectory() {
+        return root.resolve("bootstrap/plugins");
+    }
+
     /** Returns the jars of game plug-ins, in the order in which workers load them. */
     public List<Path> listPluginJars() {
-        return DurableFiles.listDirectory(root.resolve("plugins")).stream()
-                .filter(file -> file.toString().endsWith(".jar"))
+        return listJars(getPluginDirectory());
+    }
+
+    /** Omits hidden files, such as the temporary files of a copy. */
+    public static List<Path> listJars(Path directory) {
+        return DurableFiles.listDirectory(directory).stream()
+                .filter(file -> file.getFileName().toString().matches("(?is)[^.].*\\.jar"))
                 .toList();
     }
 
@@ -94,6 +112,11 @@ public record ClusterDirectory(Path root) {
         return root.resolve("data/" + nodeId + ".lock");
     }
 
+    /** Returns the file that `cluster restart` locks to claim the turn of {@code nodeId}. */
+    public Path getRestartLockFile(NodeId nodeId) {
+        return root.resolve("data/" + nodeId + ".restart");
+    }
+
     /** Returns the nodes whose data directories have ever been locked. */
     public List<NodeId> findStartedNodes() {
         return DurableFiles.listDirectory(root.resolve("data")).stream()
@@ -101,6 +124,11 @@ public record ClusterDirectory(Path root) {
                 .filter(name -> name.matches("[a-z]+-\\d+\\.lock"))
                 .map(name -> NodeId.parse(name.replace(".lock", "")))
                 .toList();
+    }
+
+    /** Returns where a node unpacks native libraries and copies plug-ins. Each start empties it. */
+    public Path getTemporaryDirectory(NodeId nodeId) {
+        return root.resolve("tmp/" + nodeId);
     }
 
     public Path getLogFile(NodeId nodeId) {
@@ -113,30 +141,28 @@ public record ClusterDirectory(Path root) {
     }
 
     /**
-     * Syncs the copied files that {@code nodeId} reads, so that it can start again after a power loss. A failed sync
-     * is only logged, because a read-only file system may not support syncing.
+     * Returns the copied files without which {@code nodeId} cannot start again after a power loss. Some may not exist.
      *
      * @param issuerFiles the key sets of token issuers, relative to {@code root}
      */
-    public void syncConfiguration(NodeId nodeId, Collection<String> issuerFiles) {
+    public List<Path> listCopiedFiles(NodeId nodeId, Collection<String> issuerFiles) {
         var files = new ArrayList<>(List.of(
                 getConfigFile(),
                 getWorldIdentityFile(),
                 getTrustedCertificatesFile(),
                 getTokenPublicKeysFile(),
                 getCredentialFile(nodeId),
-                getPlayerCredentialFile(nodeId)));
+                getPlayerCredentialFile(nodeId),
+                getExportedPlayerCredentialFile(nodeId)));
         issuerFiles.forEach(file -> files.add(root.resolve(file)));
         if (nodeId.role() == Role.WORKER) {
-            files.addAll(listPluginJars());
-        }
-        for (Path file : files) {
             try {
-                DurableFiles.syncRecursively(file);
-            } catch (UncheckedIOException e) {
-                LoggerFactory.getLogger(ClusterDirectory.class).warn("{}", e.getMessage());
+                files.addAll(listPluginJars());
+            } catch (UncheckedIOException _) {
+                // A running worker does not read the directory, and a starting one reports the failure when it loads.
             }
         }
+        return files;
     }
 
     /**
@@ -149,7 +175,7 @@ public record ClusterDirectory(Path root) {
                 .orElseThrow(() -> new ConfigurationException("node is already running: id=%s pid=%d data_directory=%s"
                         .formatted(
                                 nodeId,
-                                ProcessLock.findOwnerPid(getLockFile(nodeId)).orElse(0),
+                                ProcessLock.findRecordedPid(getLockFile(nodeId)).orElse(0),
                                 dataDirectory)));
         try {
             Path bootstrapDirectory = getBootstrapDirectory(nodeId);

@@ -1,57 +1,68 @@
 package dev.wildhearth.runtime.config;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
-import java.util.ArrayList;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A value that is derived from files, and derived again when one changes. Thread-safe. */
+/** A value that is derived from files, and derived again when one changes. A failed reload is retried. Thread-safe. */
 public final class ReloadingValue<T> implements Supplier<T> {
     private static final Logger LOGGER = LoggerFactory.getLogger(ReloadingValue.class);
+    private static final long RETRY_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
     private final List<Path> files;
     private final Supplier<T> loader;
-    private List<String> fileVersions;
-    private T value;
+    private FileVersions fileVersions;
+    private long lastLoadNanos;
+    private volatile T value;
+    private volatile @Nullable String failure;
 
     public ReloadingValue(List<Path> files, Supplier<T> loader) {
         this.files = files;
         this.loader = loader;
-        fileVersions = readVersions(files);
+        fileVersions = FileVersions.readFrom(files);
         value = loader.get();
     }
 
     /** Checks the files' attributes, and returns the latest value that loaded successfully. */
     @Override
     public synchronized T get() {
-        List<String> currentVersions = readVersions(files);
-        if (!currentVersions.equals(fileVersions)) {
+        FileVersions currentVersions = FileVersions.readFrom(files);
+        if (!currentVersions.equals(fileVersions)
+                || (failure != null && System.nanoTime() - lastLoadNanos >= RETRY_INTERVAL_NANOS)) {
             fileVersions = currentVersions;
-            try {
-                value = loader.get();
-                LOGGER.info("reloaded: files={}", files);
-            } catch (RuntimeException e) {
-                LOGGER.error("keeping the previous version: files={} cause={}", files, e.getMessage());
-            }
+            reloadValue();
         }
         return value;
     }
 
-    private static List<String> readVersions(List<Path> files) {
-        var versions = new ArrayList<String>();
-        for (Path file : files) {
-            try {
-                var attributes = Files.readAttributes(file, BasicFileAttributes.class);
-                versions.add(attributes.lastModifiedTime() + " " + attributes.size() + " " + attributes.fileKey());
-            } catch (IOException e) {
-                versions.add(e.toString());
+    /** Returns the latest value that loaded successfully, without accessing the files. */
+    public T getLoadedValue() {
+        return value;
+    }
+
+    /** Returns why the files' current contents are not in use. It does not access the files. */
+    public Optional<String> findFailure() {
+        return Optional.ofNullable(failure);
+    }
+
+    private void reloadValue() {
+        try {
+            value = loader.get();
+            failure = null;
+            LOGGER.info("reloaded: files={}", files);
+        } catch (RuntimeException e) {
+            String newFailure = "keeping the previous version after a failed reload: "
+                    + String.valueOf(e.getMessage()).strip().replaceAll("\\s+", " ");
+            if (!newFailure.equals(failure)) {
+                LOGGER.error("{}: files={}", newFailure, files);
             }
+            failure = newFailure;
         }
-        return versions;
+        lastLoadNanos = System.nanoTime();
     }
 }

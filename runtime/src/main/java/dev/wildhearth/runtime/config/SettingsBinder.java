@@ -11,6 +11,7 @@ import java.lang.reflect.Type;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * Binds parsed YAML to records, field by field over a record of defaults, and back. Field names are in snake_case.
  *
  * <p>Component types: {@code int}, {@code long}, {@code double}, {@code boolean}, {@code String}, {@code Duration},
- * enums, records, {@code List}, and {@code Map} with string keys. A {@code _bytes} field may have a unit.
+ * enums, records, {@code List}, and {@code Map} with string keys. A {@code _bytes} field may have a unit. A
+ * record with a constructor that takes one string may be written as that string. A list without a default is empty.
  */
 final class SettingsBinder {
     private final Path file;
@@ -45,7 +47,12 @@ final class SettingsBinder {
 
     <T> T requireType(String field, @Nullable Object value, Class<T> type, String description) {
         if (!type.isInstance(value)) {
-            throw createError(field, "expected %s: value=%s".formatted(description, value));
+            boolean hasLeadingZero =
+                    Number.class.isAssignableFrom(type) && String.valueOf(value).matches("[-+]?0[0-9_]+");
+            throw createError(
+                    field,
+                    "expected %s%s: value=%s"
+                            .formatted(description, hasLeadingZero ? " without a leading zero" : "", value));
         }
         return requireNonNull(type.cast(value));
     }
@@ -122,8 +129,8 @@ final class SettingsBinder {
         if (type == boolean.class) {
             return requireType(field, value, Boolean.class, "true or false");
         }
-        if (type == String.class && value instanceof Integer number) {
-            return number.toString();
+        if (type == String.class && (value instanceof Integer || value instanceof Long)) {
+            return value.toString();
         }
         if (type == Duration.class) {
             return parseText(field, String.valueOf(value), Durations::parseDuration);
@@ -148,6 +155,12 @@ final class SettingsBinder {
     }
 
     private Object bindRecord(String field, @Nullable Object value, Class<?> type, @Nullable Object defaults) {
+        if (value instanceof String
+                && Arrays.stream(type.getConstructors())
+                        .anyMatch(constructor ->
+                                Arrays.equals(constructor.getParameterTypes(), new Class<?>[] {String.class}))) {
+            return createRecord(field, type, new Class<?>[] {String.class}, value);
+        }
         Map<?, ?> fields = requireType(field, value, Map.class, "a mapping");
         String prefix = field.isEmpty() ? "" : field + ".";
         List<RecordComponent> components = List.of(type.getRecordComponents());
@@ -162,17 +175,26 @@ final class SettingsBinder {
         var arguments = new ArrayList<>();
         for (RecordComponent component : components) {
             String name = getFieldName(component);
-            Object defaultValue = defaults == null ? null : readComponent(defaults, component);
+            Object defaultValue = defaults != null
+                    ? readComponent(defaults, component)
+                    : component.getType() == List.class ? List.of() : null;
             arguments.add(
                     defaultValue != null && !fields.containsKey(name)
                             ? defaultValue
                             : bindValue(prefix + name, fields.get(name), component.getGenericType(), defaultValue));
         }
+        return createRecord(
+                field,
+                type,
+                components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new),
+                arguments.toArray());
+    }
+
+    private Object createRecord(String field, Class<?> type, Class<?>[] parameterTypes, Object... arguments) {
         try {
-            Constructor<?> constructor = type.getDeclaredConstructor(
-                    components.stream().map(RecordComponent::getType).toArray(Class<?>[]::new));
+            Constructor<?> constructor = type.getDeclaredConstructor(parameterTypes);
             constructor.setAccessible(true);
-            return constructor.newInstance(arguments.toArray());
+            return constructor.newInstance(arguments);
         } catch (InvocationTargetException e) {
             throw createError(field, e.getTargetException().getMessage());
         } catch (ReflectiveOperationException e) {

@@ -55,10 +55,10 @@ final class YamlComments {
             yaml.serialize(
                     mergeNodes(yaml.compose(new StringReader(oldText)), yaml.compose(new StringReader(newText))),
                     output);
-            Object expectedDocument = ClusterConfig.createParser().load(newText);
+            Object expectedDocument = YamlParsers.createParser().load(newText);
             return Optional.of(output.toString())
                     .filter(text ->
-                            expectedDocument.equals(ClusterConfig.createParser().load(text)));
+                            expectedDocument.equals(YamlParsers.createParser().load(text)));
         } catch (YAMLException _) {
             return Optional.empty();
         }

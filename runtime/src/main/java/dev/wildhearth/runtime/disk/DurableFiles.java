@@ -30,12 +30,20 @@ public final class DurableFiles {
         }
     }
 
+    public static byte[] readBytes(Path file) {
+        try {
+            return Files.readAllBytes(file);
+        } catch (IOException e) {
+            throw createFailure("read", file, e);
+        }
+    }
+
     /** Atomically creates or replaces {@code file}, which only its owner may read. */
     public static void replaceFile(Path file, String contents) {
         replaceFile(file, new ByteArrayInputStream(contents.getBytes(StandardCharsets.UTF_8)));
     }
 
-    private static void replaceFile(Path file, InputStream contents) {
+    public static void replaceFile(Path file, InputStream contents) {
         Path directory = getParent(file);
         createDirectories(directory);
         try {

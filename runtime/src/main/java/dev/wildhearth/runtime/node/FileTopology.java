@@ -1,23 +1,21 @@
 package dev.wildhearth.runtime.node;
 
-import dev.wildhearth.runtime.BlockingExecutor;
-import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.config.ReloadingValue;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /** Follows the node list of the cluster file. An invalid version of the file is logged and ignored. */
 final class FileTopology implements Topology {
-    private static final Duration POLL_PERIOD = Duration.ofMillis(500);
 
     /** Includes removed nodes, which must stay reachable while they hand over their data. */
     private final Map<NodeId, NodeConfig> knownNodes = new ConcurrentHashMap<>();
@@ -25,17 +23,20 @@ final class FileTopology implements Topology {
     private final ReloadingValue<ClusterConfig> configFile;
     private volatile ClusterConfig config;
 
-    FileTopology(ClusterDirectory directory) {
-        configFile = new ReloadingValue<>(List.of(directory.getConfigFile()), () -> {
+    /** {@code validator} throws for a version that this node must not use. */
+    FileTopology(ClusterDirectory directory, FileMonitor monitor, Consumer<ClusterConfig> validator) {
+        configFile = monitor.watchFiles(List.of(directory.getConfigFile()), () -> {
             ClusterConfig loadedConfig = directory.loadConfig();
+            validator.accept(loadedConfig);
             loadedConfig.getAllNodes().forEach(nodeId -> knownNodes.put(nodeId, loadedConfig.getNode(nodeId)));
             return loadedConfig;
         });
         config = configFile.get();
     }
 
-    void startPolling(EventLoop loop) {
-        pollFile(loop, loop.createBlockingExecutor("config", 1));
+    /** Switches to the version that was last loaded. Call it on the event loop, so that no callback sees two versions. */
+    void adoptLoadedVersion() {
+        config = configFile.getLoadedValue();
     }
 
     ClusterConfig getConfig() {
@@ -59,14 +60,5 @@ final class FileTopology implements Topology {
     @Override
     public String getZone(NodeId nodeId) {
         return config.getZone(nodeId);
-    }
-
-    private void pollFile(EventLoop loop, BlockingExecutor executor) {
-        loop.schedule(
-                POLL_PERIOD,
-                () -> executor.submit(configFile::get, latestConfig -> {
-                    config = latestConfig;
-                    pollFile(loop, executor);
-                }));
     }
 }

@@ -1,10 +1,13 @@
 package dev.wildhearth.runtime.node;
 
+import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.disk.FileDisk;
 import dev.wildhearth.runtime.fault.FaultInjector;
@@ -12,14 +15,18 @@ import dev.wildhearth.runtime.fault.NetworkPartition;
 import dev.wildhearth.runtime.fault.TestingSettings;
 import dev.wildhearth.runtime.operations.OperationsServer;
 import dev.wildhearth.runtime.operations.PrometheusMetrics;
+import dev.wildhearth.runtime.operations.StatusReporter;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
 import dev.wildhearth.runtime.transport.NettyNetwork;
 import java.io.Closeable;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 public final class NodeRuntime implements Closeable {
     public static final NodeId ADMIN_ID = new NodeId(Role.ADMIN, 0);
 
+    private static final Duration FILE_POLL_PERIOD = Duration.ofMillis(500);
+
+    private final ClusterDirectory directory;
+    private final FileMonitor fileMonitor = new FileMonitor();
     private final FileTopology topology;
     private final TlsContexts tlsContexts;
     private final PrometheusMetrics metrics = new PrometheusMetrics();
@@ -36,15 +47,30 @@ public final class NodeRuntime implements Closeable {
     private final NodeContext context;
     private @Nullable NettyEventLoop operationsLoop;
 
+    /** Creates a runtime that accepts every version of the cluster file that parses. */
+    public NodeRuntime(ClusterDirectory directory, NodeId nodeId, Consumer<Throwable> failureHandler) {
+        this(directory, nodeId, _ -> {}, failureHandler);
+    }
+
     /**
      * Creates a context that can connect but does not listen yet. A server's caller must hold its data directory.
      *
+     * @param configValidator throws for a version of the cluster file that the node must not use
      * @param failureHandler receives an exception that escapes a callback; no callback runs afterwards
      */
-    public NodeRuntime(ClusterDirectory directory, NodeId nodeId, Consumer<Throwable> failureHandler) {
+    public NodeRuntime(
+            ClusterDirectory directory,
+            NodeId nodeId,
+            Consumer<ClusterConfig> configValidator,
+            Consumer<Throwable> failureHandler) {
+        this.directory = directory;
         this.failureHandler = failureHandler;
-        topology = new FileTopology(directory);
-        tlsContexts = new TlsContexts(directory.getCredentialFile(nodeId), directory.getTrustedCertificatesFile());
+        topology = new FileTopology(directory, fileMonitor, configValidator);
+        tlsContexts = new TlsContexts(
+                directory.getCredentialFile(nodeId),
+                Optional.empty(),
+                directory.getTrustedCertificatesFile(),
+                fileMonitor);
         boolean injectsFaults = nodeId.role() != Role.ADMIN
                 && topology.getConfig()
                         .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
@@ -62,7 +88,11 @@ public final class NodeRuntime implements Closeable {
         var random = new SplittableRandom(new SecureRandom().nextLong());
         var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);
         context = partition == null ? realContext : FaultInjector.decorateContext(realContext, partition);
-        loop.execute(() -> topology.startPolling(loop));
+        loop.execute(() -> pollFiles(loop.createBlockingExecutor("config", 1)));
+    }
+
+    public FileMonitor getFileMonitor() {
+        return fileMonitor;
     }
 
     public NodeContext getContext() {
@@ -87,10 +117,10 @@ public final class NodeRuntime implements Closeable {
         NodeConfig node = topology.getConfig().getNode(context.nodeId());
         network.bindPort(node.resolveBindAddress(node.getPort()));
         operationsLoop = new NettyEventLoop("operations", failureHandler);
-        new OperationsServer(
-                        metrics,
-                        () -> submitTask(
-                                () -> new OperationsServer.Status(node.id(), server.getState(), server.isLeader())))
+        var reporter =
+                new StatusReporter(node.id(), server, fileMonitor, directory.getRestartLockFile(node.id()), metrics);
+        loop.execute(() -> reporter.startPublishingMetrics(loop));
+        new OperationsServer(metrics, () -> reporter.fetchReport(loop))
                 .bindPort(operationsLoop, node.resolveBindAddress(node.getOperationsPort()), tlsContexts);
     }
 
@@ -100,5 +130,14 @@ public final class NodeRuntime implements Closeable {
             operationsLoop.close();
         }
         loop.close();
+    }
+
+    private void pollFiles(BlockingExecutor executor) {
+        loop.schedule(
+                FILE_POLL_PERIOD,
+                () -> executor.submit(Executors.callable(fileMonitor::pollFiles), _ -> {
+                    topology.adoptLoadedVersion();
+                    pollFiles(executor);
+                }));
     }
 }

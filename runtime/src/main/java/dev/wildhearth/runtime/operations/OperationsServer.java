@@ -1,7 +1,5 @@
 package dev.wildhearth.runtime.operations;
 
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
@@ -27,7 +25,6 @@ import io.netty.handler.timeout.ReadTimeoutHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -41,17 +38,6 @@ import org.slf4j.LoggerFactory;
  * {@code /status} and {@code /metrics} need a client certificate from the cluster's authority.
  */
 public final class OperationsServer {
-    /** What the node's event loop reports. */
-    public record Status(NodeId id, Server.State state, boolean leader) {
-        String toJson() {
-            return "{\"id\": \"%s\", \"role\": \"%s\", \"pid\": %s, \"state\": \"%s\", \"leader\": %s}"
-                    .formatted(id, id.role(), ProcessHandle.current().pid(), getStateName(), leader);
-        }
-
-        String getStateName() {
-            return state.name().toLowerCase(Locale.ROOT);
-        }
-    }
 
     private static final Logger LOGGER = LoggerFactory.getLogger(OperationsServer.class);
     private static final String TEXT_TYPE = "text/plain; charset=utf-8";
@@ -61,10 +47,10 @@ public final class OperationsServer {
     private static final int STATUS_TIMEOUT_SECONDS = 2;
 
     private final PrometheusMetrics metrics;
-    private final Supplier<CompletableFuture<Status>> statusSource;
+    private final Supplier<CompletableFuture<StatusReport>> statusSource;
     private int connectionCount;
 
-    public OperationsServer(PrometheusMetrics metrics, Supplier<CompletableFuture<Status>> statusSource) {
+    public OperationsServer(PrometheusMetrics metrics, Supplier<CompletableFuture<StatusReport>> statusSource) {
         this.metrics = metrics;
         this.statusSource = statusSource;
     }
@@ -99,11 +85,9 @@ public final class OperationsServer {
             case "/health" -> mapStatus(_ -> createResponse(HttpResponseStatus.OK, TEXT_TYPE, "healthy"));
             case "/ready" ->
                 mapStatus(status -> createResponse(
-                        status.state() == Server.State.SERVING
-                                ? HttpResponseStatus.OK
-                                : HttpResponseStatus.SERVICE_UNAVAILABLE,
+                        status.isReady() ? HttpResponseStatus.OK : HttpResponseStatus.SERVICE_UNAVAILABLE,
                         TEXT_TYPE,
-                        status.getStateName()));
+                        status.formatReadiness()));
             case "/status" ->
                 mapStatus(status -> createResponse(HttpResponseStatus.OK, "application/json", status.toJson()));
             case "/metrics" ->
@@ -113,7 +97,7 @@ public final class OperationsServer {
         };
     }
 
-    private CompletableFuture<FullHttpResponse> mapStatus(Function<Status, FullHttpResponse> formatter) {
+    private CompletableFuture<FullHttpResponse> mapStatus(Function<StatusReport, FullHttpResponse> formatter) {
         return statusSource
                 .get()
                 .thenApply(formatter)

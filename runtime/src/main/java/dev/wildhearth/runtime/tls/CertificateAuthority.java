@@ -3,6 +3,8 @@ package dev.wildhearth.runtime.tls;
 import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyPair;
 import java.security.KeyPairGenerator;
@@ -33,6 +35,12 @@ import org.jspecify.annotations.Nullable;
 /** Issues a cluster's P-256 certificates. A node's common name is its id, which includes its role. */
 public record CertificateAuthority(Credential credential) {
     private static final Duration VALIDITY = Duration.ofDays(3650);
+
+    /** Apple's platforms refuse a server certificate that is valid for more than 825 days, {@link #BACKDATING} included. */
+    private static final Duration PLAYER_VALIDITY = Duration.ofDays(800);
+
+    private static final String PLAYER_COMMON_NAME = "player endpoint";
+
     /** Certificates are valid from this long before their creation, to tolerate wrong clocks. */
     private static final Duration BACKDATING = Duration.ofDays(7);
 
@@ -40,16 +48,35 @@ public record CertificateAuthority(Credential credential) {
 
     public static CertificateAuthority generate() {
         String name = "Wildhearth CA " + HexFormat.of().toHexDigits(RANDOM.nextLong());
-        return new CertificateAuthority(createCredential(name, List.of(), null));
+        return new CertificateAuthority(createCredential(name, List.of(), VALIDITY, null));
     }
 
     /** Issues a client credential, which is also a server credential for each of {@code addresses}. */
     public Credential issueCredential(String commonName, List<String> addresses) {
-        return createCredential(commonName, addresses, credential);
+        return issueCredential(commonName, addresses, VALIDITY);
+    }
+
+    /** Issues the credential that a gateway presents to players. */
+    public Credential issuePlayerCredential(List<String> addresses) {
+        return issueCredential(PLAYER_COMMON_NAME, addresses, PLAYER_VALIDITY);
+    }
+
+    public Credential issueCredential(String commonName, List<String> addresses, Duration validity) {
+        return createCredential(commonName, addresses, validity, credential);
+    }
+
+    /** Returns whether {@code playerCredentialFile} exists, and the operator obtained it from another authority. */
+    public static boolean isExternal(Path playerCredentialFile) {
+        return Files.exists(playerCredentialFile)
+                && !Credential.loadCertificates(playerCredentialFile)
+                        .getFirst()
+                        .getSubjectX500Principal()
+                        .equals(new X500Principal("CN=" + PLAYER_COMMON_NAME));
     }
 
     /** Creates a self-signed authority if {@code issuer} is null. */
-    private static Credential createCredential(String commonName, List<String> addresses, @Nullable Credential issuer) {
+    private static Credential createCredential(
+            String commonName, List<String> addresses, Duration validity, @Nullable Credential issuer) {
         try {
             var generator = KeyPairGenerator.getInstance("EC");
             generator.initialize(new ECGenParameterSpec("secp256r1"), RANDOM);
@@ -63,7 +90,7 @@ public record CertificateAuthority(Credential credential) {
                             issuer == null ? subject : issuer.getCertificate().getSubjectX500Principal(),
                             new BigInteger(127, RANDOM),
                             Date.from(now.minus(BACKDATING)),
-                            Date.from(now.plus(VALIDITY)),
+                            Date.from(now.plus(validity)),
                             subject,
                             keys.getPublic())
                     .addExtension(Extension.basicConstraints, true, new BasicConstraints(issuer == null))

@@ -9,13 +9,18 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
 import java.security.PrivateKey;
+import java.security.Signature;
+import java.security.SignatureException;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.InvalidKeySpecException;
 import java.security.spec.PKCS8EncodedKeySpec;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** A private key and its certificate chain. Both are in one PEM file, so that one rename replaces them. */
@@ -27,7 +32,12 @@ public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
     public static Credential load(Path file) {
         var keySpec = new PKCS8EncodedKeySpec(readBlocks(file, KEY_TYPE).getFirst());
         try {
-            return new Credential(decodeKey(keySpec), loadCertificates(file));
+            var credential = new Credential(decodeKey(keySpec), loadCertificates(file));
+            if (!credential.hasMatchingKey()) {
+                throw new ConfigurationException("%s: the private key does not match the first certificate: subject=%s"
+                        .formatted(file, credential));
+            }
+            return credential;
         } catch (GeneralSecurityException e) {
             throw new ConfigurationException(file + ": invalid private key: " + e.getMessage(), e);
         }
@@ -63,6 +73,39 @@ public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
         return getCertificate().getSubjectX500Principal().getName();
     }
 
+    /** Returns the earliest expiration in the chain. */
+    public Instant getExpiration() {
+        return Collections.min(chain.stream()
+                .map(certificate -> certificate.getNotAfter().toInstant())
+                .toList());
+    }
+
+    /** Returns the certificate among {@code authorities} that has signed this chain. */
+    public Optional<X509Certificate> findIssuer(List<X509Certificate> authorities) {
+        return authorities.stream()
+                .filter(authority -> authority
+                        .getSubjectX500Principal()
+                        .equals(chain.getLast().getIssuerX500Principal()))
+                .findFirst();
+    }
+
+    private boolean hasMatchingKey() throws GeneralSecurityException {
+        if (!privateKey.getAlgorithm().equals(getCertificate().getPublicKey().getAlgorithm())) {
+            return false;
+        }
+        var signature =
+                Signature.getInstance(privateKey.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+        signature.initSign(privateKey);
+        byte[] signatureBytes = signature.sign();
+        signature.initVerify(getCertificate().getPublicKey());
+        try {
+            return signature.verify(signatureBytes);
+        } catch (SignatureException _) {
+            // The keys have different sizes.
+            return false;
+        }
+    }
+
     private static PrivateKey decodeKey(PKCS8EncodedKeySpec keySpec) throws GeneralSecurityException {
         try {
             return KeyFactory.getInstance("EC").generatePrivate(keySpec);
@@ -75,8 +118,12 @@ public record Credential(PrivateKey privateKey, List<X509Certificate> chain) {
     private static List<byte[]> readBlocks(Path file, String type) {
         List<byte[]> blocks;
         try {
+            String text = Files.readString(file);
+            if (text.split("-----BEGIN ", -1).length != text.split("-----END [A-Z ]+-----", -1).length) {
+                throw new ConfigurationException(file + ": has an incomplete PEM block");
+            }
             blocks = Pattern.compile("-----BEGIN %1$s-----([^-]+)-----END %1$s-----".formatted(type))
-                    .matcher(Files.readString(file))
+                    .matcher(text)
                     .results()
                     .map(block -> Base64.getMimeDecoder().decode(block.group(1)))
                     .toList();

@@ -1,7 +1,9 @@
 package dev.wildhearth.runtime.tls;
 
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
-import dev.wildhearth.runtime.config.ReloadingValue;
+import dev.wildhearth.runtime.config.FileMonitor;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
@@ -28,8 +30,11 @@ import javax.net.ssl.X509ExtendedTrustManager;
 /**
  * Builds TLS contexts from one credential file and the trusted certificates. Each supplier checks the files when it is
  * called, so a rotated certificate applies to the next connection. Netty uses BoringSSL where it is available.
+ *
+ * @param exportedCredentialFile present only for players' connections; see {@link #createForPlayers}
  */
-public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
+public record TlsContexts(
+        Path credentialFile, Optional<Path> exportedCredentialFile, Path trustedCertificatesFile, FileMonitor monitor) {
     private static final String TLS_VERSION = "TLSv1.3";
 
     /** Key stores stay in memory, so they use the format that has no slow key derivation. */
@@ -38,6 +43,20 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
     /** By default Netty compresses the certificate in every handshake. */
     private static final OpenSslCertificateCompressionConfig NO_COMPRESSION =
             OpenSslCertificateCompressionConfig.newBuilder().build();
+
+    /** Creates contexts whose files no monitor polls. */
+    public TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
+        this(credentialFile, Optional.empty(), trustedCertificatesFile, new FileMonitor());
+    }
+
+    /** Uses the host's own credential for players if another authority has issued it, and otherwise an exported one. */
+    public static TlsContexts createForPlayers(ClusterDirectory directory, NodeId gatewayId, FileMonitor monitor) {
+        return new TlsContexts(
+                directory.getPlayerCredentialFile(gatewayId),
+                Optional.of(directory.getExportedPlayerCredentialFile(gatewayId)),
+                directory.getTrustedCertificatesFile(),
+                monitor);
+    }
 
     /** Returns contexts for a node's outgoing connections. The transport verifies the node id, not the host name. */
     public Supplier<SslContext> createClientContexts() {
@@ -55,7 +74,11 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
 
     /** Returns a context for the JDK's HTTP client and server. */
     public SSLContext createJdkContext() {
-        Credential credential = Credential.load(credentialFile);
+        return createJdkContext(Credential.load(credentialFile));
+    }
+
+    /** Presents {@code credential} in place of the file's. */
+    public SSLContext createJdkContext(Credential credential) {
         char[] password = new char[0];
         try {
             KeyStore keyStore = createKeyStore();
@@ -85,12 +108,12 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
     }
 
     private Supplier<SslContext> createContexts(Function<Credential, SslContextBuilder> builderFactory) {
-        return new ReloadingValue<>(List.of(credentialFile, trustedCertificatesFile), () -> {
+        return new ReloadingContext(this, (credential, authorities) -> {
             try {
                 return builderFactory
-                        .apply(Credential.load(credentialFile))
+                        .apply(credential)
                         .keyStoreType(KEY_STORE_TYPE)
-                        .trustManager(new CachingTrustManager(createTrustManager(), InstantSource.system()))
+                        .trustManager(new CachingTrustManager(createTrustManager(authorities), InstantSource.system()))
                         .option(OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS, NO_COMPRESSION)
                         .build();
             } catch (GeneralSecurityException | IOException e) {
@@ -100,8 +123,13 @@ public record TlsContexts(Path credentialFile, Path trustedCertificatesFile) {
     }
 
     X509ExtendedTrustManager createTrustManager() throws GeneralSecurityException, IOException {
+        return createTrustManager(Credential.loadCertificates(trustedCertificatesFile));
+    }
+
+    private static X509ExtendedTrustManager createTrustManager(List<X509Certificate> authorities)
+            throws GeneralSecurityException, IOException {
         KeyStore trustStore = createKeyStore();
-        for (X509Certificate certificate : Credential.loadCertificates(trustedCertificatesFile)) {
+        for (X509Certificate certificate : authorities) {
             trustStore.setCertificateEntry("authority-" + trustStore.size(), certificate);
         }
         var trustManagers = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterConfigTest {
     enum Mode {
@@ -99,6 +103,10 @@ class ClusterConfigTest {
             worker:           | workers:             | field workers                    | lease_only
             mode: lease_only  | mode: slow           | field worker.mode                | value=slow
             mode: lease_only  | threads: 3           | field worker.threads             | value=3
+            mode: lease_only  | thread_count: 010    | without a leading zero           | value=010
+            mode: lease_only  | thread_count: 1:30   | field worker.thread_count        | value=1:30
+            mode: lease_only  | thread_count: 0b11   | field worker.thread_count        | value=0b11
+            7000              | 07000                | field base_port                  | value=07000
             mode: lease_only  | thread_count: 1.5    | field worker.thread_count        | value=1.5
             mode: lease_only  | thread_count: 0      | field worker                     | thread_count=0
             mode: lease_only  | mode: a, mode: b     | duplicate key mode               | line 6
@@ -111,6 +119,38 @@ class ClusterConfigTest {
                         loadText(VALID_FILE.replace(validText, invalidText)).getAllSettings(new Sections(DEFAULTS)))
                 .isInstanceOf(ConfigurationException.class)
                 .hasMessageContainingAll("cluster.yaml", expectedField, expectedValue);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"010", "09", "2027-01-31"})
+    void keepsSpellingOfNameThatResemblesNumber(String zone) throws IOException {
+        ClusterConfig config = loadText(VALID_FILE.replace("zone: a", "zone: " + zone));
+
+        assertThat(loadText(config.toYaml()).getHost("first").zone()).isEqualTo(zone);
+    }
+
+    @Test
+    @Timeout(60)
+    void retriesFailedReloadOfUnchangedFile() throws IOException, InterruptedException {
+        Path file = Files.writeString(directory.resolve("value"), "old");
+        var isReadable = new AtomicBoolean(true);
+        var value = new ReloadingValue<>(List.of(file), () -> {
+            if (!isReadable.get()) {
+                throw new ConfigurationException("permission denied");
+            }
+            return DurableFiles.readText(file);
+        });
+        isReadable.set(false);
+        Files.writeString(file, "newer");
+        assertThat(value.get()).isEqualTo("old");
+        assertThat(value.findFailure().orElseThrow()).contains("permission denied");
+
+        isReadable.set(true);
+        while (!value.get().equals("newer")) {
+            Thread.sleep(50);
+        }
+
+        assertThat(value.findFailure()).isEmpty();
     }
 
     @Test

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.io.TempDir;
 class ClusterDirectorySyncTest {
     private final Path root;
     private final ClusterDirectory directory;
+    private final FileMonitor monitor = new FileMonitor();
 
     ClusterDirectorySyncTest(@TempDir Path root) {
         this.root = root;
@@ -27,7 +28,7 @@ class ClusterDirectorySyncTest {
         createFiles("cluster.yaml", "world-identity", "keys/ca.crt", "keys/worker-0.pem", "plugins/game.jar");
         createFiles("keys/worker-1.pem", "keys/authority.pem", "keys/token-signing-keys.json");
 
-        assertThat(recordSyncedPaths(() -> directory.syncConfiguration(NodeId.parse("worker-0"), List.of())))
+        assertThat(recordSyncedPaths(() -> startSyncing("worker-0")))
                 .containsOnly(
                         "",
                         "cluster.yaml",
@@ -43,8 +44,7 @@ class ClusterDirectorySyncTest {
     void syncsGatewayKeysAlthoughPluginsCannotBeListed() throws IOException {
         createFiles("keys/gateway-0-players.pem", "keys/token-public-keys.json", "issuer.json", "plugins");
 
-        assertThat(recordSyncedPaths(
-                        () -> directory.syncConfiguration(NodeId.parse("gateway-0"), List.of("issuer.json"))))
+        assertThat(recordSyncedPaths(() -> startSyncing("gateway-0", "issuer.json")))
                 .containsOnly("", "issuer.json", "keys", "keys/gateway-0-players.pem", "keys/token-public-keys.json");
     }
 
@@ -58,6 +58,23 @@ class ClusterDirectorySyncTest {
 
         assertThat(recordSyncedPaths(() -> directory.lockDataDirectory(nodeId).close()))
                 .contains("bootstrap/lock-0/raft/state");
+    }
+
+    @Test
+    void syncsFilesThatChangeWhileNodeRuns() throws IOException {
+        createFiles("cluster.yaml");
+        startSyncing("worker-0");
+        assertThat(recordSyncedPaths(monitor::pollFiles)).isEmpty();
+
+        Files.writeString(directory.getConfigFile(), "new version");
+        assertThat(recordSyncedPaths(monitor::pollFiles)).contains("", "cluster.yaml");
+
+        createFiles("plugins/game.jar");
+        assertThat(recordSyncedPaths(monitor::pollFiles)).contains("plugins", "plugins/game.jar");
+    }
+
+    private void startSyncing(String nodeId, String... issuerFiles) {
+        monitor.startSyncing(() -> directory.listCopiedFiles(NodeId.parse(nodeId), List.of(issuerFiles)));
     }
 
     private void createFiles(String... relativePaths) throws IOException {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -65,6 +66,7 @@ final class TestNodes implements Closeable {
     final CertificateAuthority authority = CertificateAuthority.generate();
     final Recorder serverEvents = new Recorder();
     final AtomicReference<Server.State> serverState = new AtomicReference<>(Server.State.SERVING);
+    final List<String> serverProblems = new CopyOnWriteArrayList<>();
     private final List<NodeRuntime> runtimes = new ArrayList<>();
     private final Queue<Throwable> failures = new ConcurrentLinkedQueue<>();
 
@@ -97,6 +99,11 @@ final class TestNodes implements Closeable {
                 })
                 .join();
         runtime.bindPorts(new Server() {
+            @Override
+            public List<String> getProblems() {
+                return List.copyOf(serverProblems);
+            }
+
             @Override
             public State getState() {
                 return serverState.get();

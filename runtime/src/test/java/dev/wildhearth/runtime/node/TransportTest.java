@@ -9,6 +9,7 @@ import static dev.wildhearth.runtime.node.TestNodes.exchangeGreeting;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
@@ -24,6 +25,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -109,7 +111,8 @@ class TransportTest {
     @Test
     void refusesClientOfForeignAuthority() throws InterruptedException {
         nodes.issueCredential(CertificateAuthority.generate(), CLIENT_ID, CLIENT_ID.toString());
-        assertRefusal(client, PROTOCOL);
+
+        assertRefusal(nodes.startRuntime(CLIENT_ID), PROTOCOL);
     }
 
     @Test
@@ -131,22 +134,26 @@ class TransportTest {
         Path file = nodes.directory.getCredentialFile(CLIENT_ID);
         var tls = new TlsContexts(file, nodes.directory.getTrustedCertificatesFile());
         assertThat(fetchPath(tls, "/metrics").statusCode()).isEqualTo(200);
-        new Credential(CertificateAuthority.generate().credential().privateKey(), Credential.loadCertificates(file))
-                .save(file);
-        assertThatThrownBy(() -> fetchPath(tls, "/metrics")).isInstanceOf(IOException.class);
+        SSLContext context = tls.createJdkContext(new Credential(
+                CertificateAuthority.generate().credential().privateKey(), Credential.loadCertificates(file)));
+
+        assertThatThrownBy(() -> fetchPath(context, "/metrics")).isInstanceOf(IOException.class);
     }
 
     @Test
     void refusesMonitorCredential() throws InterruptedException {
         nodes.issueCredential(nodes.authority, CLIENT_ID, "monitor");
-        assertRefusal(client, PROTOCOL);
+
+        assertRefusal(nodes.startRuntime(CLIENT_ID), PROTOCOL);
     }
 
     @Test
     void sendsNothingToServerWithWrongCertificate() throws InterruptedException {
         nodes.issueCredential(nodes.authority, SERVER_ID, "lock-1");
+        restartServer();
         assertRefusal(client, PROTOCOL);
         nodes.issueCredential(CertificateAuthority.generate(), SERVER_ID, SERVER_ID.toString());
+        restartServer();
         assertRefusal(client, PROTOCOL);
     }
 
@@ -170,6 +177,23 @@ class TransportTest {
                         "wildhearth_delay_seconds_bucket{kind=\"test\",le=\"0.042\"} 0",
                         "wildhearth_delay_seconds_bucket{kind=\"test\",le=\"0.05\"} 1",
                         "process_cpu_seconds_total");
+        assertThat(fetchPath(tls, "/metrics").body())
+                .contains(
+                        "wildhearth_build_info{version=",
+                        "wildhearth_certificate_expiration_timestamp_seconds{file=\"lock-0.pem\"}");
+        assertThat(fetchPath(tls, "/ready").statusCode()).isEqualTo(200);
+
+        nodes.serverProblems.add("cannot write: cause=\"disk full\"");
+        assertThat(fetchPath(tls, "/ready"))
+                .returns(503, HttpResponse::statusCode)
+                .returns("failing\ncannot write: cause=\"disk full\"\n", HttpResponse::body);
+        assertThat(new ObjectMapper()
+                        .readTree(fetchPath(tls, "/status").body())
+                        .at("/problems/0")
+                        .asText())
+                .isEqualTo(nodes.serverProblems.getFirst());
+
+        nodes.serverProblems.clear();
         nodes.serverState.set(Server.State.RECOVERING);
         assertThat(fetchPath(tls, "/ready").statusCode()).isEqualTo(503);
 
@@ -179,14 +203,23 @@ class TransportTest {
         assertThat(fetchPath(tls, "/metrics").statusCode()).isEqualTo(403);
     }
 
+    /** A running node refuses a wrong credential, so one has to start with it. */
+    private void restartServer() {
+        server.close();
+        server = nodes.startServer();
+    }
+
     private HttpResponse<String> fetchPath(TlsContexts tls, String path) throws IOException, InterruptedException {
+        return fetchPath(tls.createJdkContext(), path);
+    }
+
+    private HttpResponse<String> fetchPath(SSLContext context, String path) throws IOException, InterruptedException {
         URI uri = nodes.directory
                 .loadConfig()
                 .getNode(SERVER_ID)
                 .getOperationsUri()
                 .resolve(path);
-        try (var httpClient =
-                HttpClient.newBuilder().sslContext(tls.createJdkContext()).build()) {
+        try (var httpClient = HttpClient.newBuilder().sslContext(context).build()) {
             return httpClient.send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString());
         }
     }

@@ -1,0 +1,48 @@
+package dev.wildhearth.cli.node;
+
+import dev.wildhearth.protocol.auth.IssuerScope;
+import dev.wildhearth.protocol.auth.JwtVerifier;
+import dev.wildhearth.protocol.auth.PublicKeySet;
+import dev.wildhearth.protocol.auth.TokenIssuer;
+import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.FileMonitor;
+import dev.wildhearth.runtime.config.ReloadingValue;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.text.ParseException;
+import java.util.HashMap;
+import java.util.List;
+import org.yaml.snakeyaml.reader.UnicodeReader;
+
+/** Creates a gateway's token verifier, whose keys follow the issuers' key set files. */
+record TokenVerifierFactory(ClusterDirectory directory, FileMonitor monitor) {
+    TokenVerifier createVerifier(TokenSettings settings, long instanceId) {
+        var issuersByName = new HashMap<String, JwtVerifier.TrustedIssuer>();
+        issuersByName.put(
+                TokenIssuer.ISSUER, watchIssuer(directory.getTokenPublicKeysFile(), IssuerScope.UNRESTRICTED));
+        settings.issuers()
+                .forEach((name, issuer) -> issuersByName.put(
+                        name, watchIssuer(directory.root().resolve(issuer.keySet()), issuer.getScope())));
+        return new JwtVerifier(instanceId, issuersByName);
+    }
+
+    private JwtVerifier.TrustedIssuer watchIssuer(Path file, IssuerScope scope) {
+        ReloadingValue<PublicKeySet> keys = monitor.watchFiles(List.of(file), () -> loadKeySet(file));
+        monitor.addWarningSource(() -> keys.getLoadedValue().getSkippedKeyReasons().stream()
+                .map(reason -> "skipping an unusable token key: file=%s %s".formatted(file, reason))
+                .toList());
+        return new JwtVerifier.TrustedIssuer(keys, scope);
+    }
+
+    /** Follows a byte order mark, which Windows tools write. */
+    private static PublicKeySet loadKeySet(Path file) {
+        try (var reader = new UnicodeReader(Files.newInputStream(file))) {
+            return PublicKeySet.parse(reader.readAllAsString());
+        } catch (IOException | ParseException e) {
+            throw new ConfigurationException("%s: cannot be read as a JWK set: %s".formatted(file, e), e);
+        }
+    }
+}

@@ -1,0 +1,135 @@
+package dev.wildhearth.cli.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.protocol.auth.InvalidTokenException;
+import dev.wildhearth.protocol.auth.IssuerScope;
+import dev.wildhearth.protocol.auth.SigningKeys;
+import dev.wildhearth.protocol.auth.TokenIssuer;
+import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.FileMonitor;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.charset.Charset;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TokenVerifierFactoryTest {
+    private static final long INSTANCE_ID = 5;
+    private static final SigningKeys OLD_KEYS = SigningKeys.generate();
+    private static final SigningKeys NEW_KEYS = SigningKeys.generate();
+
+    private final FileMonitor monitor = new FileMonitor();
+    private final ClusterDirectory directory;
+    private final TokenVerifier verifier;
+
+    TokenVerifierFactoryTest(@TempDir Path root) {
+        directory = new ClusterDirectory(root);
+        replaceKeySet(OLD_KEYS.toPublicJson());
+        verifier =
+                new TokenVerifierFactory(directory, monitor).createVerifier(new TokenSettings(Map.of()), INSTANCE_ID);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'kty': 'EC', 'crv': 'brainpoolP256r1', 'x': 'AA', 'y': 'AA'}",
+                "{'kty': 'EC', 'crv': 'P-256', 'x': 'AA', 'y': 'AA'}",
+                "{'kty': 'OKP', 'crv': 'Ed25519', 'x': 'AA'}",
+                "{'kty': 'RSA', 'n': 'AQAB', 'e': 'AQAB'}",
+                "{'kty': 'oct', 'k': 'AA'}",
+                "{'kty': 'AKP'}",
+                "{}",
+                "null",
+                "7"
+            })
+    void revokesKeyAlthoughAnotherIsUnusable(String unusableKey) {
+        replaceKeySet(NEW_KEYS.toPublicJson().replace("[", "[" + unusableKey.replace('\'', '"') + ","));
+
+        assertThat(isAccepted(OLD_KEYS)).isFalse();
+        assertThat(isAccepted(NEW_KEYS)).isTrue();
+        assertThat(monitor.getWarnings()).singleElement().asString().contains("token-public-keys.json", "index=0");
+    }
+
+    @Test
+    void revokesLastKey() {
+        replaceKeySet("{\"keys\": []}");
+
+        assertThat(isAccepted(OLD_KEYS)).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-8", "UTF-16LE", "UTF-16BE"})
+    void readsFileWithByteOrderMark(Charset charset) throws IOException {
+        Files.writeString(directory.getTokenPublicKeysFile(), "\uFEFF" + NEW_KEYS.toPublicJson() + "\r\n", charset);
+
+        assertThat(isAccepted(NEW_KEYS)).isTrue();
+    }
+
+    @Test
+    void reportsFailedReloadWithoutLogin() {
+        replaceKeySet("{\"keys\": [");
+        monitor.pollFiles();
+        assertThat(monitor.getWarnings())
+                .singleElement()
+                .asString()
+                .contains("failed reload", "token-public-keys.json");
+        assertThat(isAccepted(OLD_KEYS)).isTrue();
+
+        replaceKeySet(NEW_KEYS.toPublicJson());
+        monitor.pollFiles();
+        assertThat(monitor.getWarnings()).isEmpty();
+    }
+
+    @Test
+    void bindsShortAndLongFormsOfIssuers() {
+        assertThat(bindIssuers("{a: a.json}").get("a").getScope()).isEqualTo(IssuerScope.UNRESTRICTED);
+        assertThat(bindIssuers(
+                                "{a: {key_set: a.json, player_ids: 1..9}, b: {key_set: b.json, player_ids: 10, permissions: [admin]}}")
+                        .values())
+                .map(TokenSettings.Issuer::getScope)
+                .containsExactly(new IssuerScope(1, 9, List.of()), new IssuerScope(10, 10, List.of("admin")));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{a: a.json, b: b.json}",
+                "{a: {key_set: a.json, player_ids: 1..9}, b: {key_set: b.json, player_ids: 9..20}}"
+            })
+    void refusesIssuersThatSharePlayerIds(String issuers) {
+        assertThatThrownBy(() -> bindIssuers(issuers))
+                .hasMessageContainingAll("field tokens", "issuer=b other_issuer=a");
+    }
+
+    private Map<String, TokenSettings.Issuer> bindIssuers(String issuers) {
+        return ClusterSettings.bindSections(ClusterConfig.create(directory.getConfigFile(), 7000, List.of())
+                        .withField("tokens.issuers", issuers))
+                .tokens()
+                .issuers();
+    }
+
+    private void replaceKeySet(String json) {
+        DurableFiles.replaceFile(directory.getTokenPublicKeysFile(), json);
+    }
+
+    private boolean isAccepted(SigningKeys keys) {
+        try {
+            verifier.verifyToken(new TokenIssuer(keys, INSTANCE_ID)
+                    .issueToken(7, List.of(), Instant.now().plusSeconds(600)));
+            return true;
+        } catch (InvalidTokenException _) {
+            return false;
+        }
+    }
+}

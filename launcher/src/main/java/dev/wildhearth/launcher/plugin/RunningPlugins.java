@@ -1,0 +1,112 @@
+package dev.wildhearth.launcher.plugin;
+
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+
+/** The plug-ins that a cluster's workers run, which may differ from those in any directory. Blocking. */
+public final class RunningPlugins {
+    private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
+
+    private final NodeContext context;
+    private final List<NodeId> workers;
+    private final List<PluginProtocol.Jar> jars;
+
+    private RunningPlugins(NodeContext context, List<NodeId> workers, List<PluginProtocol.Jar> jars) {
+        this.context = context;
+        this.workers = workers;
+        this.jars = jars;
+    }
+
+    /** Asks all workers. The result is empty if none answers, and it throws if two run different jars. */
+    public static Optional<RunningPlugins> findPlugins(Cluster cluster) {
+        NodeContext context = cluster.getAdminContext();
+        var responses = new TreeMap<NodeId, CompletableFuture<Optional<PluginProtocol.Response>>>();
+        cluster.getConfig()
+                .getNodes(Role.WORKER)
+                .forEach(worker -> responses.put(worker, sendRequest(context, worker, new PluginProtocol.ListJars())));
+        var workersByJars = new LinkedHashMap<List<PluginProtocol.Jar>, List<NodeId>>();
+        responses.forEach((worker, response) -> {
+            if (response.join().orElse(null) instanceof PluginProtocol.JarList(List<PluginProtocol.Jar> jars)) {
+                workersByJars.computeIfAbsent(jars, _ -> new ArrayList<>()).add(worker);
+            }
+        });
+        if (workersByJars.size() > 1) {
+            throw new ClusterException(
+                    "workers run different plug-ins; install the same jars on every host, and restart the workers: "
+                            + workersByJars.entrySet().stream()
+                                    .map(entry -> "ids=%s jars=%s".formatted(entry.getValue(), entry.getKey()))
+                                    .collect(Collectors.joining("; ")));
+        }
+        return workersByJars.entrySet().stream()
+                .findFirst()
+                .map(entry -> new RunningPlugins(context, entry.getValue(), entry.getKey()));
+    }
+
+    /** Writes each jar into {@code outputDirectory}, from the first worker that sends it whole. */
+    public void downloadJars(Path outputDirectory) {
+        for (PluginProtocol.Jar jar : jars) {
+            if (!PluginProtocol.isJarName(jar.name())
+                    || workers.stream()
+                            .noneMatch(worker -> tryDownload(worker, jar, outputDirectory.resolve(jar.name())))) {
+                throw new ClusterException(
+                        "no worker sent a plug-in that it runs: name=%s ids=%s".formatted(jar.name(), workers));
+            }
+        }
+    }
+
+    private boolean tryDownload(NodeId worker, PluginProtocol.Jar jar, Path file) {
+        var contents = new ByteArrayOutputStream();
+        while (contents.size() < jar.sizeBytes()) {
+            var request = new PluginProtocol.ReadPage(jar.name(), contents.size());
+            if (!(sendRequest(context, worker, request).join().orElse(null)
+                            instanceof PluginProtocol.Page(byte[] bytes))
+                    || bytes.length == 0) {
+                return false;
+            }
+            contents.writeBytes(bytes);
+        }
+        DurableFiles.replaceFile(file, new ByteArrayInputStream(contents.toByteArray()));
+        return PluginSnapshot.describeJar(file).equals(jar);
+    }
+
+    /** The result is empty if the connection closes, or after {@link #REQUEST_TIMEOUT}. */
+    private static CompletableFuture<Optional<PluginProtocol.Response>> sendRequest(
+            NodeContext context, NodeId worker, PluginProtocol.Request request) {
+        var result = new CompletableFuture<Optional<PluginProtocol.Response>>();
+        context.loop().execute(() -> {
+            Connection<PluginProtocol.Request> connection = context.network()
+                    .connect(worker, PluginProtocol.PROTOCOL, new ConnectionHandler<>() {
+                        @Override
+                        public void onMessage(PluginProtocol.Response response) {
+                            result.complete(Optional.of(response));
+                        }
+
+                        @Override
+                        public void onClose() {
+                            result.complete(Optional.empty());
+                        }
+                    });
+            connection.send(request);
+            var _ = result.thenRunAsync(connection::close, context.loop()::execute);
+        });
+        return result.completeOnTimeout(Optional.empty(), REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    }
+}

@@ -1,0 +1,64 @@
+package dev.wildhearth.runtime.operations;
+
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server;
+import java.time.Instant;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * What a node says about itself on its operations port.
+ *
+ * @param problems the reasons for which it cannot save edits
+ * @param warnings what an operator should fix, although the node works
+ * @param certificateExpiration the earliest expiration among the certificates that it uses
+ * @param restarting whether `cluster restart` has claimed its turn
+ */
+public record StatusReport(
+        NodeId id,
+        Server.State state,
+        boolean leader,
+        List<String> problems,
+        List<String> warnings,
+        String version,
+        Instant certificateExpiration,
+        boolean restarting) {
+    boolean isReady() {
+        return state == Server.State.SERVING && problems.isEmpty();
+    }
+
+    /** Returns the state, followed by one line for each problem. */
+    String formatReadiness() {
+        return Stream.concat(Stream.of(getStateName()), problems.stream()).collect(Collectors.joining("\n"));
+    }
+
+    /** Avoids Jackson's object mapper, whose loading would delay every start. */
+    String toJson() {
+        return """
+{"id": "%s", "role": "%s", "pid": %s, "state": "%s", "leader": %s, "problems": %s, "warnings": %s, \
+"version": %s, "certificate_expiration": "%s", "restarting": %s}""".formatted(
+                        id,
+                        id.role(),
+                        ProcessHandle.current().pid(),
+                        getStateName(),
+                        leader,
+                        problems.stream().map(StatusReport::quoteText).toList(),
+                        warnings.stream().map(StatusReport::quoteText).toList(),
+                        quoteText(version),
+                        certificateExpiration,
+                        restarting);
+    }
+
+    private String getStateName() {
+        return state == Server.State.SERVING && !problems.isEmpty()
+                ? "failing"
+                : state.name().toLowerCase(Locale.ROOT);
+    }
+
+    private static String quoteText(String text) {
+        return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+    }
+}

@@ -1,0 +1,58 @@
+package dev.wildhearth.runtime.operations;
+
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.config.FileMonitor;
+import dev.wildhearth.runtime.disk.ProcessLock;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+
+/** Collects a node's status from its server and its files, for the operations port and as metrics. */
+public record StatusReporter(NodeId nodeId, Server server, FileMonitor files, Path restartLockFile, Metrics metrics) {
+    private static final Duration METRICS_PERIOD = Duration.ofSeconds(1);
+    private static final String VERSION =
+            Objects.requireNonNullElse(StatusReporter.class.getPackage().getImplementationVersion(), "development");
+
+    /** Must be called on {@code loop}, the server's event loop. */
+    public void startPublishingMetrics(EventLoop loop) {
+        metrics.getGauge("build_info", "1, with the node's version as a label", "version", VERSION)
+                .set(1);
+        publishMetrics();
+        loop.scheduleRepeating(METRICS_PERIOD, this::publishMetrics);
+    }
+
+    /** Accesses a file on the calling thread, and then asks the server on {@code loop}, its event loop. */
+    public CompletableFuture<StatusReport> fetchReport(EventLoop loop) {
+        boolean isRestarting = ProcessLock.isHeld(restartLockFile);
+        return CompletableFuture.supplyAsync(
+                () -> new StatusReport(
+                        nodeId,
+                        server.getState(),
+                        server.isLeader(),
+                        server.getProblems(),
+                        files.getWarnings(),
+                        VERSION,
+                        Collections.min(files.getExpirations().values()),
+                        isRestarting),
+                loop::execute);
+    }
+
+    private void publishMetrics() {
+        metrics.getGauge("node_problems", "Reasons for which the node cannot save edits; /status lists them")
+                .set(server.getProblems().size());
+        metrics.getGauge("node_warnings", "Failed reloads, skipped keys and expiring certificates; /status lists them")
+                .set(files.getWarnings().size());
+        files.getExpirations()
+                .forEach((file, expiration) -> metrics.getGauge(
+                                "certificate_expiration_timestamp_seconds",
+                                "Unix time at which a certificate in use expires",
+                                "file",
+                                file.getFileName().toString())
+                        .set(expiration.getEpochSecond()));
+    }
+}
