@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import org.jspecify.annotations.Nullable;
@@ -28,6 +29,12 @@ final class CacheEntry {
     Resource resource;
 
     byte @Nullable [] terrain;
+
+    /** Is set once the resource is loaded, unless its rows are so small that each flush rewrites them. */
+    @Nullable
+    AppendedChanges appendedChanges;
+
+    int storedCustomDataBytes;
 
     /** The parts that changed since they were last encoded for a checkpoint. */
     int dirtyParts;
@@ -59,6 +66,14 @@ final class CacheEntry {
 
     boolean isLoaded(boolean includesTerrain) {
         return resource != null && (terrain != null || !includesTerrain);
+    }
+
+    /** Applies {@code delta}, whose encoding is a range of {@code bytes}. */
+    void applyDelta(ResourceDelta delta, byte[] bytes, int offset, int length) {
+        getResource().apply(delta);
+        if (appendedChanges != null) {
+            appendedChanges.addDelta(getResource(), delta, bytes, offset, length);
+        }
     }
 
     long estimateHeapBytes() {

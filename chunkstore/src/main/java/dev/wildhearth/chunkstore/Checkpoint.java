@@ -12,6 +12,7 @@ import dev.wildhearth.world.ResourceImage;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -84,9 +85,15 @@ final class Checkpoint {
 
     void encodeEntry(CacheEntry entry) {
         Resource resource = entry.getResource();
-        addRow(Table.STATE, entry, ResourceImage.encodeState(resource));
-        if ((entry.dirtyParts & CacheEntry.CUSTOM_DATA) != 0) {
-            addRow(Table.CUSTOM_DATA, entry, ResourceImage.encodeCustomData(resource));
+        // A block compaction changes the state without a delta.
+        Optional<byte[]> deltas = entry.appendedChanges == null || (entry.dirtyParts & CacheEntry.TERRAIN) != 0
+                ? Optional.empty()
+                : entry.appendedChanges.drainDeltas();
+        if (deltas.isPresent()) {
+            changes.add(new RowChange.Append(Table.CHANGES, partition.index, entry.id.value(), deltas.get()));
+            encodedBytes += deltas.get().length;
+        } else {
+            rewriteBaseRows(entry);
         }
         if ((entry.dirtyParts & CacheEntry.TERRAIN) != 0) {
             addRow(Table.EDITED_TERRAIN, entry, requireNonNull(entry.terrain));
@@ -105,6 +112,21 @@ final class Checkpoint {
         var allChanges = new ArrayList<RowChange>(sortedRows);
         allChanges.addAll(changes);
         return allChanges;
+    }
+
+    private void rewriteBaseRows(CacheEntry entry) {
+        AppendedChanges previous = entry.appendedChanges;
+        byte[] state = ResourceImage.encodeState(entry.getResource());
+        addRow(Table.STATE, entry, state);
+        if ((entry.dirtyParts & CacheEntry.CUSTOM_DATA) != 0 || (previous != null && previous.changesCustomData())) {
+            byte[] customData = ResourceImage.encodeCustomData(entry.getResource());
+            addRow(Table.CUSTOM_DATA, entry, customData);
+            entry.storedCustomDataBytes = customData.length;
+        }
+        if (previous != null && previous.hasStoredRow()) {
+            addRow(Table.CHANGES, entry, new byte[0]);
+        }
+        entry.appendedChanges = AppendedChanges.createIfLarge(state.length, entry.storedCustomDataBytes);
     }
 
     private void addRow(Table table, CacheEntry entry, byte[] value) {

@@ -211,9 +211,7 @@ final class Checkpointer implements PartitionTable.Listener {
                 .flatMap(checkpoint -> checkpoint.listChanges().stream())
                 .toList();
         rows.writeChanges(changes);
-        writtenBytes.add(changes.stream()
-                .mapToLong(change -> change instanceof RowChange.Put put ? put.value().length : 0)
-                .sum());
+        writtenBytes.add(changes.stream().mapToLong(RowChange::getValueBytes).sum());
         var deliveries = new ArrayList<Runnable>();
         for (Checkpoint checkpoint : checkpoints) {
             Consumer<RowStore.Snapshot> consumer = checkpoint.snapshotConsumer;

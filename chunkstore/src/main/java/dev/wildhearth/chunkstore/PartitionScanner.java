@@ -29,8 +29,7 @@ record PartitionScanner(RowReader rows, int partition) {
         var counter = new ItemCounter();
         List<Row> states = rows.scanRows(Table.STATE, partition, startKey, STATE_PAGE_BYTES);
         for (Row state : states) {
-            counter.addResource(
-                    new ResourceImage(new ResourceId(state.key()), state.value(), ABSENT, ABSENT).toResource());
+            counter.addResource(readImage(state, ABSENT, ABSENT).toResource());
         }
         return new StoreAdminProtocol.CensusPage(counter.toSubtotal(), findNextKey(states));
     }
@@ -41,9 +40,8 @@ record PartitionScanner(RowReader rows, int partition) {
         long byteCount = 0;
         while (images.size() < states.size() && byteCount < PAGE_BYTES) {
             Row state = states.get(images.size());
-            images.add(new ResourceImage(
-                    new ResourceId(state.key()),
-                    state.value(),
+            images.add(readImage(
+                    state,
                     rows.readValue(Table.EDITED_TERRAIN, partition, state.key()),
                     rows.readValue(Table.CUSTOM_DATA, partition, state.key())));
             byteCount += images.getLast().getByteCount();
@@ -67,6 +65,12 @@ record PartitionScanner(RowReader rows, int partition) {
                 Optional.of(query.withPositions(page.endPosition(), query.endPosition()))
                         .filter(_ -> page.endPosition() < query.endPosition()
                                 && page.endPosition() < reader.headerPosition()));
+    }
+
+    private ResourceImage readImage(Row state, byte[] terrain, byte[] customData) throws IOException {
+        return AppendedChanges.mergeImage(
+                new ResourceImage(new ResourceId(state.key()), state.value(), terrain, customData),
+                rows.readValue(Table.CHANGES, partition, state.key()));
     }
 
     /** Returns the start of the page after {@code page}, unless the scan is complete. */

@@ -57,7 +57,7 @@ final class RecordApplier {
         int offset = 0;
         for (Step step : steps) {
             if (acceptDelta(partition, record.position(), step)) {
-                applyDelta(step.entry(), step.delta());
+                applyStep(step, record, offset);
                 views.publishDelta(step.entry(), record, offset, step.endOffset() - offset);
             }
             offset = step.endOffset();
@@ -99,9 +99,11 @@ final class RecordApplier {
         return false;
     }
 
-    private void applyDelta(CacheEntry entry, ResourceDelta delta) {
+    private void applyStep(Step step, AuditRecord record, int offset) {
+        CacheEntry entry = step.entry();
+        ResourceDelta delta = step.delta();
         checkpointer.prepareChange(entry);
-        entry.getResource().apply(delta);
+        entry.applyDelta(delta, record.deltas(), offset, step.endOffset() - offset);
         boolean setsMachine = false;
         for (Mutation mutation : delta.mutations()) {
             setsMachine |= mutation instanceof Mutation.SetMachine;

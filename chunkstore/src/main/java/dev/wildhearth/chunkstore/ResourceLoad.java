@@ -25,11 +25,13 @@ final class ResourceLoad {
     private boolean isWritten;
     private byte[] state = ABSENT;
     private byte[] customData = ABSENT;
+    private byte[] changes = ABSENT;
 
-    @Nullable
-    Resource resource;
+    private @Nullable Resource resource;
 
-    byte[] terrain = ABSENT;
+    private @Nullable AppendedChanges appendedChanges;
+
+    private byte[] terrain = ABSENT;
     byte[] padding = ABSENT;
     boolean hasStoredRow;
     boolean isTerrainComputed;
@@ -56,6 +58,14 @@ final class ResourceLoad {
                 loads,
                 load -> load.state.length > 0,
                 (load, value) -> load.customData = value);
+        readTable(
+                rows,
+                Table.CHANGES,
+                loads,
+                load -> AppendedChanges.isLarge(load.state.length, load.customData.length),
+                (load, value) -> load.changes = value);
+        // A load that has lost a race can meet the changes that follow a rewrite. Its result is discarded.
+        readTable(rows, Table.STATE, loads, ResourceLoad::hasGap, (load, value) -> load.state = value);
         BiConsumer<ResourceLoad, byte[]> setTerrain = (load, value) -> load.terrain = value;
         readTable(rows, Table.EDITED_TERRAIN, loads, load -> load.needsTerrain && load.isWritten, setTerrain);
         readTable(rows, Table.GENERATED_TERRAIN, loads, ResourceLoad::lacksTerrain, setTerrain);
@@ -64,9 +74,29 @@ final class ResourceLoad {
         return loads;
     }
 
+    /** Gives {@code entry} the parts that it still lacks. */
+    void fillEntry(CacheEntry entry) {
+        if (entry.resource == null) {
+            entry.resource = resource;
+            entry.appendedChanges = appendedChanges;
+            entry.storedCustomDataBytes = customData.length;
+        }
+        if (entry.terrain == null && terrain.length > 0) {
+            entry.terrain = terrain;
+        }
+    }
+
+    private boolean hasGap() {
+        return changes.length > 0 && AppendedChanges.hasGap(new ResourceImage(id, state, ABSENT, ABSENT), changes);
+    }
+
     private void computeResults(ChunkGenerator generator) {
         if (needsState) {
             resource = new ResourceImage(id, state, ABSENT, customData).toResource();
+            appendedChanges = AppendedChanges.createIfLarge(state.length, customData.length);
+            if (appendedChanges != null) {
+                appendedChanges.applyRow(resource, changes);
+            }
         }
         if (lacksTerrain()) {
             terrain = generator.generateTerrain(id);
@@ -91,6 +121,9 @@ final class ResourceLoad {
             throws IOException {
         var selectedLoads = new ArrayList<>(loads);
         selectedLoads.removeIf(filter.negate());
+        if (selectedLoads.isEmpty()) {
+            return;
+        }
         int[] partitions = new int[selectedLoads.size()];
         long[] keys = new long[selectedLoads.size()];
         Arrays.setAll(partitions, index -> selectedLoads.get(index).partition);

@@ -84,12 +84,7 @@ final class ResourceLoader {
     }
 
     private void installResult(CacheEntry entry, ResourceLoad load) {
-        if (entry.resource == null) {
-            entry.resource = load.resource;
-        }
-        if (entry.terrain == null && load.terrain.length > 0) {
-            entry.terrain = load.terrain;
-        }
+        load.fillEntry(entry);
         entry.isRetained |= load.isTerrainComputed || entry.getResource().getVersion() > 0;
         if (load.isTerrainComputed) {
             computedTerrains.increment();

@@ -1,0 +1,125 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceImage;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The deltas of a large resource since its base rows, {@link Table#STATE} and {@link Table#CUSTOM_DATA}, were written.
+ * A flush appends them to its row of {@link Table#CHANGES}. Once that row would exceed half of the base rows that it
+ * affects, those are rewritten instead, so a write costs about three times its deltas at any size of the resource.
+ */
+final class AppendedChanges {
+    /** Smaller base rows are always rewritten, which saves each load a read. It is part of the storage format. */
+    private static final int MIN_BASE_BYTES = 512;
+
+    private final int stateBytes;
+    private final int customDataBytes;
+
+    /** The size of the stored and the unflushed deltas. */
+    private long byteCount;
+
+    private boolean hasStoredRow;
+    private boolean changesCustomData;
+    private boolean isRewriteDue;
+    private @Nullable ByteWriter unflushedDeltas;
+
+    private AppendedChanges(int stateBytes, int customDataBytes) {
+        this.stateBytes = stateBytes;
+        this.customDataBytes = customDataBytes;
+    }
+
+    /** Returns whether base rows of these sizes can have a row of changes. */
+    static boolean isLarge(int stateBytes, int customDataBytes) {
+        return stateBytes > 0 && stateBytes + customDataBytes >= MIN_BASE_BYTES;
+    }
+
+    /** Describes base rows of the given sizes, without deltas. */
+    static @Nullable AppendedChanges createIfLarge(int stateBytes, int customDataBytes) {
+        return isLarge(stateBytes, customDataBytes) ? new AppendedChanges(stateBytes, customDataBytes) : null;
+    }
+
+    /** Returns whether the first delta of {@code row} is not applicable to {@code base}, which is too old. */
+    static boolean hasGap(ResourceImage base, byte[] row) {
+        return row.length > 0 && ResourceDelta.CODEC.read(new ByteReader(row)).version() > base.readVersion() + 1;
+    }
+
+    /** Returns the resource that {@code base} and its {@code row} of changes describe. */
+    static ResourceImage mergeImage(ResourceImage base, byte[] row) {
+        if (row.length == 0) {
+            return base;
+        }
+        Resource resource = base.toResource();
+        new AppendedChanges(base.state().length, base.customData().length).applyRow(resource, row);
+        return ResourceImage.of(resource);
+    }
+
+    /** Applies the stored {@code row} to the decoded base rows. It skips deltas that a repeated write has doubled. */
+    void applyRow(Resource resource, byte[] row) {
+        byteCount = row.length;
+        hasStoredRow = row.length > 0;
+        for (var reader = new ByteReader(row); reader.hasRemaining(); ) {
+            ResourceDelta delta = ResourceDelta.CODEC.read(reader);
+            if (delta.version() > resource.getVersion()) {
+                applyStoredDelta(resource, delta);
+                changesCustomData |= setsCustomData(delta);
+            }
+        }
+    }
+
+    /** Records {@code delta}, which {@code resource} has applied, and whose encoding is a range of {@code bytes}. */
+    void addDelta(Resource resource, ResourceDelta delta, byte[] bytes, int offset, int length) {
+        byteCount += length;
+        changesCustomData |= setsCustomData(delta);
+        int baseBytes = stateBytes + (changesCustomData ? Math.min(customDataBytes, resource.getCustomDataBytes()) : 0);
+        if (isRewriteDue || baseBytes < MIN_BASE_BYTES || 2 * byteCount > baseBytes) {
+            isRewriteDue = true;
+            unflushedDeltas = null;
+        } else {
+            unflushedDeltas = unflushedDeltas == null ? new ByteWriter(length) : unflushedDeltas;
+            unflushedDeltas.writeRaw(bytes, offset, length);
+        }
+    }
+
+    /** Removes the deltas to append, or returns nothing if the base rows must be rewritten. */
+    Optional<byte[]> drainDeltas() {
+        Optional<byte[]> deltas = Optional.ofNullable(unflushedDeltas).map(ByteWriter::toByteArray);
+        unflushedDeltas = null;
+        hasStoredRow |= deltas.isPresent();
+        return deltas;
+    }
+
+    /** Returns whether a rewrite of the base rows must include the custom data. */
+    boolean changesCustomData() {
+        return changesCustomData;
+    }
+
+    boolean hasStoredRow() {
+        return hasStoredRow;
+    }
+
+    private static boolean setsCustomData(ResourceDelta delta) {
+        for (Mutation mutation : delta.mutations()) {
+            if (mutation instanceof Mutation.SetCustomData) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static void applyStoredDelta(Resource resource, ResourceDelta delta) {
+        try {
+            resource.apply(delta);
+        } catch (RuntimeException e) {
+            throw new DecodingException("a stored delta does not fit: resourceId=%s deltaVersion=%d cause=%s"
+                    .formatted(resource.getId(), delta.version(), e));
+        }
+    }
+}
