@@ -15,7 +15,7 @@ import java.time.Duration;
  * @param compactionBlockCount number of changed blocks at which a chunk's terrain is rewritten
  * @param auditBytes uncompressed size of the audit trail, above which its oldest records are deleted
  * @param auditRetention age at which audit records are deleted
- * @param copyBytesPerSecond rate at which this store copies partitions from peers
+ * @param copyBytesPerSecond limit on the rate of copying from peers, which otherwise adapts to the load
  * @param threadCount threads that generate terrain
  */
 public record ChunkStoreSettings(
@@ -49,7 +49,7 @@ public record ChunkStoreSettings(
                 512,
                 diskBytes / 10,
                 Duration.ofDays(30),
-                64 << 20,
+                1 << 30,
                 threadCount);
     }
 

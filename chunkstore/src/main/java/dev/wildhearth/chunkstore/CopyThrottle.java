@@ -3,16 +3,20 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.runtime.EventLoop;
 import java.time.Duration;
 
-/** Keeps all {@link PartitionCopy} instances of a store together within one rate limit. */
+/** Keeps concurrent readers of pages together within one rate limit. */
 final class CopyThrottle {
     private final EventLoop loop;
-    private final long bytesPerSecond;
+    private long bytesPerSecond;
 
     /** The time at which the pages copied so far are within the limit. */
     private long endNanos;
 
     CopyThrottle(EventLoop loop, long bytesPerSecond) {
         this.loop = loop;
+        this.bytesPerSecond = bytesPerSecond;
+    }
+
+    void setBytesPerSecond(long bytesPerSecond) {
         this.bytesPerSecond = bytesPerSecond;
     }
 

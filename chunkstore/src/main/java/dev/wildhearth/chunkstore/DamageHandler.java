@@ -32,6 +32,7 @@ final class DamageHandler {
     private final StoreContext context;
     private final PeerClient client;
     private final GenerationScheduler generation;
+    private final AuditRepairer auditRepairer;
     private final Metrics.Counter damagedCopyTotal;
     private final Metrics.Counter lossTotal;
     private final Metrics.Gauge damagedCopyGauge;
@@ -43,12 +44,15 @@ final class DamageHandler {
     private final BitSet confirmingPartitions = new BitSet();
 
     private final BitSet deletingPartitions = new BitSet();
+    private final List<Damage> repairedRanges = new ArrayList<>();
+    private int unrepairedRangeCount;
     private boolean isCheckingQuarantine;
 
     DamageHandler(StoreContext context, PeerClient client, GenerationScheduler generation) {
         this.context = context;
         this.client = client;
         this.generation = generation;
+        auditRepairer = new AuditRepairer(context, client);
         Metrics metrics = context.getMetrics();
         damagedCopyTotal = metrics.getCounter("store_damaged_copies_total", "Partition copies found to be damaged");
         lossTotal = metrics.getCounter(
@@ -128,7 +132,15 @@ final class DamageHandler {
     private void repairAuditRange(Damage.AuditRange range) {
         LOGGER.warn("Audit records are damaged: {}", range);
         lossTotal.increment();
-        clearDamage(range);
+        unrepairedRangeCount++;
+        auditRepairer.refetchRange(range, () -> {
+            // Ranges of one table share a row, which must outlive all of their repairs.
+            repairedRanges.add(range);
+            if (--unrepairedRangeCount == 0) {
+                repairedRanges.forEach(this::clearDamage);
+                repairedRanges.clear();
+            }
+        });
     }
 
     private void clearDamage(Damage damage) {

@@ -1,14 +1,15 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.chunkstore.storage.Row;
-import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to replace a partition's rows by a peer's snapshot, trying each peer once. The header is deleted first and
@@ -21,111 +22,159 @@ final class PartitionCopy {
                     .filter(table -> !table.isGenerated())
                     .toList();
 
+    private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(5);
+
     private final int index;
-    private final CopyThrottle throttle;
+    private final CopyPacer copyPacer;
     private final StoreContext context;
     private final PeerClient client;
     private final Consumer<Optional<Partition>> callback;
+    private final ArrayDeque<NodeId> untriedSources;
 
-    /** The first element is the current source. */
-    private final ArrayDeque<NodeId> sources;
+    /** Callbacks of any other transfer are ignored. */
+    private @Nullable Transfer transfer;
 
-    private boolean isCancelled;
-
-    /** {@code callback} receives the durable copy, or nothing if every peer failed. */
+    /** {@code callback} receives the durable copy, or nothing if all {@code sources} failed. */
     PartitionCopy(
             StoreContext context,
             PeerClient client,
             int index,
-            CopyThrottle throttle,
+            List<NodeId> sources,
+            CopyPacer copyPacer,
             Consumer<Optional<Partition>> callback) {
-        this.throttle = throttle;
+        this.copyPacer = copyPacer;
         this.context = context;
         this.client = client;
         this.index = index;
         this.callback = callback;
-        sources = new ArrayDeque<>(client.rankPeers(index));
+        untriedSources = new ArrayDeque<>(sources);
     }
 
     void start() {
-        if (sources.isEmpty()) {
+        cancel();
+        if (untriedSources.isEmpty()) {
             callback.accept(Optional.empty());
-            return;
+        } else {
+            transfer = new Transfer(untriedSources.remove());
+            transfer.requestSnapshot();
         }
-        sendRequest(
-                new PeerProtocol.StartCopy(index),
-                PeerProtocol.CopyStarted.class,
-                source -> context.storage()
-                        .submitCommand(rows -> Partition.deleteFrom(rows, index), () -> copyPage(source, 0, 0)));
     }
 
     /** Prevents further writes and the callback. */
     void cancel() {
-        isCancelled = true;
-    }
-
-    private void copyPage(PeerProtocol.CopyStarted source, int tableIndex, long startKey) {
-        if (isCancelled) {
-            return;
+        if (transfer != null) {
+            transfer.writer.close();
+            transfer = null;
         }
-        if (tableIndex == TABLES.size()) {
-            finishCopy(source);
-            return;
+    }
+
+    boolean isReadingFrom(NodeId peer) {
+        return transfer != null && transfer.peer.equals(peer);
+    }
+
+    /** The pages of one peer's snapshot. Each is requested while the previous one is written. */
+    private final class Transfer {
+        private final NodeId peer;
+        private final TableWriter writer;
+
+        /** The step that waits for the running write, if there is one. */
+        private @Nullable Runnable nextWrite;
+
+        private boolean isWriting;
+
+        Transfer(NodeId peer) {
+            this.peer = peer;
+            writer = new TableWriter(
+                    context.storage(), index, () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
         }
-        Table table = TABLES.get(tableIndex);
-        var request = new PeerProtocol.ReadRows(index, source.header().position(), table, startKey);
-        sendRequest(request, PeerProtocol.Rows.class, page -> {
-            Optional<Long> nextKey = PartitionScanner.findNextKey(page.rows());
-            int nextTableIndex = nextKey.isPresent() ? tableIndex : tableIndex + 1;
-            writePage(table, page.rows(), () -> copyPage(source, nextTableIndex, nextKey.orElse(0L)));
-        });
-    }
 
-    private void writePage(Table table, List<Row> page, Runnable nextStep) {
-        if (page.isEmpty()) {
-            nextStep.run();
-            return;
+        void requestSnapshot() {
+            sendRequest(
+                    new PeerProtocol.StartCopy(index),
+                    PeerProtocol.CopyStarted.class,
+                    source -> context.storage()
+                            .submitCommand(
+                                    rows -> Partition.deleteFrom(rows, index),
+                                    guardStep(() -> requestPage(source, 0, 0))));
         }
-        List<RowChange> changes = page.stream()
-                .<RowChange>map(row -> new RowChange.Put(table, index, row.key(), row.value()))
-                .toList();
-        long byteCount = page.stream().mapToLong(row -> row.value().length).sum();
-        context.storage()
-                .submitCommand(
-                        rows -> rows.writeChanges(changes),
-                        () -> context.getLoop().schedule(throttle.reserveBytes(byteCount), nextStep));
-    }
 
-    private void finishCopy(PeerProtocol.CopyStarted source) {
-        GenerationState generation =
-                source.plan().regions().isEmpty() ? GenerationState.NONE : GenerationState.createInitial(source.plan());
-        context.storage()
-                .submitWrite(
-                        rows -> {
-                            rows.writeChanges(List.of(
-                                    generation.toChange(index),
-                                    source.status().toChange(index),
-                                    source.header().toChange(index)));
-                            return Partition.readFrom(rows, index).orElseThrow();
-                        },
-                        partition -> {
-                            if (!isCancelled) {
-                                callback.accept(partition);
-                            }
-                        });
-    }
-
-    private <R> void sendRequest(PeerProtocol.Request request, Class<R> responseType, Consumer<R> onResponse) {
-        client.sendRequest(sources.element(), request, response -> {
-            if (isCancelled) {
+        private void requestPage(PeerProtocol.CopyStarted source, int tableIndex, long startKey) {
+            if (tableIndex == TABLES.size()) {
+                runAfterWrite(() -> finishCopy(source));
                 return;
             }
-            if (responseType.isInstance(response)) {
-                onResponse.accept(responseType.cast(response));
+            Table table = TABLES.get(tableIndex);
+            var request = new PeerProtocol.ReadRows(index, source.header().position(), table, startKey);
+            sendRequest(
+                    request,
+                    PeerProtocol.Rows.class,
+                    page -> runAfterWrite(() -> {
+                        int nextTableIndex = page.isLast() ? tableIndex + 1 : tableIndex;
+                        long nextKey = page.isLast() ? 0 : page.rows().getLast().key() + 1;
+                        scheduleStep(
+                                copyPacer.reserveBytes(peer, page.getPayloadBytes()),
+                                () -> requestPage(source, nextTableIndex, nextKey));
+                        isWriting = true;
+                        writer.writePage(table, page, guardStep(this::finishWrite));
+                    }));
+        }
+
+        private void runAfterWrite(Runnable step) {
+            if (isWriting) {
+                nextWrite = step;
             } else {
-                sources.remove();
-                start();
+                step.run();
             }
-        });
+        }
+
+        private void finishWrite() {
+            isWriting = false;
+            Runnable step = nextWrite;
+            nextWrite = null;
+            if (step != null) {
+                step.run();
+            }
+        }
+
+        private void finishCopy(PeerProtocol.CopyStarted source) {
+            GenerationState generation = source.plan().regions().isEmpty()
+                    ? GenerationState.NONE
+                    : GenerationState.createInitial(source.plan());
+            var changes = new ArrayList<>(writer.getDeferredChanges());
+            changes.add(generation.toChange(index));
+            changes.add(source.status().toChange(index));
+            changes.add(source.header().toChange(index));
+            context.storage()
+                    .submitWrite(
+                            rows -> {
+                                rows.writeChanges(changes);
+                                return Partition.readFrom(rows, index).orElseThrow();
+                            },
+                            partition ->
+                                    guardStep(() -> callback.accept(partition)).run());
+        }
+
+        private <R> void sendRequest(PeerProtocol.Request request, Class<R> responseType, Consumer<R> onResponse) {
+            client.sendRequest(
+                    peer,
+                    request,
+                    response -> guardStep(
+                                    responseType.isInstance(response)
+                                            ? () -> onResponse.accept(responseType.cast(response))
+                                            : PartitionCopy.this::start)
+                            .run());
+        }
+
+        private void scheduleStep(Duration delay, Runnable step) {
+            context.getLoop().schedule(delay, guardStep(step));
+        }
+
+        private Runnable guardStep(Runnable step) {
+            return () -> {
+                if (equals(transfer)) {
+                    step.run();
+                }
+            };
+        }
     }
 }

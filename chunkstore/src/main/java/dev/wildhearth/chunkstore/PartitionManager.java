@@ -35,7 +35,7 @@ final class PartitionManager implements PartitionTable.Listener {
     private final FeedFollower follower;
     private final PeerClient client;
     private final GenerationScheduler generation;
-    private final CopyThrottle throttle;
+    private final CopyPacer copyPacer;
     private final Pacer reconcilePacer;
     private final Metrics.Counter completedCopies;
 
@@ -55,7 +55,7 @@ final class PartitionManager implements PartitionTable.Listener {
         this.follower = follower;
         this.client = client;
         this.generation = generation;
-        throttle = new CopyThrottle(context.getLoop(), context.settings().copyBytesPerSecond());
+        copyPacer = new CopyPacer(context);
         completedCopies =
                 context.getMetrics().getCounter("store_partition_copies_total", "Partitions copied from peers");
         reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
@@ -153,7 +153,12 @@ final class PartitionManager implements PartitionTable.Listener {
 
     private void startCopy(int index) {
         lastCopyIndex = index;
-        var copy = new PartitionCopy(context, client, index, throttle, result -> finishCopy(index, result));
+        List<NodeId> sources = client.rankPeers(
+                index,
+                peer -> activeCopies.values().stream()
+                        .filter(other -> other.isReadingFrom(peer))
+                        .count());
+        var copy = new PartitionCopy(context, client, index, sources, copyPacer, result -> finishCopy(index, result));
         activeCopies.put(index, copy);
         copy.start();
     }

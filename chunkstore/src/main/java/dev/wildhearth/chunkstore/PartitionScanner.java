@@ -51,8 +51,7 @@ record PartitionScanner(RowReader rows, int partition) {
 
     /** Requires rows that include the query's end position. */
     StoreAdminProtocol.AuditPage readAuditTrail(AuditQuery query) throws IOException {
-        PartitionHeader header = readHeader();
-        var reader = new AuditReader(rows, partition, header.position(), header.audit());
+        AuditReader reader = openAuditTrail().orElseThrow();
         int maxBytes = query.afterPosition() >= query.endPosition() ? 1 : PAGE_BYTES;
         AuditReader.Page page = query.playerId() == 0
                 ? reader.readRecords(query.afterPosition(), maxBytes)
@@ -71,6 +70,14 @@ record PartitionScanner(RowReader rows, int partition) {
         return AppendedChanges.mergeImage(
                 new ResourceImage(new ResourceId(state.key()), state.value(), terrain, customData),
                 rows.readValue(Table.CHANGES, partition, state.key()));
+    }
+
+    /** Returns a reader of the flushed trail, unless the rows hold no complete copy. It needs no snapshot. */
+    Optional<AuditReader> openAuditTrail() throws IOException {
+        return Optional.of(rows.readValue(Table.HEADER, partition, 0))
+                .filter(value -> value.length > 0)
+                .map(PartitionHeader.CODEC::decode)
+                .map(header -> new AuditReader(rows, partition, header.position(), header.audit()));
     }
 
     /** Returns the start of the page after {@code page}, unless the scan is complete. */

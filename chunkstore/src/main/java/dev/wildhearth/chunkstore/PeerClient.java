@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 
 /** Sends {@link PeerProtocol} requests, and reports any failure as {@link PeerProtocol.Unavailable}. */
 final class PeerClient {
@@ -30,10 +31,16 @@ final class PeerClient {
 
     /** Returns the partition's other stores. Those that failed recently come last, and the rest share the load. */
     List<NodeId> rankPeers(int partition) {
+        return rankPeers(partition, _ -> 0);
+    }
+
+    /** Like {@link #rankPeers(int)}, but prefers peers with a lower {@code load}. */
+    List<NodeId> rankPeers(int partition, ToLongFunction<NodeId> load) {
         long nowNanos = context.getLoop().getMonotonicNanos();
         var peers = new ArrayList<>(context.getPeers(partition));
         Collections.rotate(peers, partition);
-        peers.sort(Comparator.comparing(peer -> nowNanos < penaltyEndNanos.getOrDefault(peer, 0L)));
+        peers.sort(Comparator.comparing((NodeId peer) -> nowNanos < penaltyEndNanos.getOrDefault(peer, 0L))
+                .thenComparingLong(load));
         return peers;
     }
 

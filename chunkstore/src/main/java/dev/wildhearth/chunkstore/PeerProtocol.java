@@ -37,6 +37,19 @@ final class PeerProtocol {
     @Tag(10)
     record ReadRecords(int partition, long afterPosition) implements Request {}
 
+    /** Like {@link ReadRecords}, for the records of one audit table as they are stored. */
+    @Tag(11)
+    record ReadChain(int partition, Table table, long afterPosition) implements Request {}
+
+    /** Answered at once by {@link Pong}. */
+    @Tag(12)
+    record Ping() implements Request {
+        @Override
+        public int partition() {
+            return -1;
+        }
+    }
+
     sealed interface Response {
         /** Returns the size of the rows or records. */
         default long getPayloadBytes() {
@@ -52,7 +65,7 @@ final class PeerProtocol {
     record CopyStarted(PartitionHeader header, GenerationPlan plan, CopyStatus status) implements Response {}
 
     @Tag(3)
-    record Rows(List<Row> rows) implements Response {
+    record Rows(List<Row> rows, boolean isLast) implements Response {
         @Override
         public long getPayloadBytes() {
             return rows.stream()
@@ -79,4 +92,7 @@ final class PeerProtocol {
     /** The peer's audit trail may lack a change after the requested position. */
     @Tag(11)
     record BrokenTrail() implements Response {}
+
+    @Tag(12)
+    record Pong() implements Response {}
 }

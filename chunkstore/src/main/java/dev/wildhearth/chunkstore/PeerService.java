@@ -3,16 +3,23 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.chunkstore.PeerProtocol.Response;
 import dev.wildhearth.chunkstore.audit.AuditReader;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Answers {@link PeerProtocol} requests. */
 final class PeerService {
+    private interface TrailScan {
+        Response runOn(AuditReader reader) throws IOException;
+    }
+
     /** The requester applies a page in one step of its event loop. */
     private static final int RECORD_PAGE_BYTES = 128 << 10;
 
@@ -27,6 +34,10 @@ final class PeerService {
     }
 
     void handleRequest(NodeId peer, PeerProtocol.Request request, Consumer<Response> responder) {
+        if (request instanceof PeerProtocol.Ping) {
+            responder.accept(new PeerProtocol.Pong());
+            return;
+        }
         Partition partition = context.partitions().findServed(request.partition());
         if (partition == null) {
             responder.accept(new PeerProtocol.Unavailable());
@@ -49,43 +60,64 @@ final class PeerService {
                         rows -> new PeerProtocol.CopyStarted(
                                 new PartitionScanner(rows, index).readHeader(), plan, status));
             case PeerProtocol.ReadRows(int index, long position, Table table, long startKey) ->
-                scanSnapshot(
+                scanSnapshot(partition, position, responder, rows -> readRows(rows, index, table, startKey));
+            case PeerProtocol.ReadRecords(int _, long afterPosition) ->
+                readAuditTrail(
                         partition,
-                        position,
                         responder,
-                        rows -> new PeerProtocol.Rows(
-                                rows.scanRows(table, index, startKey, PartitionScanner.PAGE_BYTES)));
-            case PeerProtocol.ReadRecords(int index, long afterPosition) ->
-                context.storage()
-                        .submitRead(
-                                executor,
-                                rows -> readRecords(rows, index, afterPosition),
-                                response -> responder.accept(response.filter(_ -> partition.isServed())
-                                        .orElse(new PeerProtocol.Unavailable())));
+                        reader -> reader.summary().breakPosition() > afterPosition
+                                ? new PeerProtocol.BrokenTrail()
+                                : toResponse(
+                                        reader, afterPosition, reader.readRecords(afterPosition, RECORD_PAGE_BYTES)));
+            case PeerProtocol.ReadChain(int _, Table table, long afterPosition) ->
+                readAuditTrail(
+                        partition,
+                        responder,
+                        reader -> toResponse(reader, afterPosition, reader.readChain(table, afterPosition, 1)));
+            case PeerProtocol.Ping _ -> throw new IllegalStateException("a ping names no partition");
         }
     }
 
-    private static Response readRecords(RowReader rows, int index, long afterPosition) throws IOException {
-        byte[] encodedHeader = rows.readValue(Table.HEADER, index, 0);
-        if (encodedHeader.length == 0) {
-            return new PeerProtocol.Unavailable();
-        }
-        PartitionHeader header = PartitionHeader.CODEC.decode(encodedHeader);
-        var reader = new AuditReader(rows, index, header.position(), header.audit());
-        AuditReader.Page page = reader.readRecords(afterPosition, RECORD_PAGE_BYTES);
-        return page.isUnbrokenAfter(afterPosition) && reader.summary().breakPosition() <= afterPosition
+    private static Response readRows(RowReader rows, int index, Table table, long startKey) throws IOException {
+        List<Row> page = rows.scanRows(table, index, startKey, PartitionScanner.PAGE_BYTES);
+        long valueBytes = page.stream().mapToLong(row -> row.value().length).sum();
+        return new PeerProtocol.Rows(
+                page,
+                valueBytes < PartitionScanner.PAGE_BYTES
+                        || PartitionScanner.findNextKey(page).isEmpty());
+    }
+
+    private void readAuditTrail(Partition partition, Consumer<Response> responder, TrailScan scan) {
+        context.storage()
+                .submitRead(
+                        executor,
+                        rows -> {
+                            Optional<AuditReader> reader = new PartitionScanner(rows, partition.index).openAuditTrail();
+                            return reader.isPresent() ? scan.runOn(reader.get()) : new PeerProtocol.Unavailable();
+                        },
+                        response -> sendResponse(partition, responder, response));
+    }
+
+    private static Response toResponse(AuditReader reader, long afterPosition, AuditReader.Page page) {
+        return page.isUnbrokenAfter(afterPosition)
                 ? new PeerProtocol.Records(
                         page.records(), page.endPosition(), page.endPosition() == reader.headerPosition())
                 : new PeerProtocol.BrokenTrail();
     }
 
+    /** A copy that was closed during the read may have lost rows. */
+    private static void sendResponse(Partition partition, Consumer<Response> responder, Optional<Response> response) {
+        responder.accept(response.filter(_ -> !partition.isClosed()).orElse(new PeerProtocol.Unavailable()));
+    }
+
     private void scanSnapshot(
             Partition partition, long position, Consumer<Response> responder, SnapshotRegistry.Scan<Response> scan) {
         snapshots.scanSnapshot(
+                executor,
                 partition,
                 SnapshotRegistry.Kind.SCAN,
                 position,
                 scan,
-                response -> responder.accept(response.orElse(new PeerProtocol.Unavailable())));
+                response -> sendResponse(partition, responder, response));
     }
 }

@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.audit.AuditBlock;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
@@ -21,6 +22,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A store that is behind the log's retention, with or without its disk. */
 class CatchUpTest {
@@ -144,6 +146,25 @@ class CatchUpTest {
         cluster.assertMatchesLog(store);
         assertThat(store.getMetric(COPY_COUNT)).isEqualTo(1);
         assertThat(cluster.readAuditPositions(store, AuditQuery.ALL)).hasSize(400);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"AUDIT", "MACHINE_AUDIT"})
+    void damagedAuditBlocksAreFetchedFromPeer(Table table) {
+        cluster.commitRandomEdits(1500);
+        cluster.flushAndTruncateLog();
+        store.getMemoryRows().corruptRows(table, StoreCluster.WORLD.getPartition(ResourceId.ofPlayer(1)));
+        peers.getFirst().node.crash();
+
+        assertThatThrownBy(() -> cluster.readAuditPositions(store, AuditQuery.ALL))
+                .as("the read that meets the damage")
+                .hasMessageContaining("not served");
+        cluster.commitRandomEdits(1500);
+
+        assertThat(store.getMetric("store_partial_losses_total")).isEqualTo(1);
+        assertThat(cluster.readAuditPositions(store, AuditQuery.ofPositions(0, 3000)))
+                .isEqualTo(LongStream.rangeClosed(1, 3000).boxed().toList());
+        assertThat(store.getMetric(COPY_COUNT)).isZero();
     }
 
     private static List<Row> readBlocks(StoreCluster.Store peer, Table table, int partition) throws IOException {

@@ -14,7 +14,7 @@ import java.time.Duration;
 public record CommitLogSettings(long retentionBudgetBytes, Duration storeReplacementTimeout, int maxConcurrentMoves) {
     /** A quarter of the heap leaves room to receive and restore a snapshot, which contains the retained records. */
     public static final CommitLogSettings DEFAULTS =
-            new CommitLogSettings(HeapBudget.limitBytes(1L << 30, 4), Duration.ofMinutes(5), 32);
+            new CommitLogSettings(HeapBudget.limitBytes(1L << 30, 4), Duration.ofMinutes(5), 1024);
 
     public CommitLogSettings {
         Ranges.requireAtLeast("retention_budget_bytes", retentionBudgetBytes, 64 << 10);

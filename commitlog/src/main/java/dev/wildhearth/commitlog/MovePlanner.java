@@ -26,16 +26,20 @@ final class MovePlanner {
     private final Set<NodeId> memberStores;
     private final StoreSelector selector;
 
+    /** Prefers the stores that receive the fewest copies, so that all of them share a lost store's partitions. */
+    private final StoreSelector repairSelector;
+
     /** The joining store of each move that is in progress or planned. */
     private final List<NodeId> joiningStores = new ArrayList<>();
 
     MovePlanner(PartitionTable partitions, Topology topology, StoreLiveness liveness) {
         this.partitions = partitions;
         memberStores = liveness.listMemberStores();
-        selector = new StoreSelector(
-                topology, memberStores.stream().filter(liveness::isLive).toList());
+        List<NodeId> liveStores = memberStores.stream().filter(liveness::isLive).toList();
+        selector = new StoreSelector(topology, liveStores);
+        repairSelector = new StoreSelector(topology, liveStores);
         for (PartitionMap.Assignment assignment : partitions.getMap().assignments()) {
-            assignment.servingStores().forEach(store -> selector.addLoad(store, 1));
+            assignment.servingStores().forEach(store -> addLoad(store, 1));
             assignment.move().ifPresent(this::countMove);
         }
     }
@@ -63,8 +67,14 @@ final class MovePlanner {
 
     private void countMove(Move move) {
         joiningStores.add(move.joiningStore());
-        selector.addLoad(move.joiningStore(), 1);
-        move.replacedStore().ifPresent(store -> selector.addLoad(store, -1));
+        addLoad(move.joiningStore(), 1);
+        repairSelector.addLoad(move.joiningStore(), partitions.getPartitionCount());
+        move.replacedStore().ifPresent(store -> addLoad(store, -1));
+    }
+
+    private void addLoad(NodeId store, int copyCount) {
+        selector.addLoad(store, copyCount);
+        repairSelector.addLoad(store, copyCount);
     }
 
     /** A partition without a complete copy has no source, so it waits for one of its stores. */
@@ -80,7 +90,7 @@ final class MovePlanner {
             return Optional.empty();
         }
         List<NodeId> peers = stores.stream().filter(memberStores::contains).toList();
-        return selector.selectStore(peers, stores).map(store -> new Move(store, departedStore));
+        return repairSelector.selectStore(peers, stores).map(store -> new Move(store, departedStore));
     }
 
     private Optional<Move> findImprovement(Partition partition) {

@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -27,6 +28,11 @@ public record AuditReader(RowReader rows, int partition, long headerPosition, Au
             return isLinked && missingPosition <= position;
         }
     }
+
+    /** The chain lacks its records after {@code afterPosition}, up to and including {@code endPosition}. */
+    public record Gap(long afterPosition, long endPosition) {}
+
+    private static final int SEARCH_PAGE_BYTES = 256 << 10;
 
     /** Reads records as the commit log delivered them. {@code maxBytes} applies to each chain. */
     public Page readRecords(long afterPosition, int maxBytes) throws IOException {
@@ -76,5 +82,33 @@ public record AuditReader(RowReader rows, int partition, long headerPosition, Au
         records.removeIf(record -> record.position() <= afterPosition || record.position() > headerPosition);
         long endPosition = position < chain.getLastPosition() ? position : headerPosition;
         return new Page(records, endPosition, missingPosition, isLinked);
+    }
+
+    /**
+     * Returns the first gap from {@code afterPosition}, which is 0 or a block's key, provided that only blocks with keys
+     * from {@code firstKey} to {@code lastKey} are missing.
+     */
+    public Optional<Gap> findGap(Table table, long afterPosition, long firstKey, long lastKey) throws IOException {
+        AuditChain.Summary chain = summary.getChain(table);
+        long position = Math.max(afterPosition, chain.trimmedPosition());
+        for (AuditChain.Segment segment : chain.segments()) {
+            if (segment.lastPosition() < firstKey) {
+                position = Math.max(position, segment.lastPosition());
+            }
+        }
+        while (position < Math.min(lastKey, chain.getLastPosition())) {
+            List<Row> blocks = rows.scanRows(table, partition, position + 1, SEARCH_PAGE_BYTES);
+            if (blocks.isEmpty()) {
+                return Optional.of(new Gap(position, chain.getLastPosition()));
+            }
+            for (Row row : blocks) {
+                long previousPosition = AuditBlock.decode(row.value()).previousPosition();
+                if (previousPosition > position) {
+                    return Optional.of(new Gap(position, previousPosition));
+                }
+                position = row.key();
+            }
+        }
+        return Optional.empty();
     }
 }

@@ -1,0 +1,115 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.audit.AuditReader;
+import dev.wildhearth.chunkstore.storage.Damage;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Fills the gaps that damage has left in audit chains with peers' records. A gap that no peer can fill stays visible. */
+final class AuditRepairer {
+    private static final Logger LOGGER = LoggerFactory.getLogger(AuditRepairer.class);
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    private final StoreContext context;
+    private final PeerClient client;
+    private final BlockingExecutor executor;
+
+    AuditRepairer(StoreContext context, PeerClient client) {
+        this.context = context;
+        this.client = client;
+        executor = context.getLoop().createBackgroundExecutor("store-audit-repair");
+    }
+
+    /** {@code onDone} runs once {@code range} has no gap that a peer can fill, or its copy has been closed. */
+    void refetchRange(Damage.AuditRange range, Runnable onDone) {
+        // At start-up, damage is reported before the partitions are opened.
+        context.getLoop().execute(() -> {
+            Partition partition = context.partitions().findOpen(range.partition());
+            if (partition == null) {
+                onDone.run();
+            } else {
+                new Repair(partition, range, onDone).findNextGap(0);
+            }
+        });
+    }
+
+    /** The repair of one range, which handles its gaps in ascending order. */
+    private final class Repair {
+        private final Partition partition;
+        private final Damage.AuditRange range;
+        private final Runnable onDone;
+
+        Repair(Partition partition, Damage.AuditRange range, Runnable onDone) {
+            this.partition = partition;
+            this.range = range;
+            this.onDone = onDone;
+        }
+
+        void findNextGap(long afterPosition) {
+            context.storage()
+                    .submitRead(
+                            executor,
+                            rows -> {
+                                Optional<AuditReader> reader =
+                                        new PartitionScanner(rows, partition.index).openAuditTrail();
+                                return reader.isEmpty()
+                                        ? Optional.<AuditReader.Gap>empty()
+                                        : reader.get()
+                                                .findGap(
+                                                        range.table(),
+                                                        afterPosition,
+                                                        range.firstKey(),
+                                                        range.lastKey());
+                            },
+                            result -> result.ifPresent(gap -> gap.ifPresentOrElse(this::fillGap, onDone)));
+        }
+
+        private void fillGap(AuditReader.Gap gap) {
+            requestRecords(gap, new ArrayDeque<>(client.rankPeers(partition.index)), 0);
+        }
+
+        private void requestRecords(AuditReader.Gap gap, ArrayDeque<NodeId> sources, int brokenTrailCount) {
+            if (partition.isClosed()) {
+                onDone.run();
+            } else if (!sources.isEmpty()) {
+                var request = new PeerProtocol.ReadChain(partition.index, range.table(), gap.afterPosition());
+                client.sendRequest(sources.remove(), request, response -> {
+                    if (response instanceof PeerProtocol.Records page
+                            && !partition.isClosed()
+                            && !page.records().isEmpty()
+                            && page.records().getFirst().position() <= gap.endPosition()) {
+                        writeBlock(gap, page.records());
+                    } else {
+                        boolean isBroken = response instanceof PeerProtocol.BrokenTrail;
+                        requestRecords(gap, sources, brokenTrailCount + (isBroken ? 1 : 0));
+                    }
+                });
+            } else if (brokenTrailCount > 0
+                    && brokenTrailCount == context.getPeers(partition.index).size()) {
+                LOGGER.warn("No peer has the lost audit records: partition={} gap={}", partition.index, gap);
+                findNextGap(gap.endPosition());
+            } else {
+                context.getLoop().schedule(RETRY_DELAY, () -> findNextGap(gap.afterPosition()));
+            }
+        }
+
+        private void writeBlock(AuditReader.Gap gap, List<AuditRecord> page) {
+            List<AuditRecord> records = page.stream()
+                    .filter(record -> record.position() <= gap.endPosition())
+                    .toList();
+            long key = records.getLast().position();
+            var change = new RowChange.Put(
+                    range.table(), partition.index, key, new AuditBlock(gap.afterPosition(), records).encode());
+            context.storage().submitCommand(rows -> rows.writeChanges(List.of(change)), () -> findNextGap(key));
+        }
+    }
+}

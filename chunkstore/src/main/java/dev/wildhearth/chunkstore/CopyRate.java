@@ -1,0 +1,59 @@
+package dev.wildhearth.chunkstore;
+
+import java.time.Duration;
+
+/**
+ * The rate of copying from one peer. As in LEDBAT (RFC 6817), it rises until the round trip exceeds its minimum by a
+ * target delay, so a copy takes the capacity that other traffic leaves, and keeps queues short.
+ */
+final class CopyRate {
+    static final long MIN_BYTES_PER_SECOND = 8 << 20;
+
+    private static final long INITIAL_BYTES_PER_SECOND = 64 << 20;
+    private static final long TARGET_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+
+    /** The shortest round trip of a period shows a standing queue, and not a single pause. */
+    private static final int SAMPLES_PER_PERIOD = 4;
+
+    private static final double INCREASE_FACTOR = 1.25;
+    private static final double DECREASE_FACTOR = 0.7;
+
+    /** Keeps the rate near the throughput while something else limits that, so that a decrease takes effect at once. */
+    private static final double MAX_RATE_PER_THROUGHPUT = 2;
+
+    private long bytesPerSecond = INITIAL_BYTES_PER_SECOND;
+    private long minRoundTripNanos = Long.MAX_VALUE;
+    private long periodRoundTripNanos = Long.MAX_VALUE;
+    private long periodStartNanos;
+    private long periodBytes;
+    private int sampleCount;
+
+    long getBytesPerSecond() {
+        return bytesPerSecond;
+    }
+
+    void recordPage(long byteCount) {
+        periodBytes += byteCount;
+    }
+
+    void recordRoundTrip(long roundTripNanos, long nowNanos) {
+        if (periodStartNanos == 0) {
+            periodStartNanos = nowNanos - roundTripNanos;
+        }
+        minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
+        periodRoundTripNanos = Math.min(periodRoundTripNanos, roundTripNanos);
+        if (++sampleCount < SAMPLES_PER_PERIOD) {
+            return;
+        }
+        double throughput = periodBytes * 1e9 / (nowNanos - periodStartNanos);
+        if (periodRoundTripNanos - minRoundTripNanos > TARGET_DELAY_NANOS) {
+            bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, (long) (bytesPerSecond * DECREASE_FACTOR));
+        } else if (bytesPerSecond < throughput * MAX_RATE_PER_THROUGHPUT) {
+            bytesPerSecond = (long) (bytesPerSecond * INCREASE_FACTOR);
+        }
+        periodRoundTripNanos = Long.MAX_VALUE;
+        periodStartNanos = nowNanos;
+        periodBytes = 0;
+        sampleCount = 0;
+    }
+}
