@@ -14,19 +14,23 @@ import java.util.List;
 
 /** Binds a database to one storage format and one world. */
 final class StoreIdentity {
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
+
+    /** The rows of this format are valid in the current one, whose chain starts with the next write. */
+    private static final int OLDEST_FORMAT_VERSION = 1;
+
     private static final Codec<WorldSettings> WORLD_CODEC = Codecs.derive(WorldSettings.class);
 
     private StoreIdentity() {}
 
-    /** Throws {@link IllegalStateException} unless the database is new or holds {@code world} in this format. */
+    /** Throws {@link IllegalStateException} unless the database is new or holds {@code world} in a known format. */
     static void verifyIdentity(RowReader rows, WorldSettings world) throws IOException {
         var reader = new ByteReader(rows.readValue(Table.IDENTITY, 0, 0));
         if (!reader.hasRemaining()) {
             return;
         }
         int formatVersion = reader.readInt();
-        if (formatVersion != FORMAT_VERSION) {
+        if (formatVersion < OLDEST_FORMAT_VERSION || formatVersion > FORMAT_VERSION) {
             throw new IllegalStateException("unsupported chunk store format: formatVersion=%d supportedVersion=%d"
                     .formatted(formatVersion, FORMAT_VERSION));
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.storage.CorruptionException;
+import dev.wildhearth.chunkstore.storage.DatabaseFiles;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
@@ -11,7 +12,6 @@ import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
-import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -92,10 +92,7 @@ class RocksRecoveryTest {
         startStore();
         long marker = cluster.log.appendMarker();
         assertThat(cluster.exportWorld(store, marker)).isNotEmpty();
-        try (var file = store.rows.buildSortedFile(Table.PADDING, 0, List.of(new Row(1, new byte[1])))) {
-            DurableFiles.listDirectory(directory.resolve("ingestion")).forEach(DurableFiles::deleteRecursively);
-            assertThatThrownBy(() -> store.rows.ingestFile(file)).isInstanceOf(IOException.class);
-        }
+        new DatabaseFiles(directory).failWrite(store.rows);
 
         cluster.commitRandomEdits(100);
         cluster.flushAndTruncateLog();

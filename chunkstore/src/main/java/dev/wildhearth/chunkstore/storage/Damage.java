@@ -30,10 +30,10 @@ public sealed interface Damage {
     @Tag(4)
     record AuditRange(int partition, Table table, long firstKey, long lastKey, String cause) implements Damage {}
 
-    /** Returns the consequence of losing rows of {@code table} between two keys, inclusive. */
-    static Damage ofRange(Table table, int partition, long firstKey, long lastKey, String cause) {
+    /** Returns the consequence of losing unknown rows of {@code table}. */
+    static Damage ofTable(Table table, int partition, String cause) {
         if (table.isAudit()) {
-            return new AuditRange(partition, table, firstKey, lastKey, cause);
+            return new AuditRange(partition, table, 0, Long.MAX_VALUE, cause);
         }
         return table.isGenerated() ? new Generated(partition, cause) : new Copy(partition, cause);
     }

@@ -139,14 +139,12 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
-    public List<String> listDataFiles() {
+    public List<DataFile> listDataFiles() {
         return List.of();
     }
 
     @Override
-    public long verifyDataFile(String name) {
-        return 0;
-    }
+    public void verifyDataFile(DataFile file) {}
 
     @Override
     public synchronized void repairDatabase(CorruptionException corruption) {
@@ -163,7 +161,7 @@ public final class MemoryRowStore implements RowStore {
         }
         for (Range range : corruptRanges) {
             deleteRows(range.table(), range.partition());
-            losses.add(Damage.ofRange(range.table(), range.partition(), 0, Long.MAX_VALUE, cause));
+            losses.add(Damage.ofTable(range.table(), range.partition(), cause));
         }
         isCorrupt = false;
         corruptRanges.clear();

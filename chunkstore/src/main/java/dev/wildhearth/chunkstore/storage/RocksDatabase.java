@@ -1,7 +1,8 @@
 package dev.wildhearth.chunkstore.storage;
 
+import static dev.wildhearth.chunkstore.storage.RowKeys.encodeKey;
+
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -10,38 +11,45 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
+import org.rocksdb.FlushOptions;
 import org.rocksdb.IngestExternalFileOptions;
-import org.rocksdb.Options;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
-import org.rocksdb.SstFileReader;
 import org.rocksdb.WriteBatch;
 import org.rocksdb.WriteOptions;
 
-/** One open RocksDB instance. A key is the table (1 byte), partition (2) and row key (8), in big-endian order. */
+/** One open RocksDB instance. Every change of rows extends its {@link ContinuityChain}. */
 final class RocksDatabase implements AutoCloseable {
     private static final long ROW_OVERHEAD_BYTES = 24;
-    private static final int PREFIX_BYTES = 3;
+    private static final long CHAIN_BYTES = 16 << 10;
     private static final byte[] ABSENT = new byte[0];
+
+    final ContinuityChain chain;
 
     private final RocksOptions options;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private final RocksDB database;
 
-    RocksDatabase(Path directory, long memoryBytes) throws RocksDBException {
-        options = new RocksOptions(memoryBytes);
+    /** Whether the deletion of a header may exist in the write-ahead log only. */
+    private boolean hasUnflushedDeletion;
+
+    /** Takes ownership of {@code options}. */
+    RocksDatabase(Path directory, int partitionCount, RocksOptions options) throws RocksDBException {
+        this.options = options;
         try {
             database = RocksDB.open(options.databaseOptions, directory.toString(), options.families, families);
         } catch (RocksDBException e) {
             options.close();
             throw e;
         }
+        chain = new ContinuityChain(this, partitionCount);
     }
 
     List<byte[]> readValues(@Nullable Snapshot snapshot, Table table, int[] partitions, long[] keys)
@@ -67,20 +75,47 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
+    byte[] readValue(int family, byte[] key) throws RocksDBException {
+        byte[] value = database.get(getFamily(family), key);
+        return value == null ? ABSENT : value;
+    }
+
     List<Row> scanRows(@Nullable Snapshot snapshot, Table table, int partition, long startKey, int maxBytes)
             throws RocksDBException {
         var rows = new ArrayList<Row>();
-        try (var upperBound = new Slice(encodeKey(table, partition + 1, 0));
+        long[] byteCount = {0};
+        scanRange(
+                snapshot,
+                RocksOptions.getFamilyIndex(table),
+                encodeKey(table, partition, startKey),
+                encodeKey(table, partition + 1, 0),
+                (key, value) -> {
+                    if (!RowKeys.isMarker(key)) {
+                        rows.add(new Row(RowKeys.decodeRowKey(key), value));
+                        byteCount[0] += value.length;
+                    }
+                    return byteCount[0] < maxBytes;
+                });
+        return rows;
+    }
+
+    /** Passes the keys and values below {@code endKey} to {@code visitor}, until it returns false. */
+    void scanRange(
+            @Nullable Snapshot snapshot,
+            int family,
+            byte[] startKey,
+            byte[] endKey,
+            BiPredicate<byte[], byte[]> visitor)
+            throws RocksDBException {
+        try (var upperBound = new Slice(endKey);
                 var readOptions = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
-                var iterator = database.newIterator(getFamily(table), readOptions)) {
-            iterator.seek(encodeKey(table, partition, startKey));
-            for (long byteCount = 0; byteCount < maxBytes && iterator.isValid(); iterator.next()) {
-                rows.add(new Row(ByteBuffer.wrap(iterator.key()).getLong(PREFIX_BYTES), iterator.value()));
-                byteCount += rows.getLast().value().length;
+                var iterator = database.newIterator(getFamily(family), readOptions)) {
+            iterator.seek(startKey);
+            while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
+                iterator.next();
             }
             iterator.status();
         }
-        return rows;
     }
 
     void writeChanges(List<RowChange> changes) throws RocksDBException {
@@ -88,46 +123,73 @@ final class RocksDatabase implements AutoCloseable {
         long byteCount = changes.stream()
                 .mapToLong(change -> ROW_OVERHEAD_BYTES + change.getValueBytes())
                 .sum();
-        try (var batch = new WriteBatch(Math.clamp(byteCount, 0, Integer.MAX_VALUE));
-                var writeOptions = new WriteOptions().setSync(true)) {
+        try (var batch = new WriteBatch(Math.clamp(byteCount + CHAIN_BYTES, 0, Integer.MAX_VALUE))) {
+            ContinuityChain.Extension extension = chain.new Extension();
             for (RowChange change : changes) {
+                addToBatch(batch, change);
                 switch (change) {
-                    case RowChange.Put(Table table, int partition, long key, byte[] value)
-                    when value.length == 0 -> batch.delete(getFamily(table), encodeKey(table, partition, key));
-                    case RowChange.Put(Table table, int partition, long key, byte[] value) ->
-                        batch.put(getFamily(table), encodeKey(table, partition, key), value);
-                    case RowChange.Append(Table table, int partition, long key, byte[] value) ->
-                        batch.merge(getFamily(table), encodeKey(table, partition, key), value);
+                    case RowChange.Put put -> extension.addChange(put.table(), put.partition());
+                    case RowChange.Append append -> extension.addChange(append.table(), append.partition());
                     case RowChange.DeleteBelow(Table table, int partition, long endKey) ->
-                        batch.deleteRange(
-                                getFamily(table), encodeKey(table, partition, 0), encodeKey(table, partition, endKey));
+                        extension.addDeletion(table, partition, 0, endKey - 1);
                 }
             }
-            database.write(writeOptions, batch);
+            extension.writeBatch(batch);
+        }
+    }
+
+    /** Atomically deletes the rows from {@code firstKey} to {@code lastKey}, inclusive, and applies {@code changes}. */
+    void deleteRange(Table table, int partition, long firstKey, long lastKey, List<RowChange> changes)
+            throws RocksDBException {
+        try (var batch = new WriteBatch()) {
+            // Keys compare as unsigned numbers, so an overflow still yields the next key.
+            batch.deleteRange(
+                    getFamily(table), encodeKey(table, partition, firstKey), encodeKey(table, partition, lastKey + 1));
+            for (RowChange change : changes) {
+                addToBatch(batch, change);
+            }
+            ContinuityChain.Extension extension = chain.new Extension();
+            extension.addDeletion(table, partition, firstKey, lastKey);
+            extension.writeBatch(batch);
         }
     }
 
     /** A file that overlaps no other goes to the last level and is never compacted. */
     void ingestFile(RocksSortedFile file) throws RocksDBException, IOException {
-        // RocksDB takes a second link, so that the ingestion can be repeated after a failure.
+        if (hasUnflushedDeletion) {
+            // Otherwise the loss of the log's end could restore an old header above the rows of a new copy.
+            flushTables();
+        }
+        // RocksDB takes a second name, so that the ingestion can be repeated after a failure.
         Path link = file.path.resolveSibling("link.sst");
         Files.deleteIfExists(link);
-        Files.createLink(link, file.path);
-        try (var ingestionOptions = new IngestExternalFileOptions().setMoveFiles(true)) {
+        if (!Quarantine.tryCreateLink(link, file.path)) {
+            Files.copy(file.path, link);
+        }
+        try (var ingestionOptions = new IngestExternalFileOptions().setMoveFiles(true);
+                var batch = new WriteBatch()) {
             database.ingestExternalFile(getFamily(file.table), List.of(link.toString()), ingestionOptions);
+            ContinuityChain.Extension extension = chain.new Extension();
+            extension.addMarker(file.partition, file.getMarker());
+            extension.writeBatch(batch);
         }
     }
 
     void deleteRows(Table table, int partition) throws RocksDBException {
         byte[] firstKey = encodeKey(table, partition, 0);
-        byte[] endKey = encodeKey(table, partition + 1, 0);
         if (table.isGenerated() && hasRows(table, partition)) {
-            database.deleteFilesInRanges(getFamily(table), List.of(firstKey, endKey), false);
+            // The chain must stop naming a file before that file disappears.
+            try (var batch = new WriteBatch()) {
+                ContinuityChain.Extension extension = chain.new Extension();
+                extension.addDeletion(table, partition, 0, Long.MAX_VALUE);
+                extension.writeBatch(batch);
+            }
+            database.deleteFilesInRanges(
+                    getFamily(table), List.of(firstKey, encodeKey(table, partition + 1, 0)), false);
         }
         if (hasRows(table, partition)) {
-            try (var writeOptions = new WriteOptions().setSync(true)) {
-                database.deleteRange(getFamily(table), writeOptions, firstKey, endKey);
-            }
+            hasUnflushedDeletion |= table == Table.HEADER;
+            deleteRange(table, partition, 0, Long.MAX_VALUE, List.of());
             if (table.isGenerated()) {
                 // A remaining tombstone would keep later files out of the last level.
                 database.compactRange(getFamily(table), firstKey, encodeKey(table, partition, Long.MAX_VALUE));
@@ -135,27 +197,66 @@ final class RocksDatabase implements AutoCloseable {
         }
     }
 
-    List<String> listDataFiles() throws RocksDBException {
-        byte[] generatedFamily = getFamily(Table.GENERATED_TERRAIN).getName();
-        return database.getLiveFilesMetaData().stream()
-                .filter(file -> !Arrays.equals(file.columnFamilyName(), generatedFamily))
-                .map(file -> file.path() + file.fileName())
-                .toList();
+    /** Returns the live table files. */
+    List<TableFile> listTableFiles() {
+        List<byte[]> familyNames =
+                options.families.stream().map(family -> family.getName()).toList();
+        var files = new ArrayList<TableFile>();
+        for (var file : database.getLiveFilesMetaData()) {
+            byte[] familyName = file.columnFamilyName();
+            int family = 0;
+            while (!Arrays.equals(familyNames.get(family), familyName)) {
+                family++;
+            }
+            files.add(new TableFile(
+                    Path.of(file.path() + file.fileName()),
+                    file.size(),
+                    family,
+                    getFamily(family).getID(),
+                    file.level(),
+                    file.smallestKey(),
+                    file.largestKey()));
+        }
+        return files;
     }
 
-    /** A separate reader bypasses the block cache. */
-    long verifyDataFile(String name) throws RocksDBException, IOException {
-        try (var readerOptions = new Options();
-                var reader = new SstFileReader(readerOptions)) {
-            reader.open(name);
-            reader.verifyChecksum();
-            return Files.size(Path.of(name));
-        } catch (RocksDBException | IOException e) {
-            if (listDataFiles().contains(name)) {
-                throw e;
-            }
-            return 0;
+    /** Adds {@code change} without extending the chain. */
+    void addToBatch(WriteBatch batch, RowChange change) throws RocksDBException {
+        switch (change) {
+            case RowChange.Put(Table table, int partition, long key, byte[] value)
+            when value.length == 0 -> batch.delete(getFamily(table), encodeKey(table, partition, key));
+            case RowChange.Put(Table table, int partition, long key, byte[] value) ->
+                batch.put(getFamily(table), encodeKey(table, partition, key), value);
+            case RowChange.Append(Table table, int partition, long key, byte[] value) ->
+                batch.merge(getFamily(table), encodeKey(table, partition, key), value);
+            case RowChange.DeleteBelow(Table table, int partition, long endKey) ->
+                batch.deleteRange(
+                        getFamily(table), encodeKey(table, partition, 0), encodeKey(table, partition, endKey));
         }
+    }
+
+    void writeDurably(WriteBatch batch) throws RocksDBException {
+        try (var writeOptions = new WriteOptions().setSync(true)) {
+            database.write(writeOptions, batch);
+        }
+    }
+
+    /** The changes become durable with {@link #flushTables}. */
+    void writeUnlogged(WriteBatch batch) throws RocksDBException {
+        try (var writeOptions = new WriteOptions().setDisableWAL(true)) {
+            database.write(writeOptions, batch);
+        }
+    }
+
+    void flushTables() throws RocksDBException {
+        try (var flushOptions = new FlushOptions().setWaitForFlush(true).setAllowWriteStall(true)) {
+            database.flush(flushOptions, families);
+        }
+        hasUnflushedDeletion = false;
+    }
+
+    ColumnFamilyHandle getFamily(int family) {
+        return families.get(family);
     }
 
     DatabaseStatistics readStatistics() throws RocksDBException {
@@ -191,16 +292,6 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     private ColumnFamilyHandle getFamily(Table table) {
-        return families.get(RocksOptions.getFamilyIndex(table));
-    }
-
-    @SuppressWarnings("EnumOrdinal")
-    static byte[] encodeKey(Table table, int partition, long key) {
-        byte[] encodedKey = new byte[PREFIX_BYTES + Long.BYTES];
-        ByteBuffer.wrap(encodedKey)
-                .put((byte) table.ordinal())
-                .putShort((short) partition)
-                .putLong(key);
-        return encodedKey;
+        return getFamily(RocksOptions.getFamilyIndex(table));
     }
 }

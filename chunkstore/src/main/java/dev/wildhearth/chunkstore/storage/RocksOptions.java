@@ -3,7 +3,10 @@ package dev.wildhearth.chunkstore.storage;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
 import org.rocksdb.BlockBasedTableConfig;
@@ -13,12 +16,23 @@ import org.rocksdb.ColumnFamilyOptions;
 import org.rocksdb.CompressionType;
 import org.rocksdb.DBOptions;
 import org.rocksdb.LRUCache;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksObject;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WALRecoveryMode;
 
 /** The configuration of one open database, and the owner of its native objects. */
 final class RocksOptions implements AutoCloseable {
+    static final int FAMILY_COUNT = 4;
+
+    /** Format 1 lacks this family, and its programs refuse a database that has it. */
+    private static final String FORMAT_2_FAMILY = "machine_audit";
+
+    /** Keeps the chain's rows out of blob files. */
+    private static final int MIN_BLOB_BYTES = 16;
+
     private static final long MIN_WRITE_BUFFER_BYTES = 4 << 20;
     private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
@@ -41,7 +55,7 @@ final class RocksOptions implements AutoCloseable {
         databaseOptions = registerObject(createLogTrackingOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
-                // A damaged write-ahead log yields an older consistent state, which the commit log brings up to date.
+                // Without a chain, only the writes before the first damage are known to be consistent.
                 .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
                 // Otherwise a lost write-ahead log leaves each column family at a different write.
                 .setAtomicFlush(true)
@@ -57,7 +71,7 @@ final class RocksOptions implements AutoCloseable {
                 world,
                 createAuditFamily("audit", cache, writeBufferBytes),
                 createFamily("generated", createFormat(cache), CompressionType.NO_COMPRESSION, MIN_WRITE_BUFFER_BYTES),
-                createAuditFamily("machine_audit", cache, writeBufferBytes));
+                createAuditFamily(FORMAT_2_FAMILY, cache, writeBufferBytes));
     }
 
     /** Returns the free disk space that opening a database needs, to flush what its write buffers held. */
@@ -72,6 +86,36 @@ final class RocksOptions implements AutoCloseable {
             case MACHINE_AUDIT -> 3;
             default -> 0;
         };
+    }
+
+    static List<Table> listTables(int familyIndex) {
+        return Arrays.stream(Table.values())
+                .filter(table -> getFamilyIndex(table) == familyIndex)
+                .toList();
+    }
+
+    /** Returns whether every write in the logs of the closed database in {@code directory} extends the chain. */
+    static boolean hasCurrentFormat(Path directory) throws RocksDBException {
+        if (Files.notExists(directory.resolve("CURRENT"))) {
+            return false;
+        }
+        try (var options = new Options()) {
+            return RocksDB.listColumnFamilies(options, directory.toString()).stream()
+                    .anyMatch(name -> new String(name, StandardCharsets.UTF_8).equals(FORMAT_2_FAMILY));
+        }
+    }
+
+    /** Applies the writes after a missing part of the log, so that only the partitions in that part are affected. */
+    RocksOptions replayAfterGaps() {
+        databaseOptions.setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords);
+        return this;
+    }
+
+    /** Lets a database with missing or damaged table files open, and keeps compaction from reading them. */
+    RocksOptions tolerateDamagedFiles() {
+        databaseOptions.setParanoidChecks(false);
+        families.forEach(family -> family.getOptions().setDisableAutoCompactions(true));
+        return this;
     }
 
     @Override
@@ -97,7 +141,10 @@ final class RocksOptions implements AutoCloseable {
     /** Audit blocks never change and expire in the order written. In blob files, no compaction rewrites them. */
     private ColumnFamilyDescriptor createAuditFamily(String name, LRUCache cache, long writeBufferBytes) {
         var family = createFamily(name, createFormat(cache), CompressionType.LZ4_COMPRESSION, writeBufferBytes);
-        family.getOptions().setEnableBlobFiles(true).setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
+        family.getOptions()
+                .setEnableBlobFiles(true)
+                .setMinBlobSize(MIN_BLOB_BYTES)
+                .setBlobCompressionType(CompressionType.LZ4_COMPRESSION);
         return family;
     }
 

@@ -2,20 +2,23 @@ package dev.wildhearth.chunkstore.storage;
 
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.NativeLibraryLoader;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,50 +35,73 @@ public final class RocksRowStore implements RowStore {
         void runOn(RocksDatabase database) throws RocksDBException, IOException;
     }
 
+    private final NativeDirectory dataDirectory;
+
+    /** Repairs change files before RocksDB takes its own lock. */
+    private final FileChannel lockFile;
+
     private final Path databaseDirectory;
-    private final Path quarantineDirectory;
     private final Path ingestionDirectory;
-    private final int partitionCount;
     private final long memoryBytes;
     private final DamageLog damageLog = new DamageLog();
+    private final Manifest manifest;
+    private final Quarantine quarantine;
+    private final DatabaseOpener opener;
 
     /** Held exclusively to close or replace {@link #database}, since a closed native handle must not be used. */
     private final ReadWriteLock lock = new ReentrantReadWriteLock();
 
     private @Nullable RocksDatabase database;
 
-    /** Whether the last write failed. Confined to the writing thread. */
-    private boolean hasWriteFailed;
+    // The remaining fields are confined to the writing thread.
 
-    /** Opens or creates the database under {@code directory}, and resets it if it is corrupt. */
+    /** What a reopened database must contain: the number of each partition's last write before the close. */
+    private long @Nullable [] writeNumbers;
+
+    private boolean hasWriteFailed;
+    private boolean isClosed;
+
+    /** Opens or creates the database under {@code directory}, proves its continuity, and repairs what is damaged. */
     public RocksRowStore(Path directory, int partitionCount, long memoryBytes) throws IOException {
-        this.partitionCount = partitionCount;
         this.memoryBytes = memoryBytes;
-        databaseDirectory = directory.toAbsolutePath().resolve("rocksdb");
-        DurableFiles.createDirectories(databaseDirectory);
-        quarantineDirectory = databaseDirectory.resolveSibling("rocksdb-corrupt");
-        ingestionDirectory = databaseDirectory.resolveSibling("ingestion");
-        DurableFiles.deleteRecursively(ingestionDirectory);
-        DurableFiles.createDirectories(ingestionDirectory);
+        DurableFiles.createDirectories(directory);
         // By default the library is unpacked under a new temporary name, which every killed process would leak.
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
         RocksDB.loadLibrary();
+        dataDirectory = NativeDirectory.openDirectory(directory.toAbsolutePath());
+        databaseDirectory = dataDirectory.path().resolve("rocksdb");
+        ingestionDirectory = dataDirectory.path().resolve("ingestion");
+        manifest = new Manifest(databaseDirectory);
+        quarantine = new Quarantine(databaseDirectory);
+        opener = new DatabaseOpener(databaseDirectory, partitionCount, memoryBytes, manifest, quarantine, damageLog);
+        DurableFiles.createDirectories(databaseDirectory);
+        lockFile = FileChannel.open(
+                directory.resolve("rocksdb.lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
         try {
-            database = openDatabase();
-        } catch (CorruptionException e) {
-            LOGGER.error("Replacing a corrupt database: directory={}", databaseDirectory, e);
-            database = replaceDatabase();
+            if (lockFile.tryLock() == null) {
+                throw new OverlappingFileLockException();
+            }
+            DurableFiles.deleteRecursively(ingestionDirectory);
+            DurableFiles.createDirectories(ingestionDirectory);
+            reopenDatabase(null);
+        } catch (OverlappingFileLockException e) {
+            close();
+            throw new IOException("the database is already open: directory=" + directory, e);
+        } catch (IOException | RuntimeException e) {
+            close();
+            throw e;
         }
     }
 
     @Override
     public List<byte[]> readValues(Table table, int[] partitions, long[] keys) throws IOException {
-        return runQuery(open -> open.readValues(null, table, partitions, keys));
+        return runOnRows(table, partitions, open -> open.readValues(null, table, partitions, keys));
     }
 
     @Override
     public List<Row> scanRows(Table table, int partition, long startKey, int maxBytes) throws IOException {
-        return runQuery(open -> open.scanRows(null, table, partition, startKey, maxBytes));
+        return runOnRows(
+                table, new int[] {partition}, open -> open.scanRows(null, table, partition, startKey, maxBytes));
     }
 
     @Override
@@ -85,7 +111,9 @@ public final class RocksRowStore implements RowStore {
 
     @Override
     public SortedFile createSortedFile(Table table, int partition) {
-        return new RocksSortedFile(table, partition, ingestionDirectory.resolve(UUID.randomUUID() + ".sst"));
+        long fileId = UUID.randomUUID().getLeastSignificantBits();
+        return new RocksSortedFile(
+                table, partition, fileId, ingestionDirectory.resolve(Long.toHexString(fileId) + ".sst"));
     }
 
     @Override
@@ -99,7 +127,11 @@ public final class RocksRowStore implements RowStore {
 
     @Override
     public void deleteRows(Table table, int partition) throws IOException {
-        runCommand(open -> open.deleteRows(table, partition));
+        try {
+            runCommand(open -> open.deleteRows(table, partition));
+        } catch (CorruptionException e) {
+            throw e.withLocation(table, new int[] {partition});
+        }
     }
 
     @Override
@@ -118,13 +150,29 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
-    public List<String> listDataFiles() throws IOException {
-        return runQuery(RocksDatabase::listDataFiles);
+    public List<DataFile> listDataFiles() throws IOException {
+        return runQuery(RocksDatabase::listTableFiles).stream()
+                .filter(file -> file.family() != RocksOptions.getFamilyIndex(Table.GENERATED_TERRAIN))
+                .map(file -> new DataFile(file.getNumber(), file.byteCount()))
+                .sorted(Comparator.comparingLong(DataFile::number))
+                .toList();
     }
 
     @Override
-    public long verifyDataFile(String name) throws IOException {
-        return runQuery(open -> open.verifyDataFile(name));
+    public void verifyDataFile(DataFile file) throws IOException {
+        // The verification holds no lock, so that it never delays a repair.
+        long repairCount = getRepairCount();
+        try {
+            TableFile.verifyChecksums(TableFile.getPath(databaseDirectory, file.number()));
+        } catch (RocksDBException e) {
+            if (listDataFiles().contains(file)) {
+                String message =
+                        "%s file=%s".formatted(e.getMessage(), TableFile.getPath(databaseDirectory, file.number()));
+                throw RocksErrors.isCorruption(e, databaseDirectory)
+                        ? new CorruptionException(message, e, repairCount)
+                        : new IOException(message, e);
+            }
+        }
     }
 
     @Override
@@ -132,18 +180,20 @@ public final class RocksRowStore implements RowStore {
         if (corruption.getRepairCount() < getRepairCount()) {
             return;
         }
-        lock.writeLock().lock();
-        try {
-            close();
-            database = replaceDatabase();
-            hasWriteFailed = false;
-            List<Damage> losses = IntStream.range(0, partitionCount)
-                    .<Damage>mapToObj(index -> new Damage.Quarantined(index, String.valueOf(corruption.getMessage())))
-                    .toList();
-            damageLog.recordRepair(losses);
-            writeChanges(losses.stream().map(Damage::toInsertion).toList());
-        } finally {
-            lock.writeLock().unlock();
+        Table table = corruption.getTable();
+        if (table != null
+                && table.isAudit()
+                && RocksErrors.findTableFileNames(corruption).isEmpty()) {
+            var damage = new ArrayList<Damage>();
+            for (int partition :
+                    IntStream.of(corruption.getPartitions()).distinct().toArray()) {
+                runCommand(open -> damage.addAll(new AuditSalvage(open, databaseDirectory, table, partition)
+                        .deleteUnreadableRows(String.valueOf(corruption.getMessage()))));
+            }
+            damageLog.recordRepair(damage);
+        } else {
+            requireWritableDisk();
+            reopenDatabase(corruption);
         }
     }
 
@@ -159,50 +209,66 @@ public final class RocksRowStore implements RowStore {
 
     @Override
     public boolean hasQuarantine() {
-        return Files.exists(quarantineDirectory);
+        return quarantine.hasFiles();
     }
 
     @Override
     public void deleteQuarantine(long repairCount) throws IOException {
-        if (repairCount == getRepairCount()) {
-            deleteDirectory(quarantineDirectory);
+        try {
+            if (repairCount == getRepairCount()) {
+                quarantine.deleteFiles();
+            }
+        } catch (UncheckedIOException e) {
+            throw new IOException(e.getMessage(), e);
         }
     }
 
     @Override
-    public void close() {
+    public void close() throws IOException {
         lock.writeLock().lock();
         try {
-            if (database != null) {
-                database.close();
-                database = null;
-            }
+            isClosed = true;
+            closeDatabase();
+            lockFile.close();
+            dataDirectory.close();
         } finally {
             lock.writeLock().unlock();
         }
     }
 
-    private RocksDatabase openDatabase() throws IOException {
+    private void closeDatabase() {
+        if (database != null) {
+            writeNumbers = database.chain.getWriteNumbers();
+            database.close();
+            database = null;
+            manifest.updateCopy();
+        }
+    }
+
+    private void reopenDatabase(@Nullable CorruptionException corruption) throws IOException {
+        lock.writeLock().lock();
         try {
-            return new RocksDatabase(databaseDirectory, memoryBytes);
-        } catch (RocksDBException e) {
-            throw translateException(e);
+            if (isClosed) {
+                throw createClosedFailure();
+            }
+            hasWriteFailed = true;
+            closeDatabase();
+            database = opener.openDatabase(writeNumbers, corruption);
+            hasWriteFailed = false;
+        } catch (RocksDBException | UncheckedIOException e) {
+            throw new IOException(
+                    "cannot open the database: directory=%s cause=%s".formatted(databaseDirectory, e.getMessage()), e);
+        } finally {
+            lock.writeLock().unlock();
         }
     }
 
-    /** An existing quarantine is kept: its successor never became complete, so it holds nothing irreplaceable. */
-    private RocksDatabase replaceDatabase() throws IOException {
-        if (Files.exists(quarantineDirectory)) {
-            deleteDirectory(databaseDirectory);
-        } else {
-            Files.move(databaseDirectory, quarantineDirectory);
-        }
-        return openDatabase();
-    }
-
+    /** RocksDB refuses all writes after an I/O error, or a second failure on a full disk, until it is reopened. */
     private void runCommand(Command command) throws IOException {
-        if (hasWriteFailed && getFreeDiskBytes() >= RocksOptions.getRecoveryBytes(memoryBytes)) {
-            reopenDatabase();
+        if (hasWriteFailed && hasRecoverySpace()) {
+            requireWritableDisk();
+            LOGGER.warn("Reopening the database after a failed write: directory={}", databaseDirectory);
+            reopenDatabase(null);
         }
         hasWriteFailed = true;
         runQuery(open -> {
@@ -210,66 +276,62 @@ public final class RocksRowStore implements RowStore {
             return true;
         });
         hasWriteFailed = false;
+        manifest.updateCopy();
     }
 
-    /**
-     * RocksDB refuses all writes after an I/O error, or a second failure on a full disk, until it is reopened. It still
-     * serves reads, so it is closed only once the disk accepts a write.
-     */
-    private void reopenDatabase() throws IOException {
+    private boolean hasRecoverySpace() throws IOException {
+        return getFreeDiskBytes() >= RocksOptions.getRecoveryBytes(memoryBytes);
+    }
+
+    /** An open database serves reads whatever has failed, so it is closed only if it can probably be opened again. */
+    private void requireWritableDisk() throws IOException {
+        if (!hasRecoverySpace()) {
+            throw new IOException("too little disk space to reopen the database: freeBytes=%d requiredBytes=%d"
+                    .formatted(getFreeDiskBytes(), RocksOptions.getRecoveryBytes(memoryBytes)));
+        }
         Files.write(
                 databaseDirectory.resolve(PROBE_FILE_NAME),
                 new byte[1],
                 StandardOpenOption.CREATE,
                 StandardOpenOption.SYNC,
                 StandardOpenOption.DELETE_ON_CLOSE);
-        LOGGER.warn("Reopening the database after a failed write: directory={}", databaseDirectory);
-        lock.writeLock().lock();
+    }
+
+    private <T> T runOnRows(Table table, int[] partitions, Query<T> query) throws IOException {
         try {
-            close();
-            database = openDatabase();
-        } finally {
-            lock.writeLock().unlock();
+            return runQuery(query);
+        } catch (CorruptionException e) {
+            throw e.withLocation(table, partitions);
         }
     }
 
     private <T> T runQuery(Query<T> query) throws IOException {
+        long repairCount = getRepairCount();
         lock.readLock().lock();
         try {
             if (database == null) {
-                throw new IOException("database is closed: directory=" + databaseDirectory);
+                throw createClosedFailure();
             }
             return query.runOn(database);
         } catch (RocksDBException e) {
-            throw translateException(e);
+            String message = String.valueOf(e.getMessage());
+            throw RocksErrors.isCorruption(e, databaseDirectory)
+                    ? new CorruptionException(message, e, repairCount)
+                    : new IOException(message, e);
         } finally {
             lock.readLock().unlock();
         }
     }
 
-    private IOException translateException(RocksDBException exception) {
-        String message = String.valueOf(exception.getMessage());
-        Status status = exception.getStatus();
-        // The Java binding has no status subcode for a missing file.
-        boolean isCorrupt = (status != null && status.getCode() == Status.Code.Corruption)
-                || message.contains("No such file or directory");
-        return isCorrupt
-                ? new CorruptionException(message, exception, getRepairCount())
-                : new IOException(message, exception);
-    }
-
-    private static void deleteDirectory(Path directory) throws IOException {
-        if (Files.exists(directory)) {
-            try (Stream<Path> paths = Files.walk(directory)) {
-                for (Path path : paths.toList().reversed()) {
-                    Files.delete(path);
-                }
-            }
-        }
+    private IOException createClosedFailure() {
+        return new IOException("database is closed: directory=" + databaseDirectory);
     }
 
     private final class RocksSnapshot implements Snapshot {
         private final org.rocksdb.Snapshot snapshot;
+
+        /** No repair changes what a snapshot contains, so one that has met corruption is lost. */
+        private volatile boolean isCorrupt;
 
         RocksSnapshot(org.rocksdb.Snapshot snapshot) {
             this.snapshot = snapshot;
@@ -277,12 +339,15 @@ public final class RocksRowStore implements RowStore {
 
         @Override
         public List<byte[]> readValues(Table table, int[] partitions, long[] keys) throws IOException {
-            return runQuery(open -> open.readValues(requireSnapshot(open), table, partitions, keys));
+            return readSnapshot(table, partitions, open -> open.readValues(snapshot, table, partitions, keys));
         }
 
         @Override
         public List<Row> scanRows(Table table, int partition, long startKey, int maxBytes) throws IOException {
-            return runQuery(open -> open.scanRows(requireSnapshot(open), table, partition, startKey, maxBytes));
+            return readSnapshot(
+                    table,
+                    new int[] {partition},
+                    open -> open.scanRows(snapshot, table, partition, startKey, maxBytes));
         }
 
         @Override
@@ -297,11 +362,18 @@ public final class RocksRowStore implements RowStore {
             }
         }
 
-        private org.rocksdb.Snapshot requireSnapshot(RocksDatabase open) throws IOException {
-            if (!open.hasSnapshot(snapshot)) {
-                throw new SnapshotLostException("snapshot was released: directory=" + databaseDirectory);
+        private <T> T readSnapshot(Table table, int[] partitions, Query<T> query) throws IOException {
+            try {
+                return runOnRows(table, partitions, open -> {
+                    if (isCorrupt || !open.hasSnapshot(snapshot)) {
+                        throw new SnapshotLostException("snapshot was released: directory=" + databaseDirectory);
+                    }
+                    return query.runOn(open);
+                });
+            } catch (CorruptionException e) {
+                isCorrupt = true;
+                throw e;
             }
-            return snapshot;
         }
     }
 }

@@ -1,5 +1,7 @@
 package dev.wildhearth.chunkstore.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,10 +23,12 @@ final class RocksSortedFile implements SortedFile {
     private final EnvOptions environment = new EnvOptions();
     private final SstFileWriter writer;
 
-    private byte @Nullable [] firstKey;
+    private final long fileId;
+    private ContinuityChain.@Nullable Marker marker;
     private boolean isFinished;
 
-    RocksSortedFile(Table table, int partition, Path path) {
+    RocksSortedFile(Table table, int partition, long fileId, Path path) {
+        this.fileId = fileId;
         this.table = table;
         this.partition = partition;
         this.path = path;
@@ -35,19 +39,25 @@ final class RocksSortedFile implements SortedFile {
     }
 
     boolean isEmpty() {
-        return firstKey == null;
+        return marker == null;
+    }
+
+    ContinuityChain.Marker getMarker() {
+        return requireNonNull(marker);
     }
 
     @Override
     public void appendRows(List<Row> rows) throws IOException {
         try {
             for (Row row : rows) {
-                byte[] key = RocksDatabase.encodeKey(table, partition, row.key());
-                if (firstKey == null) {
+                if (marker == null) {
                     writer.open(path.toString());
-                    firstKey = key;
                 }
-                writer.put(key, row.value());
+                writer.put(RowKeys.encodeKey(table, partition, row.key()), row.value());
+                if (marker == null) {
+                    marker = new ContinuityChain.Marker(table, row.key(), fileId);
+                    writer.put(marker.encodeKey(partition), new byte[1]);
+                }
             }
         } catch (RocksDBException e) {
             throw createFailure(e);

@@ -15,6 +15,9 @@ public interface RowStore extends RowReader, Closeable {
         void close();
     }
 
+    /** Numbers ascend with the time of creation. */
+    record DataFile(long number, long byteCount) {}
+
     /** Applies {@code changes} in order, atomically and durably. */
     void writeChanges(List<RowChange> changes) throws IOException;
 
@@ -53,11 +56,11 @@ public interface RowStore extends RowReader, Closeable {
 
     DatabaseStatistics readStatistics() throws IOException;
 
-    /** Returns the names of the immutable files whose rows are not recomputable. */
-    List<String> listDataFiles() throws IOException;
+    /** Returns the immutable files whose rows are not recomputable, oldest first. */
+    List<DataFile> listDataFiles() throws IOException;
 
-    /** Verifies every checksum of such a file, and returns its size, or 0 if it has become obsolete. */
-    long verifyDataFile(String name) throws IOException;
+    /** Verifies every checksum of {@code file}, unless it has become obsolete. */
+    void verifyDataFile(DataFile file) throws IOException;
 
     /**
      * Removes the damage that caused {@code corruption}, so that every remaining row is readable. It records each loss

@@ -1,109 +1,174 @@
 package dev.wildhearth.chunkstore.storage;
 
+import static dev.wildhearth.chunkstore.storage.DatabaseHistory.MEMORY_BYTES;
+import static dev.wildhearth.chunkstore.storage.DatabaseHistory.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.chunkstore.storage.DatabaseHistory.Outcome;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.TreeMap;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
-/** Damages each file of a database in turn. The database must report it, or equal an earlier state in all tables. */
+/**
+ * Damages each kind of database file in each way. Every partition must then have exactly the rows of one of its
+ * positions, or record what it has lost. {@code -Ddamage.caseCount=200} runs the long form.
+ */
 class FileDamageTest {
-    private static final long MEMORY_BYTES = 32 << 20;
-    private static final int WRITE_COUNT = 150;
+    private static final int CASE_COUNT = Integer.getInteger("damage.caseCount", 2);
+    private static final int SECTOR_BYTES = 4096;
+    private static final DatabaseHistory HISTORY = new DatabaseHistory();
 
-    /** The state table fills two write buffers, and the audit table only part of one. */
-    private static final int STATE_BYTES = 64 << 10;
+    /** The database's files at several times. The last element is what the cases damage. */
+    private static final List<Map<String, byte[]>> IMAGES = new ArrayList<>();
 
-    private static final int OFFSET_COUNT = 8;
+    enum FileKind {
+        MANIFEST("MANIFEST-.*", Outcome.COMPLETE),
+        MANIFEST_WITHOUT_COPY("MANIFEST-.*", Outcome.ALL_COPIES_LOST),
+        MANIFEST_COPY("manifest-copy-.*", Outcome.COMPLETE),
+        CURRENT("CURRENT", Outcome.COMPLETE),
+        OPTIONS_AND_IDENTITY("OPTIONS-.*|IDENTITY", Outcome.COMPLETE),
+        WRITE_AHEAD_LOG(".*\\.log", Outcome.ALL_COPIES_LOST),
+        TABLE(".*\\.sst", Outcome.ALL_COPIES_LOST),
+        BLOB(".*\\.blob", Outcome.AUDIT_OR_TERRAIN_LOST);
 
-    enum Damage {
-        FLIP_BYTE,
+        private final Pattern namePattern;
+        private final Outcome worstOutcome;
+
+        FileKind(String namePattern, Outcome worstOutcome) {
+            this.namePattern = Pattern.compile(namePattern);
+            this.worstOutcome = worstOutcome;
+        }
+
+        List<String> listNames(Map<String, byte[]> image) {
+            return image.keySet().stream()
+                    .filter(namePattern.asMatchPredicate())
+                    .toList();
+        }
+    }
+
+    private enum Fault {
+        FLIP_BIT,
+        ZERO_SECTOR,
         TRUNCATE,
-        DELETE
+        DELETE,
+        OLDER_VERSION
     }
 
     @TempDir
     private Path directory;
 
+    /** The last run has a flush during recovery, one caused by writes, ingested files, and a log of several blocks. */
+    @BeforeAll
+    static void createImages(@TempDir Path source) throws IOException {
+        for (int[] checkpointCounts : new int[][] {{90}, {60, 5, 70}}) {
+            try (var rows = new RocksRowStore(source, PARTITION_COUNT, MEMORY_BYTES)) {
+                for (int count : checkpointCounts) {
+                    HISTORY.writeCheckpoints(rows, count, count == 5 ? 1 << 20 : 0);
+                    IMAGES.add(readImage(source));
+                }
+            }
+        }
+        IMAGES.set(IMAGES.size() - 1, readImage(source));
+    }
+
     @ParameterizedTest
     @EnumSource
-    void neverExposesPartOfAWrite(Damage damage) throws IOException {
-        Map<String, byte[]> contentsByName = createDatabase();
-        for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
-            for (int offset : listOffsets(damage, file.getValue().length)) {
-                var damagedFiles = new TreeMap<>(contentsByName);
-                byte[] contents = file.getValue().clone();
-                contents[offset] = (byte) ~contents[offset];
-                switch (damage) {
-                    case FLIP_BYTE -> damagedFiles.put(file.getKey(), contents);
-                    case TRUNCATE -> damagedFiles.put(file.getKey(), Arrays.copyOf(contents, offset));
-                    case DELETE -> damagedFiles.remove(file.getKey());
+    @Timeout(value = 3600, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void leavesAnEarlierStateOrRecordsTheLoss(FileKind kind) throws IOException {
+        var random = new SplittableRandom(kind.name().hashCode());
+        for (Fault fault : Fault.values()) {
+            var outcomeCounts = new EnumMap<Outcome, Integer>(Outcome.class);
+            for (int index = 0; index < CASE_COUNT; index++) {
+                var image = new TreeMap<>(IMAGES.getLast());
+                if (kind == FileKind.MANIFEST_WITHOUT_COPY) {
+                    FileKind.MANIFEST_COPY.listNames(image).forEach(image::remove);
                 }
-                assertConsistent(damagedFiles, "file=%s offset=%d".formatted(file.getKey(), offset));
+                String description = injectFault(image, kind, fault, random);
+                try {
+                    Outcome outcome = openImage(image);
+                    assertThat(outcome).isLessThanOrEqualTo(kind.worstOutcome);
+                    outcomeCounts.merge(outcome, 1, Integer::sum);
+                } catch (AssertionError | IOException e) {
+                    throw new AssertionError(description, e);
+                }
             }
+            IO.println("kind=%s fault=%s outcomes=%s".formatted(kind, fault, outcomeCounts));
         }
     }
 
-    /** The last offsets are those of a table file's checksum type, format version and magic number. */
-    private static int[] listOffsets(Damage damage, int fileBytes) {
-        return IntStream.concat(
-                        IntStream.range(0, OFFSET_COUNT).map(index -> fileBytes / OFFSET_COUNT * index),
-                        IntStream.of(fileBytes - 53, fileBytes - 12, fileBytes - 1))
-                .filter(offset -> offset >= 0)
-                .limit(damage == Damage.DELETE ? 1 : Long.MAX_VALUE)
-                .toArray();
-    }
-
-    private Map<String, byte[]> createDatabase() throws IOException {
-        try (var rows = new RocksRowStore(directory, 4, MEMORY_BYTES)) {
-            for (int key = 0; key < WRITE_COUNT; key++) {
-                rows.writeChanges(List.of(
-                        new RowChange.Put(Table.STATE, 0, key, new byte[STATE_BYTES]),
-                        new RowChange.Put(Table.AUDIT, 0, key, new byte[1])));
+    private static String injectFault(Map<String, byte[]> image, FileKind kind, Fault fault, SplittableRandom random) {
+        String name = selectElement(kind.listNames(image), random);
+        byte[] contents = image.get(name).clone();
+        int offset = random.nextInt(contents.length);
+        int sectorOffset = offset / SECTOR_BYTES * SECTOR_BYTES;
+        image.put(name, contents);
+        switch (fault) {
+            case FLIP_BIT -> contents[offset] = (byte) (contents[offset] ^ (1 << random.nextInt(Byte.SIZE)));
+            case ZERO_SECTOR ->
+                Arrays.fill(contents, sectorOffset, Math.min(contents.length, sectorOffset + SECTOR_BYTES), (byte) 0);
+            case TRUNCATE -> image.put(name, Arrays.copyOf(contents, offset));
+            case DELETE -> image.remove(name);
+            case OLDER_VERSION -> {
+                Map<String, byte[]> olderImage = selectElement(IMAGES.subList(1, IMAGES.size() - 1), random);
+                olderImage = random.nextInt(3) == 0 ? IMAGES.getFirst() : olderImage;
+                List<String> olderNames = kind.listNames(olderImage);
+                if (!olderNames.isEmpty()) {
+                    image.put(name, olderImage.get(selectElement(olderNames, random)));
+                }
             }
         }
-        var contentsByName = new TreeMap<String, byte[]>();
-        for (Path file : DurableFiles.listDirectory(directory.resolve("rocksdb"))) {
-            if (Files.size(file) > 0) {
-                contentsByName.put(file.getFileName().toString(), Files.readAllBytes(file));
-            }
-        }
-        return contentsByName;
+        return "fault=%s file=%s offset=%d".formatted(fault, name, offset);
     }
 
-    private void assertConsistent(Map<String, byte[]> contentsByName, String description) throws IOException {
-        Path databaseDirectory = directory.resolve("rocksdb");
-        DurableFiles.listDirectory(databaseDirectory).forEach(DurableFiles::deleteRecursively);
-        for (Map.Entry<String, byte[]> file : contentsByName.entrySet()) {
-            Files.write(databaseDirectory.resolve(file.getKey()), file.getValue());
+    /** Opens twice, because a repair must last, and must leave a database that accepts writes. */
+    private Outcome openImage(Map<String, byte[]> image) throws IOException {
+        DurableFiles.deleteRecursively(directory.resolve("rocksdb"));
+        DurableFiles.deleteRecursively(directory.resolve("rocksdb-corrupt"));
+        Files.createDirectory(directory.resolve("rocksdb"));
+        for (Map.Entry<String, byte[]> file : image.entrySet()) {
+            Files.write(directory.resolve("rocksdb").resolve(file.getKey()), file.getValue());
         }
-        try (var rows = new RocksRowStore(directory, 4, MEMORY_BYTES)) {
+        Outcome outcome;
+        try (var rows = new RocksRowStore(directory, PARTITION_COUNT, MEMORY_BYTES)) {
+            outcome = HISTORY.assertConsistent(rows);
+            rows.writeChanges(List.of(new RowChange.Put(Table.IDENTITY, 0, 0, new byte[0])));
+        }
+        try (var rows = new RocksRowStore(directory, PARTITION_COUNT, MEMORY_BYTES)) {
+            assertThat(HISTORY.assertConsistent(rows)).isEqualTo(outcome);
+            assertThat(rows.getRepairCount()).isZero();
+        }
+        return outcome;
+    }
+
+    private static Map<String, byte[]> readImage(Path source) throws IOException {
+        var image = new TreeMap<String, byte[]>();
+        for (Path file : DurableFiles.listDirectory(source.resolve("rocksdb"))) {
             try {
-                List<Long> stateKeys = listKeys(rows, Table.STATE);
-                assertThat(stateKeys)
-                        .as(description)
-                        .isEqualTo(LongStream.range(0, stateKeys.size()).boxed().toList())
-                        .isEqualTo(listKeys(rows, Table.AUDIT));
-            } catch (CorruptionException e) {
-                rows.repairDatabase(e);
-                assertThat(listKeys(rows, Table.STATE)).as(description).isEmpty();
+                image.put(file.getFileName().toString(), Files.readAllBytes(file));
+            } catch (NoSuchFileException _) {
+                // A flush has made the file obsolete.
             }
         }
+        image.values().removeIf(contents -> contents.length == 0);
+        return image;
     }
 
-    private static List<Long> listKeys(RowStore rows, Table table) throws IOException {
-        return rows.scanRows(table, 0, 0, Integer.MAX_VALUE).stream()
-                .map(Row::key)
-                .toList();
+    private static <T> T selectElement(List<T> elements, SplittableRandom random) {
+        return elements.get(random.nextInt(elements.size()));
     }
 }

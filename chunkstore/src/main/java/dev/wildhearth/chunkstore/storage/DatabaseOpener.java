@@ -1,0 +1,210 @@
+package dev.wildhearth.chunkstore.storage;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.rocksdb.RocksDBException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens the database with a proven chain, and repairs as little as that needs: first the logs, then single table files,
+ * and only if neither helps, the whole database. An error of the environment ends the attempt, and discards nothing.
+ */
+final class DatabaseOpener {
+    private static final Logger LOGGER = LoggerFactory.getLogger(DatabaseOpener.class);
+    private static final int PROGRESS_INTERVAL_SECONDS = 10;
+
+    private final Path directory;
+    private final int partitionCount;
+    private final long memoryBytes;
+    private final Manifest manifest;
+    private final Quarantine quarantine;
+    private final DamageLog damageLog;
+
+    /** Whether the present attempt has repaired anything. */
+    private boolean hasRepaired;
+
+    /** Whether the database was quarantined under a running store, and its successor does not record that yet. */
+    private @Nullable String quarantineCause;
+
+    DatabaseOpener(
+            Path directory,
+            int partitionCount,
+            long memoryBytes,
+            Manifest manifest,
+            Quarantine quarantine,
+            DamageLog damageLog) {
+        this.directory = directory;
+        this.partitionCount = partitionCount;
+        this.memoryBytes = memoryBytes;
+        this.manifest = manifest;
+        this.quarantine = quarantine;
+        this.damageLog = damageLog;
+    }
+
+    /**
+     * @param writeNumbers the number of each partition's last completed write, if this process had the database open
+     * @param corruption the failure that causes this open, if any
+     */
+    RocksDatabase openDatabase(long @Nullable [] writeNumbers, @Nullable Exception corruption)
+            throws RocksDBException, IOException {
+        var completion = new CompletableFuture<Boolean>();
+        logProgress(completion, PROGRESS_INTERVAL_SECONDS);
+        hasRepaired = false;
+        RocksDatabase database = null;
+        try {
+            quarantine.linkFiles();
+            database = openOrReplace(writeNumbers, corruption);
+            recordQuarantine(database);
+            manifest.deleteCopies();
+            manifest.updateCopy();
+            if (hasRepaired) {
+                quarantine.keepRemovedFiles();
+            } else {
+                quarantine.releaseLinks();
+            }
+            return database;
+        } catch (RocksDBException | IOException | RuntimeException e) {
+            if (database != null) {
+                database.close();
+            }
+            throw e;
+        } finally {
+            completion.complete(true);
+        }
+    }
+
+    private RocksDatabase openOrReplace(long @Nullable [] writeNumbers, @Nullable Exception corruption)
+            throws RocksDBException, IOException {
+        long[] noWrites = new long[partitionCount];
+        try {
+            return repairAndOpen(writeNumbers == null || quarantineCause != null ? noWrites : writeNumbers, corruption);
+        } catch (RocksDBException | CorruptionException e) {
+            if (e instanceof RocksDBException rocksException && !RocksErrors.isCorruption(rocksException, directory)) {
+                throw e;
+            }
+            // A store that starts finds no copy in the new database. One that runs must be told to close its copies.
+            quarantineCause = writeNumbers == null ? null : String.valueOf(e.getMessage());
+            quarantine.keepDatabase();
+            reportRepair("moved the whole database to the quarantine: cause=" + e.getMessage(), List.of());
+            return openAndVerify(false, noWrites);
+        }
+    }
+
+    private RocksDatabase repairAndOpen(long[] minWriteNumbers, @Nullable Exception corruption)
+            throws RocksDBException, IOException {
+        var logRepair = new LogRepair(directory, manifest, description -> reportRepair(description, List.of()));
+        logRepair.repairManifest();
+        boolean hasChain = RocksOptions.hasCurrentFormat(directory);
+        logRepair.repairWriteAheadLogs(hasChain);
+        if (corruption != null) {
+            removeDamagedFiles(hasChain, corruption);
+        }
+        while (true) {
+            try {
+                return openAndVerify(hasChain, minWriteNumbers);
+            } catch (RocksDBException e) {
+                if (!RocksErrors.isCorruption(e, directory) || !removeDamagedFiles(hasChain, e)) {
+                    throw e;
+                }
+            }
+        }
+    }
+
+    private RocksDatabase openAndVerify(boolean hasChain, long[] minWriteNumbers) throws RocksDBException {
+        var database = new RocksDatabase(directory, partitionCount, createOptions(hasChain));
+        try {
+            List<Damage> damage = database.chain.verifyLinks(minWriteNumbers);
+            if (!damage.isEmpty()) {
+                reportRepair("the chain of writes is broken: firstLoss=" + damage.getFirst(), damage);
+            }
+            return database;
+        } catch (RocksDBException | RuntimeException e) {
+            database.close();
+            throw e;
+        }
+    }
+
+    /** Returns whether it has removed a file. */
+    private boolean removeDamagedFiles(boolean hasChain, Exception corruption) throws RocksDBException, IOException {
+        List<TableFile> files;
+        List<Damage> damage;
+        try (var database = new RocksDatabase(
+                        directory, partitionCount, createOptions(hasChain).tolerateDamagedFiles());
+                var salvage = new TableSalvage(database, directory, partitionCount)) {
+            files = findDamagedFiles(database.listTableFiles(), RocksErrors.findTableFileNames(corruption));
+            damage = salvage.salvageFiles(files);
+        }
+        List<String> names = files.stream().map(TableFile::getName).toList();
+        reportRepair("removed table files: files=%s cause=%s".formatted(names, corruption.getMessage()), damage);
+        manifest.removeFiles(files);
+        return !files.isEmpty();
+    }
+
+    /** Reads all files only if the error names none. */
+    private List<TableFile> findDamagedFiles(List<TableFile> files, Set<String> suspectNames)
+            throws RocksDBException, IOException {
+        var damagedFiles = new ArrayList<TableFile>();
+        for (TableFile file : files) {
+            if (suspectNames.contains(file.getName())
+                    || Files.notExists(file.path())
+                    || Files.size(file.path()) != file.byteCount()
+                    || (suspectNames.isEmpty() && !hasValidChecksums(file))) {
+                damagedFiles.add(file);
+            }
+        }
+        return damagedFiles;
+    }
+
+    private boolean hasValidChecksums(TableFile file) throws RocksDBException {
+        try {
+            TableFile.verifyChecksums(file.path());
+            return true;
+        } catch (RocksDBException e) {
+            if (RocksErrors.isCorruption(e, directory)) {
+                return false;
+            }
+            throw e;
+        }
+    }
+
+    private void recordQuarantine(RocksDatabase database) throws RocksDBException {
+        if (quarantineCause != null) {
+            var damage = new ArrayList<Damage>();
+            for (int partition = 0; partition < partitionCount; partition++) {
+                damage.add(new Damage.Quarantined(partition, quarantineCause));
+            }
+            database.writeChanges(damage.stream().map(Damage::toInsertion).toList());
+            damageLog.recordRepair(damage);
+            quarantineCause = null;
+        }
+    }
+
+    private RocksOptions createOptions(boolean hasChain) {
+        var options = new RocksOptions(memoryBytes);
+        return hasChain ? options.replayAfterGaps() : options;
+    }
+
+    private void reportRepair(String description, List<Damage> damage) {
+        LOGGER.error("Repairing a corrupt database: {} lossCount={}", description, damage.size());
+        hasRepaired = true;
+        damageLog.recordRepair(damage);
+    }
+
+    private void logProgress(CompletableFuture<Boolean> completion, int elapsedSeconds) {
+        CompletableFuture.delayedExecutor(PROGRESS_INTERVAL_SECONDS, TimeUnit.SECONDS)
+                .execute(() -> {
+                    if (!completion.isDone()) {
+                        LOGGER.warn("Still opening the database: directory={} seconds={}", directory, elapsedSeconds);
+                        logProgress(completion, elapsedSeconds + PROGRESS_INTERVAL_SECONDS);
+                    }
+                });
+    }
+}
