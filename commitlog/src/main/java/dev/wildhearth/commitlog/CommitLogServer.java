@@ -82,6 +82,11 @@ public final class CommitLogServer implements Server {
     }
 
     @Override
+    public List<String> getProblems() {
+        return replica.getProblems();
+    }
+
+    @Override
     public boolean isLeader() {
         return leadership.isLeader();
     }

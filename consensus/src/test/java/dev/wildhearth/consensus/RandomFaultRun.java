@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.UnaryOperator;
@@ -24,13 +27,19 @@ final class RandomFaultRun {
     private final Simulation simulation;
     private final RandomGenerator random;
     private final Map<NodeId, SimulatedDisk.Image> backups = new TreeMap<>();
-    /** The one node whose disk has lost data and that has not rejoined since. */
-    private SimulatedNode damagedNode;
+    /** The nodes whose disks have lost data and that have not rejoined since. */
+    private final Set<SimulatedNode> damagedNodes = new HashSet<>();
+    /** Whether the group also grows and shrinks, during which it tolerates only a minority of three. */
+    private final boolean changesSize;
+
+    private final int maxDamagedCount;
 
     RandomFaultRun(long seed, int replicaCount, UnaryOperator<Disk> diskDecorator) {
         group = new SimulatedGroup(seed, replicaCount, diskDecorator);
         simulation = group.simulation;
         random = simulation.getRandom();
+        changesSize = seed % 8 >= 6;
+        maxDamagedCount = changesSize ? 1 : replicaCount / 2;
         group.getNodes()
                 .forEach(node -> backups.put(node.getId(), node.getDisk().copyImage()));
     }
@@ -49,6 +58,7 @@ final class RandomFaultRun {
             }
             runLoad(random.nextInt(random.nextBoolean() ? 4 : 100));
             simulation.getNodes().stream().filter(_ -> random.nextInt(3) > 0).forEach(this::repairNode);
+            group.unlistRetiredNodes();
             if (random.nextBoolean()) {
                 simulation.getNetwork().heal();
             }
@@ -66,6 +76,11 @@ final class RandomFaultRun {
         group.waitUntilConverged();
         group.commitCommands(3);
         group.waitUntilConverged();
+        simulation.waitUntil(
+                () -> simulation.getNodes().stream()
+                        .allMatch(node ->
+                                group.getTargetNodes().contains(node) || group.isInState(node, Server.State.RETIRED)),
+                SimulatedGroup.TIMEOUT);
     }
 
     private void runLoad(int stepCount) {
@@ -77,8 +92,8 @@ final class RandomFaultRun {
                     if (random.nextInt(4) == 0) {
                         service.confirmLeadership();
                     }
-                    if (service.isServing() && node.equals(damagedNode)) {
-                        damagedNode = null;
+                    if (service.isServing()) {
+                        damagedNodes.remove(node);
                     }
                 }
             }
@@ -99,8 +114,8 @@ final class RandomFaultRun {
             case 2 -> simulation.getNodes().forEach(SimulatedNode::losePower);
             case 3 -> node.pause();
             case 4 -> stopGracefully(node);
-            case 5 -> replaceNode(node);
-            default -> damageDisk(node);
+            case 5 -> changeMembership(node);
+            default -> damageDisks(node);
         }
     }
 
@@ -130,21 +145,47 @@ final class RandomFaultRun {
         }
     }
 
-    /** The replaced node keeps running, and must not disturb the group. */
-    private void replaceNode(SimulatedNode node) {
-        if (group.getNodes().contains(node)) {
-            simulation.getTopology().removeNode(node.getId());
-            SimulatedNode newNode = group.addNode();
-            backups.put(newNode.getId(), newNode.getDisk().copyImage());
-            group.startNode(newNode);
+    /** A removed node keeps running, and must not disturb the group. */
+    private void changeMembership(SimulatedNode node) {
+        List<SimulatedNode> targetNodes = group.getTargetNodes();
+        if (changesSize && random.nextBoolean()) {
+            if (targetNodes.size() == 3) {
+                addNode();
+                addNode();
+            } else {
+                int firstIndex = random.nextInt(4);
+                targetNodes.subList(firstIndex, firstIndex + 2).forEach(this::retireNode);
+            }
+        } else if (targetNodes.contains(node)) {
+            addNode();
+            runLoad(random.nextInt(random.nextBoolean() ? 4 : 40));
+            retireNode(node);
+        }
+    }
+
+    private void addNode() {
+        SimulatedNode newNode = group.addNode();
+        backups.put(newNode.getId(), newNode.getDisk().copyImage());
+        group.startNode(newNode);
+    }
+
+    private void retireNode(SimulatedNode node) {
+        simulation.getTopology().markRetiring(node.getId());
+    }
+
+    /** With five replicas, a second disk often follows at once. */
+    private void damageDisks(SimulatedNode node) {
+        damageDisk(node);
+        if (maxDamagedCount > 1 && random.nextBoolean()) {
+            damageDisk(chooseNode());
         }
     }
 
     private void damageDisk(SimulatedNode node) {
-        if (damagedNode != null && !damagedNode.equals(node)) {
+        if (damagedNodes.size() == maxDamagedCount && !damagedNodes.contains(node)) {
             return;
         }
-        damagedNode = node;
+        damagedNodes.add(node);
         node.losePower();
         switch (random.nextInt(4)) {
             case 0 -> node.getDisk().wipe();
@@ -165,7 +206,7 @@ final class RandomFaultRun {
         if (!node.isRunning()) {
             long corruptionCount = node.getMetrics().getValue("raft_corrupt_disks_total");
             group.startNode(node);
-            if (!node.equals(damagedNode)) {
+            if (!damagedNodes.contains(node)) {
                 assertThat(node.getMetrics().getValue("raft_corrupt_disks_total"))
                         .as("corruption count of undamaged node=%s", node.getId())
                         .isEqualTo(corruptionCount);

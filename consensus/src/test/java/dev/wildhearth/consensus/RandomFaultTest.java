@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Run more seeds with {@code -Dconsensus.firstSeed=N -Dconsensus.seedCount=N}. Odd seeds have 5 replicas. */
+/** Run more seeds with {@code -Dconsensus.firstSeed=N -Dconsensus.seedCount=N}. Odd seeds start with 5 replicas. */
 class RandomFaultTest {
     static LongStream listSeeds() {
         long firstSeed = Long.getLong("consensus.firstSeed", 0);

@@ -7,8 +7,10 @@ import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RejoinTest {
@@ -115,17 +117,80 @@ class RejoinTest {
         group.waitUntilConverged();
     }
 
+    /** Two of any four restarted replicas may have been rolled back, which leaves no majority. */
     @Test
-    void resumesWithFourOfFiveAfterPowerLoss() {
+    void resumesWithAllFiveAfterPowerLoss() {
         var group = SimulatedGroup.startServing(5);
         group.getNodes().forEach(SimulatedNode::losePower);
 
-        group.getNodes().subList(0, 3).forEach(group::startNode);
+        group.getNodes().subList(0, 4).forEach(group::startNode);
         assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
                 .isFalse();
 
-        group.startNode(group.getNodes().get(3));
+        group.startNode(group.getNodes().get(4));
         group.commitCommands(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void keepsCommandsWhenTwoOfItsThreeCopiesAreLost(int wipedCount) {
+        var group = SimulatedGroup.startServing(5);
+        List<SimulatedNode> followers = group.getFollowers();
+        List<SimulatedNode> lostNodes = List.of(group.waitForLeader(), followers.get(0));
+        SimulatedNode lastCopy = followers.get(1);
+        var oldImages =
+                lostNodes.stream().map(node -> node.getDisk().copyImage()).toList();
+        followers.subList(2, 4).forEach(node -> group.simulation.getNetwork().isolateNode(node.getId()));
+        group.commitCommands(20);
+        lastCopy.pause();
+        lostNodes.forEach(SimulatedNode::losePower);
+        group.simulation.runFor(SimulatedGroup.TIMEOUT);
+        group.simulation.getNetwork().heal();
+        IntStream.range(0, 2).forEach(index -> lostNodes.get(index).getDisk().restoreImage(oldImages.get(index)));
+        lostNodes.subList(0, wipedCount).forEach(node -> node.getDisk().wipe());
+
+        lostNodes.forEach(group::startNode);
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
+                .isFalse();
+
+        lastCopy.resume();
+        group.commitCommands(1);
+        group.waitUntilConverged();
+        assertThat(group.history.getSize()).isEqualTo(26);
+    }
+
+    /** The stale majority's log is shorter than the committed one with 0 new entries, and longer with 40. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "0, true", "40, false", "40, true"})
+    void stopsAtEveryStartInsteadOfTruncatingCommittedEntries(int staleEntryCount, boolean isRestarted) {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode lastCopy = group.waitForLeader();
+        List<SimulatedNode> lostNodes = group.getFollowers();
+        var oldImages =
+                lostNodes.stream().map(node -> node.getDisk().copyImage()).toList();
+        group.commitCommands(10);
+        group.simulation.getNetwork().isolateNode(lastCopy.getId());
+        if (isRestarted) {
+            lastCopy.losePower();
+            group.startNode(lastCopy);
+        }
+        // Each restart adds a term and at least two entries, but no command that the history would object to.
+        for (int count = 0; count <= staleEntryCount / 2; count++) {
+            lostNodes.forEach(SimulatedNode::crash);
+            if (count == 0) {
+                IntStream.range(0, 2)
+                        .forEach(index -> lostNodes.get(index).getDisk().restoreImage(oldImages.get(index)));
+            }
+            lostNodes.forEach(group::startNodeWithOverride);
+            group.simulation.runFor(Duration.ofSeconds(2));
+        }
+        group.simulation.getNetwork().heal();
+
+        for (int count = 0; count < 2; count++) {
+            assertThatThrownBy(() -> group.simulation.runFor(SimulatedGroup.TIMEOUT))
+                    .hasMessageContainingAll("nodeId=" + lastCopy.getId(), "the leader lacks committed entries");
+            group.startNode(lastCopy);
+        }
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import java.io.IOException;
@@ -85,6 +86,28 @@ final class SimulatedGroup {
         return getListedIds().stream().map(simulation::getNode).toList();
     }
 
+    /** Returns the nodes in the topology that are not retiring. */
+    List<SimulatedNode> getTargetNodes() {
+        return simulation.getTopology().getTargetNodes(Role.LOCK).stream()
+                .map(simulation::getNode)
+                .toList();
+    }
+
+    /** Does the last step of {@code cluster remove} for each node whose removal has committed. */
+    void unlistRetiredNodes() {
+        for (NodeId nodeId : getListedIds()) {
+            if (getNodes().stream()
+                    .anyMatch(node -> node.getMetrics().getValue("raft_retired", "replica", nodeId.toString()) == 1)) {
+                simulation.getTopology().removeNode(nodeId);
+            }
+        }
+    }
+
+    /** Returns whether the replica of {@code node} runs and is in {@code state}. */
+    boolean isInState(SimulatedNode node, Server.State state) {
+        return node.isRunning() && getService(node).getReplica().getState() == state;
+    }
+
     CheckedService getService(SimulatedNode node) {
         return services.get(node.getId());
     }
@@ -119,7 +142,8 @@ final class SimulatedGroup {
     }
 
     void waitUntilConverged() {
-        simulation.waitUntil(() -> getNodes().stream().map(this::getService).allMatch(this::isConverged), TIMEOUT);
+        simulation.waitUntil(
+                () -> getTargetNodes().stream().map(this::getService).allMatch(this::isConverged), TIMEOUT);
     }
 
     /** Returns the simulated time that {@code action} takes. */
@@ -132,6 +156,8 @@ final class SimulatedGroup {
     private boolean isConverged(CheckedService service) {
         return service.isServing()
                 && service.getAppliedCount() == history.getSize()
-                && service.getReplica().getMembers().equals(getListedIds());
+                && service.getReplica()
+                        .getMembers()
+                        .equals(simulation.getTopology().getTargetNodes(Role.LOCK));
     }
 }

@@ -53,6 +53,11 @@ public final class LockServer implements Server {
     }
 
     @Override
+    public List<String> getProblems() {
+        return context.replica().getProblems();
+    }
+
+    @Override
     public boolean isLeader() {
         return term.isPresent();
     }

@@ -31,6 +31,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
     private final NodeId follower;
     private final int term;
     private final Deque<SentRequest> inFlightRequests = new ArrayDeque<>();
+    private final LagTracker lag = new LagTracker();
 
     private VoterStatus status = VoterStatus.RECOVERING;
     /** The follower has durably stored the leader's log up to here. Falls to 0 when it rejects a request. */
@@ -74,10 +75,15 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     /** Returns whether the follower answers heartbeats, has rejoined and follows the log. */
     boolean isHealthy() {
-        return silentTickCount <= Leader.HEALTH_TIMEOUT_TICKS
+        return silentTickCount <= RaftContext.HEALTH_TIMEOUT_TICKS
                 && status == VoterStatus.ACTIVE
                 && matchIndex > 0
                 && !isCatchingUp;
+    }
+
+    /** Returns whether the follower is healthy and its disk keeps up. Heartbeats do not show a stalled disk. */
+    boolean isKeepingUp() {
+        return isHealthy() && !lag.isLagging();
     }
 
     boolean isCatchingUp() {
@@ -86,11 +92,12 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     void handleTick() {
         silentTickCount++;
+        lag.handleTick(matchIndex, core.getCommitIndex());
     }
 
-    void sendHeartbeat(long round) {
-        sentRound = round;
-        sendRequest(new RaftRequest.Heartbeat(round));
+    void sendHeartbeat(RaftRequest.Heartbeat heartbeat) {
+        sentRound = heartbeat.round();
+        sendRequest(heartbeat);
     }
 
     void sendNewEntries() {
@@ -178,6 +185,11 @@ final class FollowerProgress implements RaftCore.RequestSender {
     }
 
     private void handleHeartbeatAck(RaftResponse.HeartbeatAck ack) {
+        if (ack.commitIndex() > core.getLastIndex()) {
+            throw new IllegalStateException(
+                    CommitGuard.describeLoss("follower=%s followerCommitIndex=%d leaderLastIndex=%d"
+                            .formatted(follower, ack.commitIndex(), core.getLastIndex())));
+        }
         acknowledgedRound = ack.round();
         SentRequest oldest = inFlightRequests.peekFirst();
         boolean isMessageLost = oldest == null

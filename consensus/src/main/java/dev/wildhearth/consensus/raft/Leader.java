@@ -1,8 +1,5 @@
 package dev.wildhearth.consensus.raft;
 
-import static java.util.Objects.requireNonNull;
-
-import dev.wildhearth.consensus.rejoin.Quorum;
 import dev.wildhearth.consensus.storage.Membership;
 import dev.wildhearth.consensus.storage.Operation;
 import dev.wildhearth.runtime.NodeId;
@@ -10,15 +7,11 @@ import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.config.HeapBudget;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.function.ToLongFunction;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One term of leadership. The leader's own disk is one voter among the others: entries are sent before they are durable
@@ -35,10 +28,6 @@ final class Leader {
      */
     private static final int REPLAY_TIMEOUT_TICKS = 10 * RaftContext.TICKS_PER_TIMEOUT;
 
-    /** A follower is unhealthy after this many silent ticks, and a transfer of leadership is retried after as many. */
-    static final int HEALTH_TIMEOUT_TICKS = 3 * RaftContext.TICKS_PER_TIMEOUT;
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(Leader.class);
     private static final long OVERLOAD_UNCOMMITTED_BYTES = HeapBudget.limitBytes(32 << 20, 24);
     /** A leader whose disk is this far behind transfers leadership, and at twice as much reports overload. */
     private static final long SLOW_DISK_PENDING_BYTES = HeapBudget.limitBytes(32 << 20, 16);
@@ -51,44 +40,44 @@ final class Leader {
 
     private final RaftContext raft;
     private final RaftCore core;
+    private final ReplicaHealth health;
     private final boolean sendsCommitNotices;
     private final Consumer<String> stepDown;
     private final ProposalQueue proposals;
     private final Pacer appendPacer;
     private final Pacer heartbeatPacer;
-
     private final Pacer commitNoticePacer;
-    private final Map<NodeId, FollowerProgress> followers = new TreeMap<>();
+    private final FollowerSet followers;
+    private final LeadershipTransfer transfer;
+    private final MembershipChanger membershipChanger;
+    private final LagTracker diskLag = new LagTracker();
     private final Map<NodeId, AppendedRejoin> appendedRejoins = new TreeMap<>();
     private final Queue<Confirmation> confirmations = new ArrayDeque<>();
     /** The first entry of this term. Earlier entries commit only together with it. */
     private final long firstIndex;
 
-    private List<NodeId> voters = List.of();
     private long durableIndex;
     private boolean isSliceScheduled;
     private long sentRound;
     private long confirmedRound;
     private int unconfirmedTickCount;
-    /** While positive, nothing is appended, so that a follower can reach the end of the log and take over. */
-    private int remainingTransferTicks;
-
-    private boolean hasChosenSuccessor;
-    private int ticksSinceTransfer = HEALTH_TIMEOUT_TICKS;
     private boolean isClosed;
 
     /** {@code stepDown} receives a reason, and must {@link #close} this leader. */
-    Leader(RaftContext raft, boolean sendsCommitNotices, Consumer<String> stepDown) {
+    Leader(RaftContext raft, ReplicaHealth health, boolean sendsCommitNotices, Consumer<String> stepDown) {
         this.raft = raft;
         this.core = raft.core();
+        this.health = health;
         this.sendsCommitNotices = sendsCommitNotices;
         this.stepDown = stepDown;
         proposals = new ProposalQueue(raft.node());
+        followers = new FollowerSet(raft);
+        transfer = new LeadershipTransfer(raft, followers, this::appendProposals);
+        membershipChanger = new MembershipChanger(raft, followers, transfer, this::appendOperation);
         firstIndex = core.getLastIndex() + 1;
         Duration batchInterval = raft.settings().batchInterval();
         appendPacer = createPacer(batchInterval, this::appendProposals);
         heartbeatPacer = createPacer(batchInterval, this::sendHeartbeats);
-
         commitNoticePacer = createPacer(COMMIT_NOTICE_INTERVAL, this::sendCommitNotices);
     }
 
@@ -118,34 +107,18 @@ final class Leader {
         heartbeatPacer.requestRun();
     }
 
-    boolean hasFollowerCatchingUp() {
-        return followers.values().stream().anyMatch(FollowerProgress::isCatchingUp);
+    FollowerSet getFollowers() {
+        return followers;
     }
 
-    /** Returns the index after which some healthy follower still needs the entries. */
-    long findLowestMatchIndex() {
-        return followers.values().stream()
-                .filter(FollowerProgress::isHealthy)
-                .mapToLong(FollowerProgress::getMatchIndex)
-                .min()
-                .orElse(core.getLastIndex());
-    }
-
-    /** Asks the first healthy voter that has the whole log to take over. Appending resumes if none does in time. */
-    void transferLeadership() {
-        if (voters.stream().map(followers::get).anyMatch(follower -> follower != null && follower.isHealthy())) {
-            appendProposals();
-            remainingTransferTicks = RaftContext.TICKS_PER_TIMEOUT;
-            ticksSinceTransfer = 0;
-            hasChosenSuccessor = false;
-            chooseSuccessor();
-        }
+    void transferLeadership(String reason) {
+        transfer.startAttempt(reason);
     }
 
     void handleTick() {
         long backlogBytes =
                 Math.max(proposals.getUncommittedBytes(), raft.store().getPendingBytes());
-        int timeoutTicks = hasHealthyMajority() ? RaftContext.TICKS_PER_TIMEOUT : REPLAY_TIMEOUT_TICKS;
+        int timeoutTicks = followers.hasHealthyMajority() ? RaftContext.TICKS_PER_TIMEOUT : REPLAY_TIMEOUT_TICKS;
         if (++unconfirmedTickCount > timeoutTicks) {
             // Followers that still receive from this replica then start the election without a timeout of their own.
             raft.peers().updateConnections(List.of());
@@ -156,19 +129,24 @@ final class Leader {
             stepDown.accept("backlogBytes=" + backlogBytes);
             return;
         }
-        followers.values().forEach(FollowerProgress::handleTick);
+        followers.forEach(FollowerProgress::handleTick);
+        diskLag.handleTick(durableIndex, core.getCommitIndex());
         sendHeartbeats();
-        remainingTransferTicks = Math.max(0, remainingTransferTicks - 1);
-        ticksSinceTransfer = Math.min(HEALTH_TIMEOUT_TICKS, ticksSinceTransfer + 1);
+        transfer.handleTick();
         appendProposals();
-        if (raft.store().isFailing() || raft.store().getPendingBytes() > SLOW_DISK_PENDING_BYTES) {
-            retryTransfer();
+        boolean isDiskKeepingUp = !raft.store().isFailing() && !diskLag.isLagging();
+        if (raft.store().isFailing()
+                || raft.store().getPendingBytes() > SLOW_DISK_PENDING_BYTES
+                || (diskLag.isLagging() && health.isDiskStalled())) {
+            transfer.startAttemptIfDue("the leader's disk is failing, behind or stalled");
         }
-        changeMembership();
+        if (canAppend()) {
+            membershipChanger.takeNextStep(firstIndex, isDiskKeepingUp);
+        }
     }
 
     void handleResponse(NodeId peer, RaftResponse response) {
-        FollowerProgress follower = followers.get(peer);
+        FollowerProgress follower = followers.findFollower(peer).orElse(null);
         if (follower == null) {
             return;
         }
@@ -181,15 +159,11 @@ final class Leader {
         } else {
             requestCommitNotices();
         }
-        chooseSuccessor();
-    }
-
-    private boolean hasHealthyMajority() {
-        return followers.values().stream().filter(FollowerProgress::isHealthy).count() >= voters.size() / 2;
+        transfer.chooseSuccessor();
     }
 
     private boolean canAppend() {
-        return remainingTransferTicks == 0 && core.hasLogCapacity();
+        return !transfer.isInProgress() && core.hasLogCapacity();
     }
 
     private void appendProposals() {
@@ -213,11 +187,9 @@ final class Leader {
         core.appendOperation(operation);
         long index = core.getLastIndex();
         if (index == firstIndex || operation instanceof Membership) {
-            voters = core.getVoters();
-            followers.keySet().retainAll(core.getPeers());
-            core.getPeers().forEach(peer -> followers.computeIfAbsent(peer, _ -> new FollowerProgress(raft, peer)));
+            followers.updateMembers();
         }
-        followers.values().forEach(FollowerProgress::sendNewEntries);
+        followers.forEach(FollowerProgress::sendNewEntries);
         raft.store().runWhenDurable(guardAction(() -> {
             durableIndex = index;
             advanceCommitIndex();
@@ -233,7 +205,7 @@ final class Leader {
         if (isSliceScheduled) {
             return;
         }
-        long quorumIndex = findQuorumPosition(durableIndex, FollowerProgress::getMatchIndex);
+        long quorumIndex = followers.findQuorumPosition(durableIndex, FollowerProgress::getMatchIndex);
         long commitIndex = core.getCommitIndex();
         if (quorumIndex < firstIndex || quorumIndex <= commitIndex) {
             return;
@@ -244,6 +216,7 @@ final class Leader {
         }
         proposals.recordCommit(commitIndex);
         core.commitEntries(commitIndex);
+        health.recordCommitStall(0);
         requestCommitNotices();
         if (sliceBytes >= APPLY_SLICE_BYTES) {
             isSliceScheduled = true;
@@ -264,76 +237,27 @@ final class Leader {
 
     private void sendCommitNotices() {
         if (needsCommitNotices()) {
-            followers.values().forEach(FollowerProgress::sendCommitIndex);
+            followers.forEach(FollowerProgress::sendCommitIndex);
         }
     }
 
     private void sendHeartbeats() {
         sentRound++;
-        followers.values().forEach(follower -> follower.sendHeartbeat(sentRound));
+        var heartbeat = new RaftRequest.Heartbeat(sentRound, firstIndex, health.getCommitStallMillis());
+        followers.forEach(follower -> follower.sendHeartbeat(heartbeat));
         advanceConfirmedRound();
     }
 
     private void advanceConfirmedRound() {
-        long round = findQuorumPosition(sentRound, FollowerProgress::getAcknowledgedRound);
+        long round = followers.findQuorumPosition(sentRound, FollowerProgress::getAcknowledgedRound);
         if (round > confirmedRound) {
             confirmedRound = round;
             unconfirmedTickCount = 0;
+            if (core.getCommitIndex() == core.getLastIndex()) {
+                health.recordCommitStall(0);
+            }
             while (!confirmations.isEmpty() && confirmations.element().round() <= round) {
                 confirmations.remove().callback().run();
-            }
-        }
-    }
-
-    private long findQuorumPosition(long localPosition, ToLongFunction<FollowerProgress> getPosition) {
-        List<Quorum.Acknowledgement> acknowledgements = new ArrayList<>();
-        for (NodeId voter : voters) {
-            FollowerProgress follower = followers.get(voter);
-            acknowledgements.add(
-                    follower == null
-                            ? new Quorum.Acknowledgement(raft.getLocalStatus(), localPosition)
-                            : new Quorum.Acknowledgement(follower.getStatus(), getPosition.applyAsLong(follower)));
-        }
-        return Quorum.findPosition(acknowledgements);
-    }
-
-    /** Raft allows one change at a time, and only after an entry of the current term has committed. */
-    private void changeMembership() {
-        if (!canAppend() || core.getCommitIndex() < firstIndex || !core.isMembershipCommitted()) {
-            return;
-        }
-        NodeId nodeId = raft.node().nodeId();
-        Membership current = core.getCommittedMembership();
-        Membership next = MembershipPlanner.planNextStep(
-                current,
-                raft.node().topology().getNodes(nodeId.role()),
-                member -> member.equals(nodeId)
-                        || requireNonNull(followers.get(member)).isHealthy());
-        if (!next.voters().contains(nodeId)) {
-            retryTransfer();
-        } else if (!next.equals(current)) {
-            LOGGER.info("Changing membership: voters={} targetVoters={}", next.voters(), next.targetVoters());
-            appendOperation(next);
-        }
-    }
-
-    /** Leaves time between attempts, since each one delays commands. */
-    private void retryTransfer() {
-        if (ticksSinceTransfer == HEALTH_TIMEOUT_TICKS) {
-            transferLeadership();
-        }
-    }
-
-    private void chooseSuccessor() {
-        if (remainingTransferTicks == 0 || hasChosenSuccessor || core.getCommitIndex() < core.getLastIndex()) {
-            return;
-        }
-        for (NodeId voter : voters) {
-            FollowerProgress follower = followers.get(voter);
-            if (follower != null && follower.isHealthy() && follower.getMatchIndex() == core.getLastIndex()) {
-                hasChosenSuccessor = true;
-                follower.sendRequest(new RaftRequest.TimeoutNow());
-                return;
             }
         }
     }

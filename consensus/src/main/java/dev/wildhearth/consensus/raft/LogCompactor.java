@@ -37,9 +37,11 @@ final class LogCompactor {
         double intervals = Math.max(
                 (double) appliedBytes / (double) getIntervalBytes(),
                 (double) appliedEntryCount / raft.settings().snapshotEntryCount());
-        boolean isDue = intervals >= dueFraction && (leader == null || !leader.hasFollowerCatchingUp());
+        boolean isDue = intervals >= dueFraction
+                && (leader == null || !leader.getFollowers().hasFollowerCatchingUp());
         if (isDue || intervals >= MAX_DEFERRED_INTERVALS || raft.core().isSnapshotRequired(entry.index())) {
-            long matchIndex = leader == null ? entry.index() : leader.findLowestMatchIndex();
+            long matchIndex =
+                    leader == null ? entry.index() : leader.getFollowers().findLowestMatchIndex();
             raft.core()
                     .compactLog(entry, stateMachine.takeSnapshot(), findFirstRetainedIndex(entry.index(), matchIndex));
             snapshots.increment();

@@ -37,6 +37,7 @@ import java.time.ZoneOffset;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
@@ -151,9 +152,12 @@ final class RaftCore {
         return committedMembership;
     }
 
+    long getCommittedMembershipIndex() {
+        return state.committedGroupMembers().getLogIndex();
+    }
+
     boolean isMembershipCommitted() {
-        return state.committedGroupMembers().getLogIndex()
-                == state.effectiveGroupMembers().getLogIndex();
+        return getCommittedMembershipIndex() == state.effectiveGroupMembers().getLogIndex();
     }
 
     long getCommitIndex() {
@@ -174,6 +178,14 @@ final class RaftCore {
 
     LogRecord.Entry getEntry(long index) {
         return MicroRaftModel.toEntry(log.getLogEntry(index));
+    }
+
+    /** Returns the term of the entry at {@code index}, if the log has it or the snapshot ends with it. */
+    OptionalInt findEntryTerm(long index) {
+        if (containsEntry(index)) {
+            return OptionalInt.of(log.getLogEntry(index).getTerm());
+        }
+        return index == log.snapshotIndex() ? OptionalInt.of(log.snapshotEntry().getTerm()) : OptionalInt.empty();
     }
 
     /** Returns the last local position at which this log can match a log that contains {@code remoteEntry}. */
@@ -285,7 +297,7 @@ final class RaftCore {
 
     /** Saves {@code parts} as the state after {@code entry}, and drops the entries below {@code firstRetainedIndex}. */
     void compactLog(LogRecord.Entry entry, List<Supplier<byte[]>> parts, long firstRetainedIndex) {
-        long membershipIndex = state.committedGroupMembers().getLogIndex();
+        long membershipIndex = getCommittedMembershipIndex();
         var snapshot = new Snapshot(
                 new Snapshot.Metadata(entry.index(), entry.term(), membershipIndex, committedMembership, parts.size()),
                 parts);
@@ -321,6 +333,7 @@ final class RaftCore {
         if (entry.operation() instanceof Membership membership) {
             committedMembership = membership;
         }
+        store.recordCommit(index);
         listener.applyEntry(entry);
     }
 

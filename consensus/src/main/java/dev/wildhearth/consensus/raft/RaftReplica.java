@@ -35,6 +35,9 @@ public final class RaftReplica implements Replica {
     private final Election election;
     private final LogCompactor compactor;
     private final ReplicaGauges gauges;
+    private final ReplicaHealth health;
+    private final Retirement retirement;
+    private final CommitGuard commitGuard;
     /** Is set from winning an election until stepping down. */
     private @Nullable Leader leader;
     /** Whether {@code leader} has applied an entry of its term, and so has been announced to the listener. */
@@ -47,6 +50,8 @@ public final class RaftReplica implements Replica {
     private boolean isRejoinDurable;
 
     private boolean isStopping;
+    /** Whether a leader has contradicted committed entries. The process fails once its commit index is durable. */
+    private boolean isHalting;
 
     private RaftReplica(
             NodeContext context, ConsensusSettings settings, StateMachine stateMachine, LeadershipListener listener)
@@ -70,6 +75,9 @@ public final class RaftReplica implements Replica {
         election = new Election(raft, this::startLeading);
         compactor = new LogCompactor(raft, stateMachine);
         gauges = new ReplicaGauges(raft);
+        health = new ReplicaHealth(raft);
+        retirement = new Retirement(raft);
+        commitGuard = new CommitGuard(raft);
     }
 
     /** Reads the disk, then starts the replica on a later iteration of the event loop. */
@@ -121,10 +129,22 @@ public final class RaftReplica implements Replica {
 
     @Override
     public State getState() {
-        if (!isRejoinDurable || !getMembers().contains(context.nodeId())) {
+        Membership membership = core.getCommittedMembership();
+        if (retirement.isRetired()) {
+            return State.RETIRED;
+        }
+        if (!isRejoinDurable) {
             return State.RECOVERING;
         }
-        return isStopping ? State.STOPPING : State.SERVING;
+        if (membership.voters().contains(context.nodeId())) {
+            return isStopping ? State.STOPPING : State.SERVING;
+        }
+        return MembershipPlanner.needsPromotion(membership) ? State.RECOVERING : State.STANDBY;
+    }
+
+    @Override
+    public List<String> getProblems() {
+        return retirement.isRetired() ? List.of() : health.listProblems();
     }
 
     @Override
@@ -141,7 +161,7 @@ public final class RaftReplica implements Replica {
             if (leader == null) {
                 onStopped.run();
             } else {
-                leader.transferLeadership();
+                leader.transferLeadership("the leader is stopping");
                 awaitSuccessor(2 * RaftContext.TICKS_PER_TIMEOUT, onStopped);
             }
         });
@@ -170,18 +190,40 @@ public final class RaftReplica implements Replica {
     }
 
     private void handleTick() {
-        raft.peers().updateConnections(core.getPeers());
-        if (leader == null) {
-            election.handleTick();
-        } else {
+        raft.peers().updateConnections(isParticipating() ? retirement.listPeers() : List.of());
+        if (leader != null) {
             leader.handleTick();
+        } else if (isParticipating()) {
+            election.handleTick();
+            retirement.handleTick();
         }
+        health.handleTick();
         gauges.updateValues(isLeadershipAnnounced);
+    }
+
+    private boolean isParticipating() {
+        return !retirement.isRetired() && !isHalting;
+    }
+
+    private void leaveGroup(String reason) {
+        election.disableCampaigning();
+        becomeFollower(core.getTerm(), reason);
+    }
+
+    /** The stored commit index makes every later process of this replica stop too, instead of truncating the log. */
+    private void haltAfterConflict(NodeId staleLeader, String conflict) {
+        isHalting = true;
+        leaveGroup("the leader lacks committed entries");
+        raft.store().saveCommitIndex();
+        raft.store().runWhenDurable(() -> {
+            throw new IllegalStateException(CommitGuard.describeLoss("leader=" + staleLeader + " " + conflict));
+        });
     }
 
     private void startLeading() {
         LOGGER.info("Elected leader: node={} term={}", context.nodeId(), core.getTerm());
-        leader = new Leader(raft, stateMachine.isServedByFollowers(), reason -> becomeFollower(core.getTerm(), reason));
+        leader = new Leader(
+                raft, health, stateMachine.isServedByFollowers(), reason -> becomeFollower(core.getTerm(), reason));
         leader.start();
     }
 
@@ -233,11 +275,28 @@ public final class RaftReplica implements Replica {
         @Override
         public void onRequest(Connection<RaftResponse> connection, RaftRequest request) {
             NodeId peer = connection.getPeer();
+            if (retirement.hasPeerRetired(peer)) {
+                connection.send(createResponse(new RaftResponse.Retired()));
+                return;
+            }
+            if (!isParticipating() || request.body() instanceof RaftRequest.RetirementQuery) {
+                return;
+            }
             if (!acceptTerm(request.term())) {
                 connection.send(createResponse(new RaftResponse.StaleTerm()));
                 return;
             }
-            switch (request.body()) {
+            commitGuard
+                    .findConflict(request.body())
+                    .ifPresentOrElse(
+                            conflict -> haltAfterConflict(peer, conflict),
+                            () -> handleRequest(connection, request.body()));
+        }
+
+        private void handleRequest(Connection<RaftResponse> connection, RaftRequest.Body request) {
+            NodeId peer = connection.getPeer();
+            switch (request) {
+                case RaftRequest.RetirementQuery _ -> {}
                 case RaftRequest.PreVote preVote -> {
                     if (election.handlePreVote(peer, preVote)) {
                         connection.send(createResponse(new RaftResponse.PreVoteGranted()));
@@ -250,13 +309,17 @@ public final class RaftReplica implements Replica {
                     }
                 }
                 case RaftRequest.TimeoutNow _ -> election.startCandidacy();
-                case RaftRequest.Heartbeat(long round) -> {
+                case RaftRequest.Heartbeat heartbeat -> {
                     election.followLeader(peer);
+                    health.recordCommitStall(heartbeat.commitStallMillis());
                     Optional<Operation.Rejoin> rejoin = raft.rejoin().hasRejoined()
                             ? Optional.empty()
                             : Optional.of(raft.rejoin().getOperation());
                     connection.send(createResponse(new RaftResponse.HeartbeatAck(
-                            round, core.getCommitIndex(), raft.store().hasPendingWrites(), rejoin)));
+                            heartbeat.round(),
+                            core.getCommitIndex(),
+                            raft.store().hasPendingWrites(),
+                            rejoin)));
                 }
                 case RaftRequest.Append append -> {
                     election.followLeader(peer);
@@ -275,7 +338,11 @@ public final class RaftReplica implements Replica {
 
         @Override
         public void onResponse(NodeId peer, RaftResponse response) {
-            if (!acceptTerm(response.term())) {
+            if (isParticipating() && response.body() instanceof RaftResponse.Retired) {
+                retirement.recordRetirement(peer);
+                leaveGroup("this replica has retired");
+            }
+            if (!isParticipating() || !acceptTerm(response.term())) {
                 return;
             }
             if (leader != null) {

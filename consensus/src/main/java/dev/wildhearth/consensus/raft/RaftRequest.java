@@ -21,9 +21,14 @@ record RaftRequest(int term, Body body) {
     @Tag(3)
     record TimeoutNow() implements Body {}
 
-    /** Is answered without waiting for the disk. Rounds increase within a term. */
+    /**
+     * Is answered without waiting for the disk. Rounds increase within a term.
+     *
+     * @param termFirstIndex the index after the log with which the leader was elected
+     * @param commitStallMillis how long the leader has had uncommitted entries without committing one
+     */
     @Tag(4)
-    record Heartbeat(long round) implements Body {}
+    record Heartbeat(long round, long termFirstIndex, long commitStallMillis) implements Body {}
 
     /** With {@code sequence == 0} the request only announces {@code commitIndex}, and is not answered. */
     @Tag(5)
@@ -33,6 +38,10 @@ record RaftRequest(int term, Body body) {
     /** Offers a snapshot, or carries the part that the follower asked for. */
     @Tag(6)
     record InstallSnapshot(long sequence, Snapshot.Metadata metadata, Optional<SnapshotPart> part) implements Body {}
+
+    /** Is sent by a replica without a leader, and answered only if that replica has retired. Its term is ignored. */
+    @Tag(7)
+    record RetirementQuery() implements Body {}
 
     record SnapshotPart(int index, byte[] bytes) {}
 }

@@ -42,4 +42,8 @@ record RaftResponse(int term, VoterStatus status, Body body) {
 
     @Tag(7)
     record SnapshotPartNeeded(long sequence, long snapshotIndex, int partIndex) implements Body {}
+
+    /** The removal of the requesting replica has committed. This is the answer to any of its requests, in any term. */
+    @Tag(8)
+    record Retired() implements Body {}
 }

@@ -1,8 +1,8 @@
 package dev.wildhearth.consensus.raft;
 
+import dev.wildhearth.consensus.storage.Membership;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeId;
-import java.util.List;
 
 /** Exports a replica's role and progress. */
 final class ReplicaGauges {
@@ -13,6 +13,7 @@ final class ReplicaGauges {
     private final Metrics.Gauge members;
     private final Metrics.Gauge commitIndex;
     private final Metrics.Gauge membershipMismatch;
+    private int reportedRetiredCount;
 
     ReplicaGauges(RaftContext raft) {
         this.raft = raft;
@@ -23,17 +24,28 @@ final class ReplicaGauges {
         term = metrics.getGauge("raft_term", "Current Raft term");
         commitIndex = metrics.getGauge("raft_commit_index", "Index of the last applied log entry");
         membershipMismatch =
-                metrics.getGauge("raft_membership_mismatch", "1 while the voters differ from the cluster file");
+                metrics.getGauge("raft_membership_mismatch", "1 while the members differ from the cluster file");
     }
 
     void updateValues(boolean isLeader) {
-        List<NodeId> listedNodes =
-                raft.node().topology().getNodes(raft.node().nodeId().role());
+        Membership membership = raft.core().getCommittedMembership();
         leader.set(isLeader ? 1 : 0);
         recovering.set(raft.rejoin().hasRejoined() ? 0 : 1);
-        members.set(raft.core().getCommittedMembership().voters().size());
+        members.set(membership.voters().size());
         term.set(raft.core().getTerm());
         commitIndex.set(raft.core().getCommitIndex());
-        membershipMismatch.set(raft.core().getCommittedMembership().voters().equals(listedNodes) ? 0 : 1);
+        membershipMismatch.set(MembershipPlanner.isComplete(membership, raft.readListing()) ? 0 : 1);
+        if (membership.retiredVoters().size() > reportedRetiredCount) {
+            reportedRetiredCount = membership.retiredVoters().size();
+            membership.retiredVoters().forEach(this::reportRetirement);
+        }
+    }
+
+    private void reportRetirement(NodeId nodeId) {
+        raft.node()
+                .metrics()
+                .getGauge(
+                        "raft_retired", "1 once the removal of the replica has committed", "replica", nodeId.toString())
+                .set(1);
     }
 }

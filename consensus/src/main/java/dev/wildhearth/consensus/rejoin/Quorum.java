@@ -7,8 +7,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The one quorum rule for elections, commits and leadership confirmation: a majority of active voters, or else one
- * voter more than a majority, which still contains a majority without any single rolled-back disk.
+ * The one quorum rule for elections, commits and leadership confirmation: the voters must still be a majority, or
+ * the whole group, if any minority of the group has lost or rolled back its disks. Only active voters are known to have
+ * lost nothing, and a majority plus the largest minority is the whole group, so a quorum is a majority of active voters
+ * or else every voter.
  */
 public final class Quorum {
     /** A voter's acknowledgement of everything up to {@code position}, such as a log index. */
@@ -18,11 +20,10 @@ public final class Quorum {
 
     /** Returns whether distinct voters with {@code statuses} are a quorum of a group of {@code voterCount}. */
     public static boolean isReached(Collection<VoterStatus> statuses, int voterCount) {
-        int majority = voterCount / 2 + 1;
-        // A second empty disk is a known second loss, which the extra voter does not cover.
-        int uncountedVoters = Math.max(0, Collections.frequency(statuses, VoterStatus.EMPTY) - 1);
-        return Collections.frequency(statuses, VoterStatus.ACTIVE) >= majority
-                || statuses.size() - uncountedVoters >= Math.min(majority + 1, voterCount);
+        // More empty disks than a minority are known to exceed the tolerated loss.
+        return Collections.frequency(statuses, VoterStatus.ACTIVE) > voterCount / 2
+                || (statuses.size() == voterCount
+                        && Collections.frequency(statuses, VoterStatus.EMPTY) <= (voterCount - 1) / 2);
     }
 
     /** Returns the highest position that a quorum has acknowledged, given one element for each voter of the group. */

@@ -21,4 +21,8 @@ public sealed interface LogRecord {
      */
     @Tag(3)
     record Checkpoint(Snapshot.Metadata metadata, TermVote termVote, boolean replacesLog) implements LogRecord {}
+
+    /** The entries up to {@code index} are committed. It shares the fsync of other records, so it may lag behind. */
+    @Tag(4)
+    record Commit(long index) implements LogRecord {}
 }

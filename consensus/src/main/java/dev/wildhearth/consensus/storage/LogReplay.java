@@ -14,6 +14,7 @@ final class LogReplay {
     private final TreeMap<Long, LogRecord.Entry> entries = new TreeMap<>();
     private TermVote termVote = new TermVote(0, Optional.empty());
     private Snapshot.@Nullable Metadata metadata;
+    private long commitIndex;
 
     void applyRecord(LogRecord record) {
         switch (record) {
@@ -21,9 +22,11 @@ final class LogReplay {
                 entries.tailMap(entry.index()).clear();
                 entries.put(entry.index(), entry);
             }
+            case LogRecord.Commit(long index) -> commitIndex = index;
             case TermVote newTermVote -> termVote = newTermVote;
             case Checkpoint checkpoint -> {
                 metadata = checkpoint.metadata();
+                commitIndex = checkpoint.replacesLog() ? metadata.index() : Math.max(commitIndex, metadata.index());
                 termVote = checkpoint.termVote();
                 entries.headMap(checkpoint.replacesLog() ? Long.MAX_VALUE : metadata.index(), true)
                         .clear();
@@ -52,6 +55,6 @@ final class LogReplay {
         }
         Optional<Snapshot> snapshot =
                 metadata == null ? Optional.empty() : Optional.of(SnapshotFiles.readSnapshot(disk, metadata));
-        return new StoredState(termVote, snapshot, List.copyOf(entries.values()), isRejoinOverridden);
+        return new StoredState(termVote, snapshot, List.copyOf(entries.values()), commitIndex, isRejoinOverridden);
     }
 }

@@ -8,8 +8,8 @@ import java.util.stream.Stream;
 /**
  * A group's configuration. Each list is in ascending order.
  *
- * @param targetVoters the voters once the replacement in progress ends; those that do not vote yet are learners
- * @param retiredVoters every former voter; a cluster file that lists one is out of date
+ * @param targetVoters the members once the change in progress ends; those that do not vote yet are learners
+ * @param retiredVoters every node that has left the group; none of them can return
  */
 @Tag(3)
 public record Membership(List<NodeId> voters, List<NodeId> targetVoters, List<NodeId> retiredVoters)

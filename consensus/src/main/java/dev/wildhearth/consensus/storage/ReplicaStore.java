@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,7 +48,13 @@ public final class ReplicaStore {
 
     private Batch openBatch = new Batch();
     private @Nullable Batch submittedBatch;
-    private boolean isFailing;
+    /** When {@code submittedBatch} was first submitted. */
+    private long submissionNanos;
+    /** The error of the latest attempt to write the log, if it failed. */
+    private @Nullable String writeFailure;
+
+    private long commitIndex;
+    private long savedCommitIndex;
     private TermVote termVote;
     /** The snapshot index of the last checkpoint that was queued. It never decreases. */
     private long checkpointIndex;
@@ -56,11 +63,13 @@ public final class ReplicaStore {
     private boolean isWritingSnapshot;
     private @Nullable Snapshot waitingSnapshot;
 
-    private ReplicaStore(NodeContext context, WriteAheadLog log, TermVote termVote) {
+    private ReplicaStore(NodeContext context, WriteAheadLog log, StoredState state) {
         this.loop = context.loop();
         this.disk = context.disk();
         this.log = log;
-        this.termVote = termVote;
+        termVote = state.termVote();
+        commitIndex = state.commitIndex();
+        savedCommitIndex = commitIndex;
         logExecutor = loop.createBlockingExecutor("raft-log", 1);
         snapshotExecutor = loop.createBackgroundExecutor("raft-snapshot");
         Metrics metrics = context.metrics();
@@ -74,8 +83,7 @@ public final class ReplicaStore {
         Metrics.Counter corruptions =
                 context.metrics().getCounter("raft_corrupt_disks_total", "Starts that found corrupt replica files");
         var recovery = ReplicaDirectory.recoverState(context.disk(), segmentBytes, corruptions::increment);
-        return new Opened(
-                new ReplicaStore(context, recovery.log(), recovery.state().termVote()), recovery.state());
+        return new Opened(new ReplicaStore(context, recovery.log(), recovery.state()), recovery.state());
     }
 
     public void appendEntries(List<LogRecord.Entry> entries) {
@@ -93,9 +101,27 @@ public final class ReplicaStore {
         loop.execute(this::submitOpenBatch);
     }
 
+    /** Notes that the entries up to {@code index} are committed. The note is written with the next other record. */
+    public void recordCommit(long index) {
+        commitIndex = Math.max(commitIndex, index);
+    }
+
+    /** Writes the commit index without waiting for another record. */
+    public void saveCommitIndex() {
+        appendCommitIndex();
+        submitOpenBatch();
+    }
+
+    /** Returns the last index that this process or, as far as the disk shows, an earlier one knew to be committed. */
+    public long getCommitIndex() {
+        return commitIndex;
+    }
+
     /** Replaces the whole log with a leader's {@code snapshot}. Later writes wait until it is durable. */
     public void installSnapshot(Snapshot snapshot) {
         openBatch.installedSnapshots.add(snapshot);
+        commitIndex = snapshot.metadata().index();
+        savedCommitIndex = commitIndex;
         appendCheckpoint(snapshot, true);
     }
 
@@ -148,7 +174,16 @@ public final class ReplicaStore {
 
     /** Returns whether the latest attempt to write the log failed. */
     public boolean isFailing() {
-        return isFailing;
+        return writeFailure != null;
+    }
+
+    public Optional<String> getWriteFailure() {
+        return Optional.ofNullable(writeFailure);
+    }
+
+    /** Returns how long the oldest write of the log that is not yet durable has been in progress, or zero. */
+    public Duration getOldestWriteAge() {
+        return submittedBatch == null ? Duration.ZERO : Duration.ofNanos(loop.getMonotonicNanos() - submissionNanos);
     }
 
     /** Returns the size of the last snapshot that {@link #saveSnapshot} wrote, or 0. */
@@ -172,8 +207,17 @@ public final class ReplicaStore {
         submitOpenBatch();
     }
 
+    private void appendCommitIndex() {
+        if (commitIndex > savedCommitIndex) {
+            savedCommitIndex = commitIndex;
+            openBatch.records.add(new LogRecord.Commit(commitIndex));
+        }
+    }
+
     private void submitOpenBatch() {
         if (submittedBatch == null && !openBatch.records.isEmpty()) {
+            appendCommitIndex();
+            submissionNanos = loop.getMonotonicNanos();
             Batch batch = openBatch;
             submittedBatch = batch;
             openBatch = new Batch();
@@ -192,7 +236,7 @@ public final class ReplicaStore {
                 },
                 failure -> {
                     reportFailure(failure);
-                    isFailing = true;
+                    writeFailure = failure.toString();
                     loop.schedule(RETRY_DELAY, () -> submitBatch(batch));
                 });
     }
@@ -210,7 +254,7 @@ public final class ReplicaStore {
     }
 
     private void completeBatch(Batch batch) {
-        isFailing = false;
+        writeFailure = null;
         submittedBatch = null;
         submitOpenBatch();
         if (batch.checkpointIndex > 0) {
@@ -234,7 +278,7 @@ public final class ReplicaStore {
             throw new IllegalStateException("storage task failed", failure);
         }
         writeFailures.increment();
-        if (!isFailing) {
+        if (!isFailing()) {
             LOGGER.warn("Cannot write to the data directory; is the disk full? error={}", failure.toString());
         }
     }

@@ -5,52 +5,75 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.consensus.storage.Membership;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** Each digit is a node. A membership is {@code voters/targetVoters/retiredVoters}, and a file {@code listed/target}. */
 class MembershipPlannerTest {
-    private static final Membership INITIAL = new Membership(listIds(0, 1, 2), listIds(0, 1, 2), listIds());
-    private static final Membership LEARNING = new Membership(listIds(0, 1, 2), listIds(0, 1, 3), listIds());
-    private static final Membership PROMOTED = new Membership(listIds(0, 1, 2, 3), listIds(0, 1, 3), listIds());
-    private static final Membership REPLACED = new Membership(listIds(0, 1, 3), listIds(0, 1, 3), listIds(2));
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "replacement, 012/012/, 0123/013, 0123, 012/013/ 0123/013/ 013/013/2",
+        "replacement in a file without retiring_nodes, 012/012/, 013/013, 0123, 012/013/ 0123/013/ 013/013/2",
+        "fourth node stands by, 012/012/, 0123/0123, 0123, 012/0123/",
+        "growth, 012/0123/, 01234/01234, 01234, 012/01234/ 0123/01234/ 01234/01234/",
+        "shrink, 01234/01234/, 01234/012, 01234, 01234/012/ 0124/012/3 012/012/34",
+        "learner is down, 012/012/, 0123/013, 012, 012/013/",
+        "other learner replaces one that is down, 012/013/, 01234/0134, 0124, 012/0134/ 0124/0134/ 014/0134/2",
+        "learner retires, 012/013/, 0123/012, 012, 012/012/3",
+        "node retires before any leader saw it, 012/012/, 0123/012, 012, 012/012/3"
+    })
+    void reachesListedMembersOneVoterAtATime(
+            String name, String initial, String file, String nodesKeepingUp, String expectedSteps) {
+        List<Membership> expected = new ArrayList<>();
+        for (String step : expectedSteps.split(" ", -1)) {
+            expected.add(parseMembership(step));
+        }
 
-    @Test
-    void addsLearnerThenPromotesItThenRetiresOldVoter() {
-        var steps = Stream.iterate(
-                INITIAL, current -> MembershipPlanner.planNextStep(current, listIds(0, 1, 3), _ -> true));
-
-        assertThat(steps.limit(5)).containsExactly(INITIAL, LEARNING, PROMOTED, REPLACED, REPLACED);
+        assertThat(listSteps(initial, file, nodesKeepingUp)).isEqualTo(expected);
     }
 
-    @Test
-    void waitsForHealthyLearnerAndHealthyRemainingMajority() {
-        assertThat(MembershipPlanner.planNextStep(LEARNING, listIds(0, 1, 3), listIds(0, 1, 2)::contains))
-                .isEqualTo(LEARNING);
-        assertThat(MembershipPlanner.planNextStep(PROMOTED, listIds(0, 1, 3), listIds(0, 2)::contains))
-                .isEqualTo(PROMOTED);
+    @ParameterizedTest(name = "{0}")
+    @CsvSource({
+        "remaining majority lags, 0123/013/, 0123/013, 02",
+        "remaining majority lags in a shrink, 01234/012/, 01234/012, 034",
+        "file predates the learner, 012/013/, 012/012, 012",
+        "file predates the second learner, 012/014/, 0123/013, 0123",
+        "file predates the voter, 014/014/2, 0123/013, 01234",
+        "file without retiring_nodes predates the voter, 014/014/2, 013/013, 01234",
+        "file predates the retirement, 013/013/2, 0123/0123, 0123",
+        "file predates the retiring mark, 0123/013/, 0123/0123, 02",
+        "truncated file, 01234/01234/, 014/014, 01234",
+        "four voters, 01234/01234/, 01234/0123, 01234",
+        "one node, 012/012/, 3/3, 0123"
+    })
+    void takesNoStep(String name, String membership, String file, String nodesKeepingUp) {
+        assertThat(listSteps(membership, file, nodesKeepingUp)).isEmpty();
     }
 
-    @Test
-    void oldClusterFileCancelsLearnerButNeverRevertsVoters() {
-        assertThat(MembershipPlanner.planNextStep(LEARNING, listIds(0, 1, 2), _ -> true))
-                .isEqualTo(INITIAL);
-        assertThat(MembershipPlanner.planNextStep(PROMOTED, listIds(0, 1, 2), _ -> true))
-                .isEqualTo(REPLACED);
-        assertThat(MembershipPlanner.planNextStep(REPLACED, listIds(0, 1, 2), _ -> true))
-                .isEqualTo(REPLACED);
+    private static List<Membership> listSteps(String initial, String file, String nodesKeepingUp) {
+        String[] lists = file.split("/", -1);
+        var listing = new MembershipPlanner.Listing(parseIds(lists[0]), parseIds(lists[1]));
+        List<Membership> steps = new ArrayList<>(List.of(parseMembership(initial)));
+        while (true) {
+            Membership next =
+                    MembershipPlanner.planNextStep(steps.getLast(), listing, parseIds(nodesKeepingUp)::contains);
+            if (next.equals(steps.getLast())) {
+                return steps.subList(1, steps.size());
+            }
+            steps.add(next);
+        }
     }
 
-    @Test
-    void ignoresUnsupportedGroupSize() {
-        assertThat(MembershipPlanner.planNextStep(INITIAL, listIds(3), _ -> true))
-                .isEqualTo(INITIAL);
+    private static Membership parseMembership(String text) {
+        String[] lists = text.split("/", -1);
+        return new Membership(parseIds(lists[0]), parseIds(lists[1]), parseIds(lists[2]));
     }
 
-    private static List<NodeId> listIds(int... indexes) {
-        return Arrays.stream(indexes)
-                .mapToObj(index -> new NodeId(Role.LOCK, index))
+    private static List<NodeId> parseIds(String digits) {
+        return digits.chars()
+                .mapToObj(digit -> new NodeId(Role.LOCK, digit - '0'))
                 .toList();
     }
 }

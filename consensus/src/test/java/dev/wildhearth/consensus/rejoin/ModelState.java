@@ -17,8 +17,17 @@ final class ModelState {
      *
      * @param rejoinMask the replicas whose current process started before the entry was created. Treating every such
      *     entry as their rejoin entry allows more behaviours than a single entry with a nonce does.
+     * @param membershipIndex the element of {@code voterMasks} that is in effect from this entry on
      */
-    record Entry(int term, int parentId, int rejoinMask, boolean isCommitted) {}
+    record Entry(int term, int parentId, int rejoinMask, int membershipIndex, boolean isCommitted) {
+        Entry withRejoinMask(int newRejoinMask) {
+            return new Entry(term, parentId, newRejoinMask, membershipIndex, isCommitted);
+        }
+
+        Entry withCommit() {
+            return new Entry(term, parentId, rejoinMask, membershipIndex, true);
+        }
+    }
 
     /** A vote, or an acknowledgement of {@code entryId}, that a candidate or leader has received. */
     record Response(VoterStatus status, int entryId) {}
@@ -66,18 +75,26 @@ final class ModelState {
         }
     }
 
+    /** The voters of each successive membership, with one bit per replica. */
+    final List<Integer> voterMasks;
+
     final List<Node> nodes = new ArrayList<>();
     final List<Entry> entries = new ArrayList<>();
     /** Bit {@code t} is set once a replica has won term {@code t}. */
     int wonTermMask;
 
+    int candidacyCount;
     int restartCount;
     int rollbackCount;
     boolean hasTermWithTwoLeaders;
 
-    static ModelState createInitial(int replicaCount, VoterStatus status) {
-        var state = new ModelState();
-        state.entries.add(new Entry(0, 0, 0, true));
+    private ModelState(List<Integer> voterMasks) {
+        this.voterMasks = voterMasks;
+    }
+
+    static ModelState createInitial(int replicaCount, List<Integer> voterMasks, VoterStatus status) {
+        var state = new ModelState(voterMasks);
+        state.entries.add(new Entry(0, 0, 0, 0, true));
         for (int index = 0; index < replicaCount; index++) {
             state.nodes.add(new Node(new Response[replicaCount]));
             state.nodes.getLast().status = status;
@@ -86,10 +103,11 @@ final class ModelState {
     }
 
     ModelState copyState() {
-        var copy = new ModelState();
+        var copy = new ModelState(voterMasks);
         nodes.forEach(node -> copy.nodes.add(node.copyNode()));
         copy.entries.addAll(entries);
         copy.wonTermMask = wonTermMask;
+        copy.candidacyCount = candidacyCount;
         copy.restartCount = restartCount;
         copy.rollbackCount = rollbackCount;
         return copy;
@@ -100,6 +118,11 @@ final class ModelState {
         return lastEntryId == entryId
                 || (lastEntryId > entryId
                         && containsEntry(entries.get(lastEntryId).parentId(), entryId));
+    }
+
+    /** Returns the voters of the last membership in the log of {@code node}. */
+    int getVoterMask(Node node) {
+        return voterMasks.get(entries.get(node.lastEntryId).membershipIndex());
     }
 
     /** Returns a number that orders logs by Raft's up-to-date rule; ids increase along a log. */
@@ -116,10 +139,11 @@ final class ModelState {
                 .boxed()
                 .sorted(Comparator.comparingLong(index -> signatures[index]))
                 .toList();
-        var key = new StringBuilder(80).append((char) wonTermMask).append((char) (restartCount * 8 + rollbackCount));
+        var key = new StringBuilder(80).append((char) wonTermMask).append((char)
+                (candidacyCount * 32 + restartCount * 8 + rollbackCount));
         for (int index : order) {
             Node node = nodes.get(index);
-            key.append((char) (node.term * 8 + node.lastEntryId));
+            key.append((char) (node.term * 8 + node.lastEntryId)).append((char) encodeMemberships(index));
             key.append(
                     (char) ((order.indexOf(node.votedFor) + 1) * 16 + node.status.ordinal() * 4 + node.role.ordinal()));
             if (node.role != RaftRole.FOLLOWER) {
@@ -127,8 +151,10 @@ final class ModelState {
             }
             key.append((char) encodeRejoinEntries(index));
         }
-        entries.forEach(
-                entry -> key.append((char) (entry.term() * 16 + entry.parentId() * 2 + (entry.isCommitted() ? 1 : 0))));
+        entries.forEach(entry -> key.append((char) (entry.membershipIndex() * 64
+                + entry.term() * 16
+                + entry.parentId() * 2
+                + (entry.isCommitted() ? 1 : 0))));
         return key.toString();
     }
 
@@ -148,9 +174,18 @@ final class ModelState {
                         node.term,
                         node.lastEntryId,
                         vote,
+                        encodeMemberships(index),
                         node.status.ordinal(),
                         node.role.ordinal(),
                         encodeRejoinEntries(index));
+    }
+
+    private int encodeMemberships(int index) {
+        int bits = 0;
+        for (int voterMask : voterMasks) {
+            bits = bits * 2 + ((voterMask >> index) & 1);
+        }
+        return bits;
     }
 
     private int encodeRejoinEntries(int index) {

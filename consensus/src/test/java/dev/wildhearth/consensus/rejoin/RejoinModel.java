@@ -13,21 +13,25 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * A bounded model of Raft with restarts and disk rollback, searched breadth first, on the production {@link Quorum}.
+ * A bounded model of Raft with restarts, disk rollback and membership changes, searched breadth first, on the production {@link Quorum}.
  *
  * <p>Any step may be delayed for ever, and any entry ever created may reach any replica at any later time, which covers
  * loss, duplication and reordering. A rollback may produce any term and log that are not newer than the replica's own.
- * Pre-votes only remove behaviours and are left out; snapshots and membership changes are not modelled.
+ * Pre-votes only remove behaviours and are left out; snapshots are not modelled.
  *
+ * @param memberships the successive sets of voters, as in {@code "012 0123 013"}; any leader may append the next one
  * @param initialStatus {@code RECOVERING} starts the model after a power loss of the whole group
+ * @param maxCandidacyCount candidacies of all replicas together, or 0 for any number
  * @param maxRestartCount restarts that keep the disk intact
  */
 record RejoinModel(
-        int replicaCount,
+        String memberships,
         VoterStatus initialStatus,
         int maxTerm,
+        int maxCandidacyCount,
         int maxEntryCount,
         int maxRestartCount,
         int maxRollbackCount,
@@ -39,7 +43,9 @@ record RejoinModel(
         COMMIT_TRUSTS_RECOVERING_VOTERS,
         REJOIN_BEFORE_COMMIT,
         REJOIN_WITHOUT_NONCE,
-        VOTE_IS_REPEATED
+        VOTE_IS_REPEATED,
+        MAJORITY_PLUS_ONE_IS_A_QUORUM,
+        CHANGE_BEFORE_PREVIOUS_COMMITS
     }
 
     /** The number of states visited, and a shortest trace to a violation, which is empty if there is none. */
@@ -61,9 +67,13 @@ record RejoinModel(
     }
 
     Result exploreStates() {
+        List<Integer> voterMasks = Stream.of(memberships.split(" "))
+                .map(voters -> voters.chars().map(digit -> 1 << (digit - '0')).sum())
+                .toList();
+        int replicaCount = memberships.chars().max().orElseThrow() - '0' + 1;
         Set<String> visitedKeys = new HashSet<>();
-        Queue<Visit> queue =
-                new ArrayDeque<>(List.of(new Visit(ModelState.createInitial(replicaCount, initialStatus), null)));
+        Queue<Visit> queue = new ArrayDeque<>(
+                List.of(new Visit(ModelState.createInitial(replicaCount, voterMasks, initialStatus), null)));
         List<Trace> violations = new ArrayList<>();
         while (!queue.isEmpty() && violations.isEmpty()) {
             Visit visit = queue.remove();
@@ -88,6 +98,14 @@ record RejoinModel(
     private static boolean isSafe(ModelState state) {
         for (int entryId = 0; entryId < state.entries.size(); entryId++) {
             Entry entry = state.entries.get(entryId);
+            for (Node node : state.nodes) {
+                if (entry.isCommitted()
+                        && node.role == RaftRole.LEADER
+                        && node.term > entry.term()
+                        && !state.containsEntry(node.lastEntryId, entryId)) {
+                    return false;
+                }
+            }
             for (int otherId = 0; entry.isCommitted() && otherId < state.entries.size(); otherId++) {
                 if (state.entries.get(otherId).term() > entry.term() && !state.containsEntry(otherId, entryId)) {
                     return false;
@@ -102,34 +120,66 @@ record RejoinModel(
         addRestartSteps(state, replica, sink);
         Node node = state.nodes.get(replica);
         if (node.role == RaftRole.LEADER && state.entries.size() <= maxEntryCount) {
-            sink.addStep("appends entry", state.entries.size(), (next, leader) -> {
-                next.entries.add(new Entry(leader.term, leader.lastEntryId, -1, false));
-                leader.lastEntryId = state.entries.size();
-            });
+            int membershipIndex = state.entries.get(node.lastEntryId).membershipIndex();
+            sink.addStep(
+                    "appends entry",
+                    state.entries.size(),
+                    (next, leader) -> appendEntry(next, leader, membershipIndex));
+            if (canChangeMembership(state, replica, membershipIndex)) {
+                sink.addStep(
+                        "appends membership",
+                        membershipIndex + 1,
+                        (next, leader) -> appendEntry(next, leader, membershipIndex + 1));
+            }
         }
         for (int entryId = 1; entryId < state.entries.size(); entryId++) {
             addEntrySteps(state, replica, entryId, sink);
         }
     }
 
+    private static void appendEntry(ModelState state, Node leader, int membershipIndex) {
+        state.entries.add(new Entry(leader.term, leader.lastEntryId, -1, membershipIndex, false));
+        leader.lastEntryId = state.entries.size() - 1;
+    }
+
+    /** The leader of term 1 skips its first entry, which allows more behaviours within {@code maxEntryCount}. */
+    private boolean canChangeMembership(ModelState state, int replica, int membershipIndex) {
+        int term = state.nodes.get(replica).term;
+        boolean isMembershipCommitted = state.entries.stream()
+                .anyMatch(entry -> entry.isCommitted()
+                        && entry.membershipIndex() == membershipIndex
+                        && Math.max(1, entry.term()) == term);
+        return membershipIndex + 1 < state.voterMasks.size()
+                && containsReplica(state.voterMasks.get(membershipIndex + 1), replica)
+                && (isMembershipCommitted || mutation == Mutation.CHANGE_BEFORE_PREVIOUS_COMMITS);
+    }
+
+    private static boolean containsReplica(int mask, int replica) {
+        return (mask & (1 << replica)) != 0;
+    }
+
     private void addElectionSteps(ModelState state, int replica, StepSink sink) {
         Node node = state.nodes.get(replica);
-        if (node.status != VoterStatus.EMPTY) {
+        boolean isCandidacyAllowed = maxCandidacyCount == 0 || state.candidacyCount < maxCandidacyCount;
+        if (isCandidacyAllowed
+                && node.status != VoterStatus.EMPTY
+                && containsReplica(state.getVoterMask(node), replica)) {
             IntStream.rangeClosed(node.term + 1, maxTerm)
-                    .forEach(term -> sink.addStep("campaigns in term", term, (_, candidate) -> {
+                    .forEach(term -> sink.addStep("campaigns in term", term, (next, candidate) -> {
+                        next.candidacyCount = Math.min(maxCandidacyCount, next.candidacyCount + 1);
                         candidate.enterTerm(term);
                         candidate.changeRole(RaftRole.CANDIDATE);
                         candidate.votedFor = replica;
                     }));
         }
-        IntStream.range(0, replicaCount)
+        IntStream.range(0, state.nodes.size())
                 .filter(peer -> peer != replica && canVote(state, node, peer))
                 .forEach(peer -> sink.addStep("votes for replica", peer, (next, voter) -> {
                     voter.enterTerm(next.nodes.get(peer).term);
                     voter.votedFor = peer;
                     next.nodes.get(peer).responses[replica] = new Response(voter.status, 0);
                 }));
-        if (node.role == RaftRole.CANDIDATE && hasQuorum(node, 0, Mutation.ELECTION_TRUSTS_RECOVERING_VOTERS)) {
+        if (node.role == RaftRole.CANDIDATE && hasQuorum(state, node, 0, Mutation.ELECTION_TRUSTS_RECOVERING_VOTERS)) {
             sink.addStep("wins term", node.term, (next, leader) -> {
                 leader.changeRole(RaftRole.LEADER);
                 next.wonTermMask |= 1 << leader.term;
@@ -151,12 +201,8 @@ record RejoinModel(
         Node node = state.nodes.get(replica);
         Entry entry = state.entries.get(entryId);
         if (node.role == RaftRole.LEADER && entry.term() == node.term) {
-            if (!entry.isCommitted() && hasQuorum(node, entryId, Mutation.COMMIT_TRUSTS_RECOVERING_VOTERS)) {
-                sink.addStep(
-                        "commits entry",
-                        entryId,
-                        (next, _) -> next.entries.set(
-                                entryId, new Entry(entry.term(), entry.parentId(), entry.rejoinMask(), true)));
+            if (!entry.isCommitted() && hasQuorum(state, node, entryId, Mutation.COMMIT_TRUSTS_RECOVERING_VOTERS)) {
+                sink.addStep("commits entry", entryId, (next, _) -> next.entries.set(entryId, entry.withCommit()));
             }
         } else if (entry.term() >= node.term) {
             sink.addStep("stores entry", entryId, (next, _) -> storeEntry(next, replica, entryId));
@@ -164,7 +210,7 @@ record RejoinModel(
         if (node.status == VoterStatus.RECOVERING
                 && state.containsEntry(node.lastEntryId, entryId)
                 && (entry.isCommitted() || mutation == Mutation.REJOIN_BEFORE_COMMIT)
-                && ((entry.rejoinMask() & (1 << replica)) != 0 || mutation == Mutation.REJOIN_WITHOUT_NONCE)) {
+                && (containsReplica(entry.rejoinMask(), replica) || mutation == Mutation.REJOIN_WITHOUT_NONCE)) {
             sink.addStep("rejoins by entry", entryId, (_, rejoined) -> rejoined.status = VoterStatus.ACTIVE);
         }
     }
@@ -221,20 +267,23 @@ record RejoinModel(
     private static void restartReplica(ModelState state, int replica, VoterStatus status) {
         state.nodes.get(replica).changeRole(RaftRole.FOLLOWER);
         state.nodes.get(replica).status = status;
-        state.entries.replaceAll(entry ->
-                new Entry(entry.term(), entry.parentId(), entry.rejoinMask() & ~(1 << replica), entry.isCommitted()));
+        state.entries.replaceAll(entry -> entry.withRejoinMask(entry.rejoinMask() & ~(1 << replica)));
     }
 
-    private boolean hasQuorum(Node node, int entryId, Mutation trustingMutation) {
+    private boolean hasQuorum(ModelState state, Node node, int entryId, Mutation trustingMutation) {
         List<VoterStatus> statuses = new ArrayList<>(List.of(node.status));
-        for (Response response : node.responses) {
-            if (response != null && response.entryId() >= entryId) {
+        int voterMask = state.getVoterMask(node);
+        for (int sender = 0; sender < node.responses.length; sender++) {
+            Response response = node.responses[sender];
+            if (containsReplica(voterMask, sender) && response != null && response.entryId() >= entryId) {
                 statuses.add(response.status());
             }
         }
         if (mutation == trustingMutation) {
             Collections.fill(statuses, VoterStatus.ACTIVE);
         }
-        return Quorum.isReached(statuses, replicaCount);
+        int voterCount = Integer.bitCount(voterMask);
+        return Quorum.isReached(statuses, voterCount)
+                || (mutation == Mutation.MAJORITY_PLUS_ONE_IS_A_QUORUM && statuses.size() > voterCount / 2 + 1);
     }
 }

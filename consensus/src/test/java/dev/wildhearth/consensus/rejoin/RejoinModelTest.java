@@ -7,13 +7,33 @@ import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
+/** The columns are those of {@link RejoinModel}. */
 class RejoinModelTest {
     @ParameterizedTest
-    @CsvSource({"3, ACTIVE, 2, 2, 1", "3, RECOVERING, 2, 3, 0", "5, RECOVERING, 1, 1, 0"})
-    void isSafeWithOneRollback(
-            int replicaCount, VoterStatus initialStatus, int maxTerm, int maxEntryCount, int maxRestartCount) {
+    @CsvSource({
+        "012, ACTIVE, 2, 0, 2, 1, 1",
+        "012, RECOVERING, 2, 0, 3, 0, 1",
+        "01234, ACTIVE, 2, 2, 1, 0, 2",
+        "01234, RECOVERING, 2, 2, 1, 0, 2",
+        "012 0123 013, ACTIVE, 2, 2, 2, 0, 1"
+    })
+    void isSafeWhileMinorityOfDisksRollsBack(
+            String memberships,
+            VoterStatus initialStatus,
+            int maxTerm,
+            int maxCandidacyCount,
+            int maxEntryCount,
+            int maxRestartCount,
+            int maxRollbackCount) {
         var result = exploreModel(new RejoinModel(
-                replicaCount, initialStatus, maxTerm, maxEntryCount, maxRestartCount, 1, Mutation.NONE));
+                memberships,
+                initialStatus,
+                maxTerm,
+                maxCandidacyCount,
+                maxEntryCount,
+                maxRestartCount,
+                maxRollbackCount,
+                Mutation.NONE));
 
         assertThat(result.counterexample()).isEmpty();
     }
@@ -21,23 +41,53 @@ class RejoinModelTest {
     /** Takes minutes and several GB of heap. */
     @EnabledIfSystemProperty(named = "consensus.largeModel", matches = "true")
     @ParameterizedTest
-    @CsvSource({"3, ACTIVE, 3, 3, 1", "3, RECOVERING, 3, 3, 1", "5, ACTIVE, 2, 2, 0", "5, RECOVERING, 2, 2, 0"})
+    @CsvSource({
+        "012, ACTIVE, 3, 0, 3, 1, 1",
+        "012, RECOVERING, 3, 0, 3, 1, 1",
+        "01234, ACTIVE, 2, 0, 1, 0, 2",
+        "01234, ACTIVE, 2, 2, 2, 0, 2",
+        "01234, RECOVERING, 2, 2, 2, 0, 2",
+        "012 0123 013, ACTIVE, 2, 2, 3, 0, 1",
+        "012 0123 013, RECOVERING, 2, 2, 3, 0, 1",
+        "012 0123 01234, ACTIVE, 2, 2, 2, 0, 1",
+        "01234 0123 012, ACTIVE, 2, 2, 2, 0, 1",
+        "01234 012345, ACTIVE, 2, 2, 1, 0, 2",
+        "012345 01235, ACTIVE, 2, 2, 1, 0, 2"
+    })
     void isSafeWithinLargerBounds(
-            int replicaCount, VoterStatus initialStatus, int maxTerm, int maxEntryCount, int maxRestartCount) {
-        isSafeWithOneRollback(replicaCount, initialStatus, maxTerm, maxEntryCount, maxRestartCount);
+            String memberships,
+            VoterStatus initialStatus,
+            int maxTerm,
+            int maxCandidacyCount,
+            int maxEntryCount,
+            int maxRestartCount,
+            int maxRollbackCount) {
+        isSafeWhileMinorityOfDisksRollsBack(
+                memberships,
+                initialStatus,
+                maxTerm,
+                maxCandidacyCount,
+                maxEntryCount,
+                maxRestartCount,
+                maxRollbackCount);
     }
 
     @ParameterizedTest
     @CsvSource({
-        "ELECTION_TRUSTS_RECOVERING_VOTERS, 1",
-        "COMMIT_TRUSTS_RECOVERING_VOTERS, 1",
-        "REJOIN_BEFORE_COMMIT, 1",
-        "REJOIN_WITHOUT_NONCE, 1",
-        "VOTE_IS_REPEATED, 1",
-        "NONE, 2"
+        "ELECTION_TRUSTS_RECOVERING_VOTERS, 012, 3, 1",
+        "COMMIT_TRUSTS_RECOVERING_VOTERS, 012, 3, 1",
+        "REJOIN_BEFORE_COMMIT, 012, 3, 1",
+        "REJOIN_WITHOUT_NONCE, 012, 3, 1",
+        "VOTE_IS_REPEATED, 012, 3, 1",
+        "MAJORITY_PLUS_ONE_IS_A_QUORUM, 01234, 1, 2",
+        "CHANGE_BEFORE_PREVIOUS_COMMITS, 012 0123 013, 2, 0",
+        "NONE, 012, 3, 2",
+        "NONE, 01234, 1, 3"
     })
-    void isUnsafeWithoutEachRuleOrWithSecondRollback(Mutation mutation, int maxRollbackCount) {
-        var result = exploreModel(new RejoinModel(3, VoterStatus.ACTIVE, 2, 3, 0, maxRollbackCount, mutation));
+    void isUnsafeWithoutEachRuleOrWhenMajorityRollsBack(
+            Mutation mutation, String memberships, int maxEntryCount, int maxRollbackCount) {
+        var result = exploreModel(
+                new RejoinModel(memberships, VoterStatus.ACTIVE, 2, 2, maxEntryCount, 0, maxRollbackCount, mutation));
 
         assertThat(result.counterexample()).isNotEmpty();
     }

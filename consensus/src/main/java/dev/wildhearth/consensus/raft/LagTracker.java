@@ -1,0 +1,24 @@
+package dev.wildhearth.consensus.raft;
+
+/**
+ * Tells whether one replica's disk keeps up with its group. The measure is relative to the commit index, so no replica
+ * lags while all disks are equally slow.
+ */
+final class LagTracker {
+    private long awaitedIndex;
+    private int waitTickCount;
+
+    void handleTick(long durableIndex, long commitIndex) {
+        if (durableIndex >= awaitedIndex) {
+            awaitedIndex = commitIndex;
+            waitTickCount = 0;
+        } else {
+            waitTickCount++;
+        }
+    }
+
+    /** Returns whether the disk lacks an entry that committed more than a health timeout ago. */
+    boolean isLagging() {
+        return waitTickCount > RaftContext.HEALTH_TIMEOUT_TICKS;
+    }
+}

@@ -1,0 +1,140 @@
+package dev.wildhearth.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server.State;
+import dev.wildhearth.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class MembershipTest {
+    private static final Duration OBSERVATION_PERIOD = Duration.ofSeconds(10);
+    /** Shorter than one fsync and a round trip, so that a crash follows every write of a change. */
+    private static final Duration CRASH_INTERVAL = Duration.ofMillis(1);
+
+    @ParameterizedTest
+    @CsvSource({"3, 1, 1", "5, 1, 1", "3, 2, 0", "5, 0, 2"})
+    void finishesChangeAfterPowerLossAtAnyMoment(int replicaCount, int addedCount, int retiringCount) {
+        boolean wasComplete = false;
+        for (int stepCount = 0; !wasComplete; stepCount++) {
+            var group = SimulatedGroup.startServing(replicaCount);
+            SimulatedNode leader = group.waitForLeader();
+            List<SimulatedNode> retiringNodes =
+                    List.of(leader, group.getFollowers().getFirst()).subList(0, retiringCount);
+            for (int count = 0; count < addedCount; count++) {
+                group.startNode(group.addNode());
+            }
+            retiringNodes.forEach(node -> group.simulation.getTopology().markRetiring(node.getId()));
+            for (int step = 0; step < stepCount; step++) {
+                group.getLeaders().forEach(node -> group.getService(node).proposeCommand(50));
+                group.simulation.runFor(CRASH_INTERVAL);
+                group.unlistRetiredNodes();
+            }
+            wasComplete = group.getNodes().stream()
+                    .allMatch(node ->
+                            group.getService(node).getReplica().getMembers().equals(group.getListedIds()));
+
+            group.simulation.getNodes().forEach(SimulatedNode::losePower);
+            group.getNodes().forEach(group::startNode);
+
+            group.waitUntilConverged();
+            group.commitCommands(1);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void tellsRemovedReplicaAlsoAfterItsDiskIsWiped(boolean isDownDuringRemoval) {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode oldNode = group.getFollowers().getFirst();
+        if (isDownDuringRemoval) {
+            oldNode.crash();
+        }
+        group.startNode(group.addNode());
+        group.simulation.getTopology().markRetiring(oldNode.getId());
+        group.waitUntilConverged();
+        if (isDownDuringRemoval) {
+            group.startNode(oldNode);
+        }
+        waitUntil(group, () -> group.isInState(oldNode, State.RETIRED));
+
+        oldNode.crash();
+        oldNode.getDisk().wipe();
+        group.startNode(oldNode);
+
+        waitUntil(group, () -> group.isInState(oldNode, State.RETIRED));
+    }
+
+    @Test
+    void keepsFourthReplicaUpToDateWithoutVote() {
+        var group = SimulatedGroup.startServing(3);
+        List<NodeId> voters = group.getListedIds();
+        SimulatedNode newNode = group.addNode();
+        group.startNode(newNode);
+
+        waitUntil(group, () -> group.isInState(newNode, State.STANDBY));
+
+        assertThat(group.getService(newNode).getAppliedCount()).isEqualTo(5);
+        assertThat(group.getService(newNode).getReplica().getMembers()).isEqualTo(voters);
+    }
+
+    @Test
+    void handsOverAtOnceWhenLeaderIsUnlistedAndItsReplacementIsDown() {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode leader = group.waitForLeader();
+        group.addNode();
+
+        group.simulation.getTopology().removeNode(leader.getId());
+
+        waitUntil(
+                group,
+                () -> !group.getLeaders().isEmpty() && !group.getLeaders().contains(leader));
+    }
+
+    @Test
+    void keepsVoterWhenOlderFileListsAbandonedReplacement() {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode oldNode = group.getFollowers().getFirst();
+        SimulatedNode abandonedNode = group.addNode();
+        group.simulation.getTopology().removeNode(abandonedNode.getId());
+        SimulatedNode newNode = group.addNode();
+        group.startNode(newNode);
+        group.simulation.getTopology().removeNode(oldNode.getId());
+        group.waitUntilConverged();
+        List<NodeId> expectedVoters = group.getListedIds();
+
+        group.simulation.getTopology().removeNode(newNode.getId());
+        group.simulation.getTopology().addNode(abandonedNode.getId(), "zone");
+        group.startNode(abandonedNode);
+        group.simulation.runFor(OBSERVATION_PERIOD);
+
+        assertThat(group.getService(group.waitForLeader()).getReplica().getMembers())
+                .isEqualTo(expectedVoters);
+    }
+
+    @Test
+    void shrinksOnlyOnceRemainingDisksKeepUp() {
+        var group = SimulatedGroup.startServing(5);
+        CheckedService leader = group.getService(group.waitForLeader());
+        List<SimulatedNode> followers = group.getFollowers();
+        followers.subList(0, 2).forEach(node -> node.getDisk().setSyncDelay(OBSERVATION_PERIOD.multipliedBy(2)));
+
+        followers.subList(2, 4).forEach(node -> group.simulation.getTopology().markRetiring(node.getId()));
+        group.simulation.runFor(OBSERVATION_PERIOD);
+
+        assertThat(leader.getReplica().getMembers()).hasSize(5);
+        assertThat(group.measureDuration(() -> group.commitCommands(1))).isLessThan(Duration.ofMillis(100));
+        followers.forEach(node -> node.getDisk().setSyncDelay(Duration.ofMillis(1)));
+        group.waitUntilConverged();
+    }
+
+    private static void waitUntil(SimulatedGroup group, BooleanSupplier condition) {
+        group.simulation.waitUntil(condition, SimulatedGroup.TIMEOUT);
+    }
+}
