@@ -44,12 +44,16 @@ public class ServerAssembly {
     }
 
     public Server createLockServer(LockSettings settings, ConsensusSettings consensus) {
-        return new LockServer(context, world, settings, new RaftReplicaFactory(context, consensus));
+        return new LockServer(context, world, settings, new RaftReplicaFactory(context, world.instanceId(), consensus));
     }
 
     public Server createCommitLog(CommitLogSettings settings, ConsensusSettings consensus) {
         return new CommitLogServer(
-                context, world, settings, new RaftReplicaFactory(context, consensus), new PlacementClient(context));
+                context,
+                world,
+                settings,
+                new RaftReplicaFactory(context, world.instanceId(), consensus),
+                new PlacementClient(context));
     }
 
     public Server createChunkStore(ChunkStoreSettings settings, RowStore rows) throws IOException {

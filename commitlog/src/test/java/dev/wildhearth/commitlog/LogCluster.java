@@ -74,7 +74,9 @@ final class LogCluster {
         for (SimulatedNode replica : replicas) {
             try {
                 RaftReplicaFactory.bootstrapGroup(
-                        replica.getDisk(), simulation.getTopology().getNodes(Role.COMMITLOG));
+                        replica.getDisk(),
+                        WorldSettings.DEFAULTS.instanceId(),
+                        simulation.getTopology().getNodes(Role.COMMITLOG));
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -86,7 +88,7 @@ final class LogCluster {
 
     void startReplica(SimulatedNode replica) {
         NodeContext context = replica.start();
-        var factory = new RaftReplicaFactory(context, CONSENSUS_SETTINGS);
+        var factory = new RaftReplicaFactory(context, WorldSettings.DEFAULTS.instanceId(), CONSENSUS_SETTINGS);
         servers.put(
                 replica.getId(),
                 new CommitLogServer(context, WORLD, settings, factory, new SessionView(), guardPolicy));

@@ -1,6 +1,7 @@
 package dev.wildhearth.consensus;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeId;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 /** One seeded run: load under random faults, during which the services check safety, then a check of liveness. */
 final class RandomFaultRun {
     private static final int FAULT_COUNT = 60;
+    private static final SimulatedDisk.Image FOREIGN_IMAGE = createForeignImage();
 
     private final SimulatedGroup group;
     private final Simulation simulation;
@@ -108,13 +110,14 @@ final class RandomFaultRun {
     }
 
     private void injectProcessFault(SimulatedNode node) {
-        switch (random.nextInt(9)) {
+        switch (random.nextInt(10)) {
             case 0 -> node.crash();
             case 1 -> node.losePower();
             case 2 -> simulation.getNodes().forEach(SimulatedNode::losePower);
             case 3 -> node.pause();
             case 4 -> stopGracefully(node);
             case 5 -> changeMembership(node);
+            case 6 -> startOnForeignDirectory(node);
             default -> damageDisks(node);
         }
     }
@@ -171,6 +174,23 @@ final class RandomFaultRun {
 
     private void retireNode(SimulatedNode node) {
         simulation.getTopology().markRetiring(node.getId());
+    }
+
+    /** The node's own directory is put back afterwards. */
+    private void startOnForeignDirectory(SimulatedNode node) {
+        node.losePower();
+        SimulatedDisk.Image ownImage = node.getDisk().copyImage();
+        node.getDisk().restoreImage(FOREIGN_IMAGE);
+        assertThatThrownBy(() -> group.startNode(node)).hasMessageContaining("belongs to another world");
+        node.crash();
+        assertThat(node.getDisk().copyImage().files()).containsExactlyEntriesOf(FOREIGN_IMAGE.files());
+        node.getDisk().restoreImage(ownImage);
+    }
+
+    private static SimulatedDisk.Image createForeignImage() {
+        var foreignGroup = SimulatedGroup.startServing(-1, 3);
+        foreignGroup.commitCommands(5000);
+        return foreignGroup.waitForLeader().getDisk().copyImage();
     }
 
     /** With five replicas, a second disk often follows at once. */

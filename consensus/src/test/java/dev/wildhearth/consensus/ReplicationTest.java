@@ -67,7 +67,7 @@ class ReplicationTest {
         var snapshot = new Snapshot(new Snapshot.Metadata(1L << 50, 2, 1, membership, parts.size()), parts);
         group.getNodes().forEach(SimulatedNode::crash);
         for (SimulatedNode node : group.getNodes()) {
-            ReplicaStore.open(node.start(), SimulatedGroup.SETTINGS.segmentBytes())
+            ReplicaStore.open(node.start(), group.identity, SimulatedGroup.SETTINGS.segmentBytes())
                     .store()
                     .installSnapshot(snapshot);
         }

@@ -1,5 +1,6 @@
 package dev.wildhearth.consensus;
 
+import dev.wildhearth.consensus.storage.GroupIdentity;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -27,14 +28,17 @@ final class SimulatedGroup {
     final CommandHistory history = new CommandHistory();
     private final Map<NodeId, CheckedService> services = new TreeMap<>();
     private final UnaryOperator<Disk> diskDecorator;
+    /** Each seed is another world. */
+    final GroupIdentity identity;
 
     SimulatedGroup(long seed, int replicaCount, UnaryOperator<Disk> diskDecorator) {
         this.diskDecorator = diskDecorator;
         simulation = new Simulation(seed);
+        identity = new GroupIdentity(seed, Role.LOCK);
         IntStream.range(0, replicaCount).forEach(_ -> addNode());
         for (SimulatedNode node : getNodes()) {
             try {
-                RaftReplicaFactory.bootstrapGroup(node.getDisk(), getListedIds());
+                RaftReplicaFactory.bootstrapGroup(node.getDisk(), seed, getListedIds());
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }
@@ -44,7 +48,11 @@ final class SimulatedGroup {
 
     /** Returns a group whose replicas all serve, and have applied some commands. */
     static SimulatedGroup startServing(int replicaCount) {
-        var group = new SimulatedGroup(1, replicaCount, UnaryOperator.identity());
+        return startServing(1, replicaCount);
+    }
+
+    static SimulatedGroup startServing(long seed, int replicaCount) {
+        var group = new SimulatedGroup(seed, replicaCount, UnaryOperator.identity());
         group.commitCommands(5);
         group.waitUntilConverged();
         return group;
@@ -65,12 +73,14 @@ final class SimulatedGroup {
                 diskDecorator.apply(base.disk()),
                 base.random(),
                 base.metrics());
-        services.put(node.getId(), new CheckedService(history, new RaftReplicaFactory(context, SETTINGS)));
+        services.put(
+                node.getId(),
+                new CheckedService(history, new RaftReplicaFactory(context, identity.worldInstanceId(), SETTINGS)));
     }
 
     void startNodeWithOverride(SimulatedNode node) {
         try {
-            RaftReplicaFactory.overrideRejoin(node.getDisk());
+            RaftReplicaFactory.overrideRejoin(node.getDisk(), identity.worldInstanceId(), Role.LOCK);
         } catch (IOException exception) {
             throw new UncheckedIOException(exception);
         }

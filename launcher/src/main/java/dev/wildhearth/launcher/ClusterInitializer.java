@@ -34,8 +34,8 @@ public final class ClusterInitializer {
         WorldSettings world = config.getSettings(WorldSection.NAME, WorldSettings.DEFAULTS);
         requireNewDirectory(directory, config);
         new ClusterKeys(directory).createKeys(config);
-        CONSENSUS_ROLES.forEach(role -> bootstrapGroup(directory, config.getNodes(role)));
         long instanceId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+        CONSENSUS_ROLES.forEach(role -> bootstrapGroup(directory, instanceId, config.getNodes(role)));
         var newWorld = new WorldSettings(
                 world.seed(),
                 world.generatorVersion(),
@@ -59,12 +59,12 @@ public final class ClusterInitializer {
                 });
     }
 
-    private static void bootstrapGroup(ClusterDirectory directory, List<NodeId> members) {
+    private static void bootstrapGroup(ClusterDirectory directory, long instanceId, List<NodeId> members) {
         for (NodeId member : members) {
             Path bootstrapDirectory = directory.getBootstrapDirectory(member);
             DurableFiles.createDirectories(bootstrapDirectory);
             try {
-                RaftReplicaFactory.bootstrapGroup(new FileDisk(bootstrapDirectory), members);
+                RaftReplicaFactory.bootstrapGroup(new FileDisk(bootstrapDirectory), instanceId, members);
             } catch (IOException e) {
                 throw new UncheckedIOException("cannot write %s: %s".formatted(bootstrapDirectory, e), e);
             }

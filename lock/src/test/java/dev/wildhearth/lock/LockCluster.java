@@ -59,7 +59,7 @@ final class LockCluster {
         members.forEach(member -> replicas.add(simulation.addNode(member)));
         for (SimulatedNode replica : replicas) {
             try {
-                RaftReplicaFactory.bootstrapGroup(replica.getDisk(), members);
+                RaftReplicaFactory.bootstrapGroup(replica.getDisk(), world.instanceId(), members);
             } catch (IOException exception) {
                 throw new UncheckedIOException(exception);
             }
@@ -79,7 +79,9 @@ final class LockCluster {
     void startReplica(SimulatedNode replica) {
         NodeContext context = replica.start();
         servers.put(
-                replica.getId(), new LockServer(context, world, settings, new RaftReplicaFactory(context, CONSENSUS)));
+                replica.getId(),
+                new LockServer(
+                        context, world, settings, new RaftReplicaFactory(context, world.instanceId(), CONSENSUS)));
     }
 
     boolean areReplicasServing() {

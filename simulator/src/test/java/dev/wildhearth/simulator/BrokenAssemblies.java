@@ -40,7 +40,7 @@ final class BrokenAssemblies {
                         context,
                         world,
                         settings,
-                        new RaftReplicaFactory(context, consensus),
+                        new RaftReplicaFactory(context, world.instanceId(), consensus),
                         new PlacementClient(context),
                         _ -> true);
             }
@@ -91,7 +91,7 @@ final class BrokenAssemblies {
     static ServerAssembly breakRejoin(NodeContext node, WorldSettings world) {
         if (node.nodeId().role() == Role.COMMITLOG) {
             try {
-                RaftReplicaFactory.overrideRejoin(node.disk());
+                RaftReplicaFactory.overrideRejoin(node.disk(), world.instanceId(), Role.COMMITLOG);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

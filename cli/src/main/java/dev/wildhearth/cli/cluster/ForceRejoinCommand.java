@@ -45,7 +45,10 @@ final class ForceRejoinCommand implements Callable<Integer> {
                             .formatted(nodeId));
         }
         try (var _ = directory.lockDataDirectory(nodeId)) {
-            RaftReplicaFactory.overrideRejoin(new FileDisk(directory.getDataDirectory(nodeId)));
+            RaftReplicaFactory.overrideRejoin(
+                    new FileDisk(directory.getDataDirectory(nodeId)),
+                    directory.loadConfig().getWorldInstanceId(),
+                    nodeId.role());
         }
         directoryOption.getOutput().printf("%s will vote at its next start.%n", nodeId);
         return 0;

@@ -41,6 +41,8 @@ import java.util.OptionalInt;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The adapter to MicroRaft 0.9, which it drives synchronously through public implementation classes.
@@ -178,6 +180,12 @@ final class RaftCore {
 
     LogRecord.Entry getEntry(long index) {
         return MicroRaftModel.toEntry(log.getLogEntry(index));
+    }
+
+    /** Returns the entries in memory, the last one first. */
+    Stream<LogRecord.Entry> streamEntries() {
+        return LongStream.iterate(getLastIndex(), this::containsEntry, index -> index - 1)
+                .mapToObj(this::getEntry);
     }
 
     /** Returns the term of the entry at {@code index}, if the log has it or the snapshot ends with it. */

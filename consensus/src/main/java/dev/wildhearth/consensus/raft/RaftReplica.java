@@ -4,6 +4,7 @@ import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.consensus.StateMachine;
 import dev.wildhearth.consensus.rejoin.RejoinState;
+import dev.wildhearth.consensus.storage.GroupIdentity;
 import dev.wildhearth.consensus.storage.LogRecord;
 import dev.wildhearth.consensus.storage.Membership;
 import dev.wildhearth.consensus.storage.Operation;
@@ -54,12 +55,16 @@ public final class RaftReplica implements Replica {
     private boolean isHalting;
 
     private RaftReplica(
-            NodeContext context, ConsensusSettings settings, StateMachine stateMachine, LeadershipListener listener)
+            NodeContext context,
+            GroupIdentity identity,
+            ConsensusSettings settings,
+            StateMachine stateMachine,
+            LeadershipListener listener)
             throws IOException {
         this.context = context;
         this.stateMachine = stateMachine;
         this.listener = listener;
-        ReplicaStore.Opened opened = ReplicaStore.open(context, settings.segmentBytes());
+        ReplicaStore.Opened opened = ReplicaStore.open(context, identity, settings.segmentBytes());
         core = new RaftCore(context, settings, opened.store(), opened.state(), new CommitListener());
         raft = new RaftContext(
                 context,
@@ -81,12 +86,21 @@ public final class RaftReplica implements Replica {
     }
 
     /** Reads the disk, then starts the replica on a later iteration of the event loop. */
-    public static Replica start(
-            NodeContext context, ConsensusSettings settings, StateMachine stateMachine, LeadershipListener listener)
+    public static RaftReplica start(
+            NodeContext context,
+            GroupIdentity identity,
+            ConsensusSettings settings,
+            StateMachine stateMachine,
+            LeadershipListener listener)
             throws IOException {
-        var replica = new RaftReplica(context, settings, stateMachine, listener);
+        var replica = new RaftReplica(context, identity, settings, stateMachine, listener);
         context.loop().execute(replica::joinGroup);
         return replica;
+    }
+
+    /** Returns the entries that are in memory now, in no particular order. */
+    public List<LogRecord.Entry> listEntries() {
+        return core.streamEntries().toList();
     }
 
     @Override

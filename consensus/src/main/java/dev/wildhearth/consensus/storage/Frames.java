@@ -3,6 +3,7 @@ package dev.wildhearth.consensus.storage;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
+import dev.wildhearth.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
@@ -14,8 +15,6 @@ import java.util.zip.CRC32C;
  */
 final class Frames {
     static final int HEADER_BYTES = 16;
-    /** The first field of every file's first frame. */
-    static final int FORMAT_VERSION = 1;
 
     private static final int CHECKSUM_OFFSET = 8;
     private static final int LENGTH_OFFSET = 12;
@@ -54,12 +53,17 @@ final class Frames {
         return new ByteReader(bytes, index + HEADER_BYTES, getFrameBytes(ByteBuffer.wrap(bytes), index) - HEADER_BYTES);
     }
 
-    /** An intact file of another version is not corrupt, so it stops the node instead of being set aside. */
-    static void requireFormatVersion(String fileName, long version) throws IOException {
-        if (version != FORMAT_VERSION) {
-            throw new IOException("unsupported format: file=%s version=%d supportedVersion=%d"
-                    .formatted(fileName, version, FORMAT_VERSION));
+    /** Returns the intact frame at {@code offset} of {@code file}. */
+    static byte[] readFrame(Disk.File file, long fileNumber, long offset) throws IOException {
+        long maxFrameBytes = Math.min(file.getSize() - offset, Integer.MAX_VALUE);
+        if (maxFrameBytes >= HEADER_BYTES) {
+            int frameBytes = getFrameBytes(ByteBuffer.wrap(file.read(offset, HEADER_BYTES)), 0);
+            byte[] frame = file.read(offset, Math.clamp(frameBytes, 0, (int) maxFrameBytes));
+            if (isValidFrame(ByteBuffer.wrap(frame), 0, fileNumber, offset)) {
+                return frame;
+            }
         }
+        throw new CorruptStorageException("invalid frame: fileNumber=%d offset=%d".formatted(fileNumber, offset));
     }
 
     private static long computeMarker(long fileNumber, long fileOffset) {

@@ -39,6 +39,7 @@ public final class ReplicaStore {
 
     private final EventLoop loop;
     private final Disk disk;
+    private final GroupIdentity identity;
     private final WriteAheadLog log;
     private final BlockingExecutor logExecutor;
     private final BlockingExecutor snapshotExecutor;
@@ -63,9 +64,10 @@ public final class ReplicaStore {
     private boolean isWritingSnapshot;
     private @Nullable Snapshot waitingSnapshot;
 
-    private ReplicaStore(NodeContext context, WriteAheadLog log, StoredState state) {
+    private ReplicaStore(NodeContext context, GroupIdentity identity, WriteAheadLog log, StoredState state) {
         this.loop = context.loop();
         this.disk = context.disk();
+        this.identity = identity;
         this.log = log;
         termVote = state.termVote();
         commitIndex = state.commitIndex();
@@ -79,11 +81,11 @@ public final class ReplicaStore {
     }
 
     /** Reads the disk of {@code context}, blocking until done. */
-    public static Opened open(NodeContext context, int segmentBytes) throws IOException {
+    public static Opened open(NodeContext context, GroupIdentity identity, int segmentBytes) throws IOException {
         Metrics.Counter corruptions =
                 context.metrics().getCounter("raft_corrupt_disks_total", "Starts that found corrupt replica files");
-        var recovery = ReplicaDirectory.recoverState(context.disk(), segmentBytes, corruptions::increment);
-        return new Opened(new ReplicaStore(context, recovery.log(), recovery.state()), recovery.state());
+        var recovery = ReplicaDirectory.recoverState(context.disk(), identity, segmentBytes, corruptions::increment);
+        return new Opened(new ReplicaStore(context, identity, recovery.log(), recovery.state()), recovery.state());
     }
 
     public void appendEntries(List<LogRecord.Entry> entries) {
@@ -137,7 +139,7 @@ public final class ReplicaStore {
         isWritingSnapshot = true;
         long snapshotIndex = snapshot.metadata().index();
         snapshotExecutor.submit(
-                () -> SnapshotFiles.writeSnapshot(disk, snapshot),
+                () -> SnapshotFiles.writeSnapshot(disk, identity, snapshot),
                 fileBytes -> {
                     snapshotBytes = fileBytes;
                     if (snapshotIndex > checkpointIndex) {
@@ -244,7 +246,7 @@ public final class ReplicaStore {
     /** Runs on the log's thread. */
     private int writeBatch(Batch batch) throws IOException {
         for (Snapshot snapshot : batch.installedSnapshots) {
-            SnapshotFiles.writeSnapshot(disk, snapshot);
+            SnapshotFiles.writeSnapshot(disk, identity, snapshot);
         }
         int byteCount = log.appendRecords(batch.records);
         if (batch.checkpointIndex > 0) {

@@ -5,13 +5,12 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.Disk;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 
-/** Blocking access to snapshot files: a frame with the format version, then one frame per part. */
+/** Blocking access to snapshot files: a header frame, then one frame per part. */
 final class SnapshotFiles {
     /** Bounds the dirty pages that an fsync of the write-ahead log can queue behind. */
     private static final int SYNC_INTERVAL_BYTES = 2 << 20;
@@ -21,11 +20,11 @@ final class SnapshotFiles {
     private SnapshotFiles() {}
 
     /** Makes {@code snapshot} durable, and returns the size of its file. */
-    static long writeSnapshot(Disk disk, Snapshot snapshot) throws IOException {
+    static long writeSnapshot(Disk disk, GroupIdentity identity, Snapshot snapshot) throws IOException {
         long index = snapshot.metadata().index();
         var writer = new ByteWriter();
         try (Disk.File file = disk.openFile(FileKind.SNAPSHOT.getFileName(index))) {
-            file.write(0, Frames.encodeFrame(writer, index, 0, Codecs.derive(Integer.class), Frames.FORMAT_VERSION));
+            file.write(0, Frames.encodeFrame(writer, index, 0, FileHeaders.CODEC, FileHeaders.createHeader(identity)));
             long offset = writer.size();
             long syncedOffset = 0;
             for (Supplier<byte[]> part : snapshot.parts()) {
@@ -42,16 +41,14 @@ final class SnapshotFiles {
         }
     }
 
+    /** Skips the header, which {@link ReplicaDirectory#inspectFiles} has checked. */
     static Snapshot readSnapshot(Disk disk, Snapshot.Metadata metadata) throws IOException {
         String fileName = FileKind.SNAPSHOT.getFileName(metadata.index());
         try (Disk.File file = disk.openFile(fileName)) {
-            byte[] versionFrame = readFrame(file, metadata.index(), 0);
-            Frames.requireFormatVersion(
-                    fileName, Frames.readPayload(versionFrame, 0).readInt());
             List<byte[]> parts = new ArrayList<>();
-            long offset = versionFrame.length;
+            long offset = Frames.readFrame(file, metadata.index(), 0).length;
             while (parts.size() < metadata.partCount()) {
-                byte[] frame = readFrame(file, metadata.index(), offset);
+                byte[] frame = Frames.readFrame(file, metadata.index(), offset);
                 parts.add(PART_CODEC.read(Frames.readPayload(frame, 0)));
                 offset += frame.length;
             }
@@ -65,18 +62,5 @@ final class SnapshotFiles {
                 disk.deleteFile(FileKind.SNAPSHOT.getFileName(index));
             }
         }
-    }
-
-    private static byte[] readFrame(Disk.File file, long index, long offset) throws IOException {
-        long maxFrameBytes = Math.min(file.getSize() - offset, Integer.MAX_VALUE);
-        if (maxFrameBytes >= Frames.HEADER_BYTES) {
-            int frameBytes = Frames.getFrameBytes(ByteBuffer.wrap(file.read(offset, Frames.HEADER_BYTES)), 0);
-            byte[] frame = file.read(offset, Math.clamp(frameBytes, 0, (int) maxFrameBytes));
-            if (Frames.isValidFrame(ByteBuffer.wrap(frame), 0, index, offset)) {
-                return frame;
-            }
-        }
-        throw new CorruptStorageException(
-                "invalid snapshot frame: snapshotIndex=%d offset=%d".formatted(index, offset));
     }
 }

@@ -1,5 +1,6 @@
 package dev.wildhearth.consensus.storage;
 
+import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -23,13 +24,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteAheadLog implements Closeable {
     /** A segment's first frame, which is durable before the file gets a segment's name. */
-    record SegmentHeader(int formatVersion, int previousSegmentBytes) {}
+    record SegmentHeader(FileHeaders.Header fileHeader, int previousSegmentBytes) {}
 
     private static final int MAX_SPARE_COUNT = 6;
     private static final Codec<SegmentHeader> HEADER_CODEC = Codecs.derive(SegmentHeader.class);
     private static final Codec<List<LogRecord>> BATCH_CODEC = Codecs.createListCodec(Codecs.derive(LogRecord.class));
 
     private final Disk disk;
+    private final GroupIdentity identity;
     private final int segmentBytes;
     private final ByteWriter writer = new ByteWriter();
     /** The highest entry index in each segment, by segment number. */
@@ -40,9 +42,12 @@ final class WriteAheadLog implements Closeable {
     private long segmentNumber;
     /** The end of that segment's durable frames. */
     private int offset;
+    /** Whether that segment names its group. A segment of format version 1 receives no further writes. */
+    private boolean isSegmentIdentified;
 
-    WriteAheadLog(Disk disk, int segmentBytes) {
+    WriteAheadLog(Disk disk, GroupIdentity identity, int segmentBytes) {
         this.disk = disk;
+        this.identity = identity;
         this.segmentBytes = segmentBytes;
     }
 
@@ -63,7 +68,7 @@ final class WriteAheadLog implements Closeable {
 
     /** Makes {@code records} durable, and returns the bytes written. After a failure, the call may be repeated. */
     int appendRecords(List<LogRecord> records) throws IOException {
-        if (segmentNumber == 0 || offset >= segmentBytes) {
+        if (!isSegmentIdentified || offset >= segmentBytes) {
             startSegment();
         }
         if (file == null) {
@@ -115,11 +120,16 @@ final class WriteAheadLog implements Closeable {
             spare.write(
                     0,
                     Frames.encodeFrame(
-                            writer, number, 0, HEADER_CODEC, new SegmentHeader(Frames.FORMAT_VERSION, offset)));
+                            writer,
+                            number,
+                            0,
+                            HEADER_CODEC,
+                            new SegmentHeader(FileHeaders.createHeader(identity), offset)));
             spare.sync();
         }
         disk.renameFile(spareName, FileKind.SEGMENT.getFileName(number));
         segmentNumber = number;
+        isSegmentIdentified = true;
         offset = writer.size();
         highestIndexes.put(number, 0L);
     }
@@ -135,8 +145,9 @@ final class WriteAheadLog implements Closeable {
         if (!Frames.isValidFrame(bytes, 0, number, 0)) {
             throw new CorruptStorageException("invalid segment header: file=" + fileName);
         }
-        Frames.requireFormatVersion(fileName, Frames.readPayload(contents, 0).readInt());
-        int expectedBytes = HEADER_CODEC.read(Frames.readPayload(contents, 0)).previousSegmentBytes();
+        ByteReader header = Frames.readPayload(contents, 0);
+        isSegmentIdentified = FileHeaders.readIdentity(fileName, header).isPresent();
+        int expectedBytes = header.readInt();
         if (segmentNumber != 0 && offset < expectedBytes) {
             throw new CorruptStorageException("segment ends early: segmentNumber=%d validBytes=%d expectedBytes=%d"
                     .formatted(segmentNumber, offset, expectedBytes));

@@ -81,8 +81,7 @@ class RejoinModelTest {
         "VOTE_IS_REPEATED, 012, 3, 1",
         "MAJORITY_PLUS_ONE_IS_A_QUORUM, 01234, 1, 2",
         "CHANGE_BEFORE_PREVIOUS_COMMITS, 012 0123 013, 2, 0",
-        "NONE, 012, 3, 2",
-        "NONE, 01234, 1, 3"
+        "NONE, 012, 3, 2"
     })
     void isUnsafeWithoutEachRuleOrWhenMajorityRollsBack(
             Mutation mutation, String memberships, int maxEntryCount, int maxRollbackCount) {

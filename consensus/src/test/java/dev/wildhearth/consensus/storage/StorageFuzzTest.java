@@ -28,6 +28,7 @@ import org.junit.jupiter.api.Test;
 class StorageFuzzTest {
     private static final int SEGMENT_BYTES = 1024;
     private static final NodeId NODE_ID = new NodeId(Role.LOCK, 0);
+    private static final GroupIdentity IDENTITY = new GroupIdentity(1, Role.LOCK);
     private static final Membership MEMBERSHIP = new Membership(List.of(NODE_ID), List.of(NODE_ID), List.of());
 
     /** Writes entries and snapshots, and remembers what it was told is durable. */
@@ -46,7 +47,7 @@ class StorageFuzzTest {
 
         /** Checks that everything recovered is exactly what was written. */
         void reopenStore() throws IOException {
-            var opened = ReplicaStore.open(node.start(), SEGMENT_BYTES);
+            var opened = ReplicaStore.open(node.start(), IDENTITY, SEGMENT_BYTES);
             store = opened.store();
             if (opened.state().termVote().term() == 0) {
                 store.saveTermVote(new LogRecord.TermVote(1, Optional.of(NODE_ID)));
@@ -137,7 +138,7 @@ class StorageFuzzTest {
         var metadata = new Snapshot.Metadata(1, 1, 1, MEMBERSHIP, 1);
         int partBytes = Protocol.MAX_MESSAGE_BYTES + 1;
 
-        SnapshotFiles.writeSnapshot(disk, Snapshot.ofEncodedParts(metadata, List.of(new byte[partBytes])));
+        SnapshotFiles.writeSnapshot(disk, IDENTITY, Snapshot.ofEncodedParts(metadata, List.of(new byte[partBytes])));
 
         assertThat(SnapshotFiles.readSnapshot(disk, metadata).parts().getFirst().get().length)
                 .isEqualTo(partBytes);
@@ -163,20 +164,20 @@ class StorageFuzzTest {
     void refusesNewerFormatWithoutTouchingIt() throws IOException {
         var disk = new SimulatedDisk(new SplittableRandom(1));
         try (Disk.File file = disk.openFile(FileKind.SEGMENT.getFileName(1))) {
-            file.write(0, Frames.encodeFrame(new ByteWriter(), 1, 0, Codecs.derive(Integer.class), 2));
+            file.write(0, Frames.encodeFrame(new ByteWriter(), 1, 0, Codecs.derive(Integer.class), 3));
         }
 
-        assertThatThrownBy(() -> ReplicaDirectory.recoverState(disk, SEGMENT_BYTES, () -> {}))
-                .hasMessageContaining("version=2");
+        assertThatThrownBy(() -> ReplicaDirectory.recoverState(disk, IDENTITY, SEGMENT_BYTES, () -> {}))
+                .hasMessageContaining("version=3");
         assertThat(disk.listFiles()).containsExactly(FileKind.SEGMENT.getFileName(1));
     }
 
     @Test
     void refusesToBootstrapExistingReplica() throws IOException {
         var disk = new SimulatedDisk(new SplittableRandom(1));
-        ReplicaDirectory.bootstrapGroup(disk, List.of(NODE_ID));
+        ReplicaDirectory.bootstrapGroup(disk, 1, List.of(NODE_ID));
 
-        assertThatThrownBy(() -> ReplicaDirectory.bootstrapGroup(disk, List.of(NODE_ID)))
+        assertThatThrownBy(() -> ReplicaDirectory.bootstrapGroup(disk, 1, List.of(NODE_ID)))
                 .hasMessageContaining("already holds a replica");
     }
 

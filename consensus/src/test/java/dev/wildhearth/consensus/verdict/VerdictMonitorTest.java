@@ -72,7 +72,7 @@ class VerdictMonitorTest {
                 .toList();
         members.forEach(simulation::addNode);
         for (SimulatedNode node : simulation.getNodes()) {
-            RaftReplicaFactory.bootstrapGroup(node.getDisk(), members);
+            RaftReplicaFactory.bootstrapGroup(node.getDisk(), 0, members);
             startReplica(node);
         }
         proposeCommands(ORDINARY_AMOUNT, 100);
@@ -154,7 +154,7 @@ class VerdictMonitorTest {
         services.put(node, service);
         replicas.put(
                 node,
-                VerdictMonitor.startReplica(context, new RaftReplicaFactory(context, SETTINGS), service, service));
+                VerdictMonitor.startReplica(context, new RaftReplicaFactory(context, 0, SETTINGS), service, service));
     }
 
     private void proposeCommands(byte amount, int commandCount) {

@@ -211,7 +211,8 @@ public final class SimulatedCluster {
     private void bootstrapGroup(Role role) {
         try {
             for (ClusterNode node : getNodes(role)) {
-                RaftReplicaFactory.bootstrapGroup(node.getMachine().getDisk(), getNodeIds(role));
+                RaftReplicaFactory.bootstrapGroup(
+                        node.getMachine().getDisk(), settings.world().instanceId(), getNodeIds(role));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,0 +1,101 @@
+package dev.wildhearth.consensus.adoption;
+
+import dev.wildhearth.consensus.storage.AnonymousLog;
+import dev.wildhearth.consensus.storage.EntryDigest;
+import dev.wildhearth.runtime.NodeId;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Decides whether a log that names no world belongs to this one. Two logs of one group agree on every entry that has
+ * the same index and term. Logs of two worlds do not, since each term begins with a random nonce.
+ */
+final class AdoptionRule {
+    enum Decision {
+        UNDECIDED,
+        /** The log shares entries with an identified replica, or with a majority. */
+        ADOPT,
+        /** The log ends before every entry that a majority still has, so it has nothing that they need. */
+        SET_ASIDE,
+        REFUSE
+    }
+
+    private enum Relation {
+        /** Some entries match, and none conflicts. */
+        RELATED,
+        /** Entries with the same index and term differ. */
+        CONFLICTING,
+        /** The peer's first entry follows the last local one. */
+        PEER_IS_AHEAD,
+        UNRELATED,
+        PEER_IS_EMPTY
+    }
+
+    private record Comparison(boolean isIdentified, Relation relation) {}
+
+    private final Map<Long, EntryDigest> digestsByIndex = new HashMap<>();
+    private final Map<NodeId, Comparison> comparisons = new TreeMap<>();
+    private final long lastIndex;
+    private final int majority;
+
+    /** The log's own voters could be those of a smaller foreign group, so {@code listedCount} counts too. */
+    AdoptionRule(AnonymousLog log, int listedCount) {
+        log.getDigests().forEach(digest -> digestsByIndex.put(digest.index(), digest));
+        // The first entry is the same in every world.
+        digestsByIndex.remove(1L);
+        lastIndex = log.getLastIndex();
+        majority = Math.max(log.getVoters().size(), listedCount - 1) / 2 + 1;
+    }
+
+    void recordSummary(NodeId peer, LogSummary summary) {
+        comparisons.put(peer, new Comparison(summary.isIdentified(), compareLogs(summary)));
+    }
+
+    Decision makeDecision() {
+        if (countIdentifiedPeers(relation -> relation == Relation.CONFLICTING) > 0) {
+            return Decision.REFUSE;
+        }
+        long relatedCount = comparisons.values().stream()
+                .filter(comparison -> comparison.relation() == Relation.RELATED)
+                .count();
+        if (relatedCount + 1 >= majority || countIdentifiedPeers(relation -> relation == Relation.RELATED) > 0) {
+            return Decision.ADOPT;
+        }
+        if (countIdentifiedPeers(relation -> relation != Relation.PEER_IS_EMPTY) < majority) {
+            return Decision.UNDECIDED;
+        }
+        return countIdentifiedPeers(relation -> relation == Relation.UNRELATED) > 0
+                ? Decision.REFUSE
+                : Decision.SET_ASIDE;
+    }
+
+    String describePeers() {
+        Map<NodeId, Relation> relations = new TreeMap<>();
+        comparisons.forEach((peer, comparison) -> relations.put(peer, comparison.relation()));
+        return relations.toString();
+    }
+
+    private long countIdentifiedPeers(Predicate<Relation> condition) {
+        return comparisons.values().stream()
+                .filter(comparison -> comparison.isIdentified() && condition.test(comparison.relation()))
+                .count();
+    }
+
+    private Relation compareLogs(LogSummary summary) {
+        Relation relation = summary.digests().isEmpty() ? Relation.PEER_IS_EMPTY : Relation.PEER_IS_AHEAD;
+        for (EntryDigest remote : summary.digests()) {
+            EntryDigest local = digestsByIndex.get(remote.index());
+            if (local != null && local.term() == remote.term()) {
+                if (local.checksum() != remote.checksum()) {
+                    return Relation.CONFLICTING;
+                }
+                relation = Relation.RELATED;
+            } else if (relation == Relation.PEER_IS_AHEAD && remote.index() <= lastIndex) {
+                relation = Relation.UNRELATED;
+            }
+        }
+        return relation;
+    }
+}
