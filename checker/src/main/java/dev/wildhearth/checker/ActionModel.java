@@ -42,6 +42,7 @@ final class ActionModel {
     /** Returns what remains of {@code effects} after the changes that {@code edit} defines are taken out. */
     static EditChanges explainEdit(SentEdit edit, List<Effect> effects) {
         var changes = new EditChanges(effects);
+        changes.allowQuotaChanges();
         try {
             new ActionModel(edit, changes).expectAction();
         } catch (InvalidProtocolBufferException e) {
@@ -101,17 +102,31 @@ final class ActionModel {
         changes.expectCreation(inventory, Item.ofType(action.getBlockType()), -1);
         if (GameDefinitions.isChest(action.getBlockType())) {
             changes.expectContainer(location, true);
+        } else if (action.getBlockType() == GameDefinitions.CONVEYOR) {
+            changes.expectMachine(
+                    location,
+                    defineMachine(
+                            MachineDefinition.CONVEYOR_RULE_ID,
+                            List.of(action.getPosition()),
+                            false,
+                            Items.getDefaultInstance()));
         }
     }
 
+    /** A history has no permissions, so every removal is judged as an administrator's, which may remove any block. */
     private void expectRemoval(BreakBlock action) {
         Location location = Location.ofBlock(action.getPosition());
-        int blockType = changes.expectBlock(location, GameDefinitions.AIR, GameDefinitions::isDestructible);
-        changes.expectCreation(inventory, Item.ofType(blockType), 1);
-        changes.getMachines().remove(location, Optional.empty());
-        if (GameDefinitions.isChest(blockType)) {
-            changes.expectContainer(location, false);
+        boolean hadMachine = changes.getMachines().remove(location, Optional.empty());
+        boolean hadContainer = changes.getContainers().remove(location, false);
+        int blockType = changes.expectBlock(
+                location, GameDefinitions.AIR, type -> type != GameDefinitions.AIR || hadMachine || hadContainer);
+        if (GameDefinitions.isDestructible(blockType)) {
+            changes.expectCreation(inventory, Item.ofType(blockType), 1);
+        }
+        if (hadContainer) {
             changes.expectContentsMove(location, inventory);
+        } else if (GameDefinitions.isChest(blockType) || blockType == GameDefinitions.REINFORCED_CHEST) {
+            changes.reportMismatch("container was not removed: location=" + location);
         }
     }
 

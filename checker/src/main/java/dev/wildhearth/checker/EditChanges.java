@@ -133,6 +133,13 @@ final class EditChanges {
         }
     }
 
+    /** Takes out changes to the totals of quotas, if the edit installs or removes a container or machine. */
+    void allowQuotaChanges() {
+        if (!containers.isEmpty() || !machines.isEmpty()) {
+            data.keySet().removeIf(entry -> entry.key().startsWith(GameDefinitions.QUOTA_KEY_PREFIX));
+        }
+    }
+
     /** Describes the first reported mismatch, or else the changes that remain. */
     Optional<String> findMismatch() {
         if (mismatch != null

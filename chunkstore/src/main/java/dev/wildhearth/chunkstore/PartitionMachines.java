@@ -7,7 +7,10 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,7 +19,10 @@ final class PartitionMachines {
     private static final Codec<List<MachineIndex.Entry>> CODEC =
             Codecs.createListCodec(Codecs.derive(MachineIndex.Entry.class));
 
-    private final Long2ObjectAVLTreeMap<List<MachineIndex.Entry>> entriesByChunk = new Long2ObjectAVLTreeMap<>();
+    /** A listing ends with the chunk that reaches this many machines, which bounds the size of a reply. */
+    private static final int MAX_LISTED_MACHINE_COUNT = 4096;
+
+    private final Long2ObjectAVLTreeMap<MachineIndex.ChunkListing> listingsByChunk = new Long2ObjectAVLTreeMap<>();
 
     /** Every worker asks for the areas after a restart, and each listing would visit all machines. */
     private long @Nullable [] cachedAreas;
@@ -27,7 +33,7 @@ final class PartitionMachines {
     }
 
     void restoreRow(Row row) {
-        entriesByChunk.put(row.key(), CODEC.decode(row.value()));
+        listingsByChunk.put(row.key(), createListing(new ResourceId(row.key()), CODEC.decode(row.value())));
         cachedAreas = null;
     }
 
@@ -35,26 +41,43 @@ final class PartitionMachines {
     boolean updateChunk(Chunk chunk) {
         long key = chunk.getId().value();
         List<MachineIndex.Entry> entries = listEntries(chunk);
-        boolean isChanged = entries.isEmpty()
-                ? entriesByChunk.remove(key) != null
-                : !entries.equals(entriesByChunk.put(key, entries));
-        if (isChanged) {
+        MachineIndex.ChunkListing previous = entries.isEmpty()
+                ? listingsByChunk.remove(key)
+                : listingsByChunk.put(key, createListing(chunk.getId(), entries));
+        if ((previous == null) != entries.isEmpty()) {
             cachedAreas = null;
         }
-        return isChanged;
+        return !entries.equals(previous == null ? List.of() : previous.entries());
     }
 
-    List<MachineIndex.Entry> listMachines(AreaId areaId) {
+    MachineIndex.Listing listMachines(AreaId areaId, List<MachineIndex.KnownChunk> knownChunks) {
+        var changedChunks = new ArrayList<MachineIndex.ChunkListing>();
+        var knownDigests = new HashMap<ResourceId, Long>();
+        for (MachineIndex.KnownChunk known : knownChunks) {
+            knownDigests.put(known.chunkId(), known.digest());
+            if (!listingsByChunk.containsKey(known.chunkId().value())) {
+                changedChunks.add(createListing(known.chunkId(), List.of()));
+            }
+        }
+        int machineCount = 0;
         long endKey = new AreaId(areaId.mortonCode() + 1).getFirstChunk().value();
-        return entriesByChunk.subMap(areaId.getFirstChunk().value(), endKey).values().stream()
-                .flatMap(List::stream)
-                .toList();
+        for (MachineIndex.ChunkListing chunk :
+                listingsByChunk.subMap(areaId.getFirstChunk().value(), endKey).values()) {
+            if (!Long.valueOf(chunk.digest()).equals(knownDigests.get(chunk.chunkId()))) {
+                if (machineCount >= MAX_LISTED_MACHINE_COUNT) {
+                    return new MachineIndex.Listing(changedChunks, false);
+                }
+                machineCount += chunk.entries().size();
+                changedChunks.add(chunk);
+            }
+        }
+        return new MachineIndex.Listing(changedChunks, true);
     }
 
     /** Returns the Morton codes of the areas that have machines. The caller must not modify them. */
     long[] listAreas() {
         if (cachedAreas == null) {
-            cachedAreas = entriesByChunk
+            cachedAreas = listingsByChunk
                     .keySet()
                     .longStream()
                     .map(key -> AreaId.ofChunk(new ResourceId(key)).mortonCode())
@@ -62,6 +85,16 @@ final class PartitionMachines {
                     .toArray();
         }
         return cachedAreas;
+    }
+
+    private static MachineIndex.ChunkListing createListing(ResourceId chunkId, List<MachineIndex.Entry> entries) {
+        long digest = 0;
+        for (MachineIndex.Entry entry : entries) {
+            long schedule = ((long) entry.schedule().periodTicks() << Integer.SIZE)
+                    | entry.schedule().phaseTicks();
+            digest = HashCommon.murmurHash3(HashCommon.murmurHash3(digest + entry.blockIndex()) + schedule);
+        }
+        return new MachineIndex.ChunkListing(chunkId, digest, entries);
     }
 
     private static List<MachineIndex.Entry> listEntries(Chunk chunk) {

@@ -8,7 +8,6 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.Pacer;
-import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceImage;
@@ -114,8 +113,11 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
             return;
         }
         switch (pending.call.query()) {
-            case ReadProtocol.ListMachines(AreaId areaId) ->
-                finishCall(pending, new ReadProtocol.Machines(partition.machines.listMachines(areaId)));
+            case ReadProtocol.ListMachines query ->
+                finishCall(
+                        pending,
+                        new ReadProtocol.Machines(
+                                partition.machines.listMachines(query.areaId(), query.knownChunks())));
             case ReadProtocol.ReadResource read ->
                 loader.loadForWorker(
                         partition,

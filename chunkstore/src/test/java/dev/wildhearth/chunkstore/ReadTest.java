@@ -102,7 +102,13 @@ class ReadTest {
         cluster.stores.forEach(store -> store.restartOn(store.rows));
         var listings = new ArrayList<List<MachineIndex.Entry>>();
 
-        cluster.reader.watchAreas((areaId, position) -> cluster.reader.listMachines(areaId, position, listings::add));
+        cluster.reader.watchAreas((areaId, position) -> cluster.reader.listMachines(
+                areaId,
+                List.of(),
+                position,
+                listing -> listings.add(listing.changedChunks().stream()
+                        .flatMap(chunk -> chunk.entries().stream())
+                        .toList())));
         cluster.waitUntil(() -> !listings.isEmpty());
         cluster.log.commitEdit(CHUNK_ID, new Mutation.SetMachine(9, Optional.empty()));
         cluster.simulation.runFor(Duration.ofSeconds(1));

@@ -10,6 +10,8 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetSlot;
 import dev.wildhearth.world.Resource;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,7 +58,7 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     @Override
     public boolean tryAddItems(ItemStack items) {
         Container container = getContainer();
-        if (!hasRoom(container, items)) {
+        if (!hasRoom(container, items) && !tryMergeStacks(container, items)) {
             return false;
         }
         int remainingCount = fillSlots(container, items, items, items.count());
@@ -67,10 +69,9 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     @Override
     public void removeItems(ItemStack items) {
         Container container = getContainer();
-        long availableCount = countItems(container, items, items.count());
-        if (availableCount < items.count()) {
-            throw new RejectionException("too few items: type=" + items.type() + " count=" + items.count()
-                    + " availableCount=" + availableCount);
+        if (countItems(container, items, items.count()) < items.count()) {
+            // The reason omits the count that is present, because the container may be another player's.
+            throw new RejectionException("too few items: type=" + items.type() + " count=" + items.count());
         }
         int slotIndex = -1;
         for (int remainingCount = items.count(); remainingCount > 0; ) {
@@ -95,6 +96,49 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     private static boolean hasRoom(Container container, ItemStack items) {
         long missingRoom = subtractRoom(container, items, items.count());
         return subtractRoom(container, ItemStack.EMPTY, missingRoom) <= 0;
+    }
+
+    /** Merges the partial stacks of other item types if that frees enough slots for {@code items}. */
+    private boolean tryMergeStacks(Container container, ItemStack items) {
+        int stackLimit = container.getSpec().stackLimit();
+        var partialSlotsByType = new Int2ObjectLinkedOpenHashMap<IntArrayList>();
+        for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {
+            ItemStack stack = container.getSlot(slotIndex);
+            boolean isOtherType = stack.type() != items.type() || items.uniqueId() != 0;
+            if (!stack.isEmpty() && stack.uniqueId() == 0 && stack.count() < stackLimit && isOtherType) {
+                partialSlotsByType
+                        .computeIfAbsent(stack.type(), _ -> new IntArrayList())
+                        .add(slotIndex);
+            }
+        }
+        long missingRoom = subtractRoom(container, ItemStack.EMPTY, subtractRoom(container, items, items.count()));
+        for (IntArrayList slots : partialSlotsByType.values()) {
+            missingRoom -= (slots.size() - Math.ceilDiv(sumCounts(container, slots), stackLimit)) * stackLimit;
+        }
+        if (missingRoom > 0) {
+            return false;
+        }
+        partialSlotsByType.values().stream()
+                .filter(slots -> slots.size() > 1)
+                .forEach(slots -> mergeStacks(container, slots));
+        return true;
+    }
+
+    /** Moves the items of {@code slots}, which are of one type, to the first of those slots. */
+    private void mergeStacks(Container container, IntArrayList slots) {
+        ItemStack item = container.getSlot(slots.getInt(0));
+        long remainingCount = sumCounts(container, slots);
+        for (int slotIndex : slots) {
+            int count = (int) Math.min(remainingCount, container.getSpec().stackLimit());
+            writeSlot(slotIndex, item.withCount(count));
+            remainingCount -= count;
+        }
+    }
+
+    private static long sumCounts(Container container, IntArrayList slots) {
+        return slots.intStream()
+                .mapToLong(slotIndex -> container.getSlot(slotIndex).count())
+                .sum();
     }
 
     /** Subtracts the room in slots that match {@code slotItem} from {@code requiredRoom}, until none is required. */

@@ -21,13 +21,18 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         if (!isValidUnicode(key)) {
             throw new RejectionException("custom data key is not valid Unicode");
         }
+        if (key.startsWith(QuotaLedger.KEY_PREFIX)) {
+            throw new RejectionException("custom data key is reserved: prefix=" + QuotaLedger.KEY_PREFIX);
+        }
         workingSet.applyMutation(resource, new Mutation.SetCustomData(key, value.clone()));
     }
 
     @Override
     public List<String> listKeys(String prefix) {
         workingSet.countAccess();
-        return resource.listCustomKeys(prefix);
+        List<String> keys = resource.listCustomKeys(prefix);
+        keys.removeIf(key -> key.startsWith(QuotaLedger.KEY_PREFIX));
+        return keys;
     }
 
     private static boolean isValidUnicode(String key) {

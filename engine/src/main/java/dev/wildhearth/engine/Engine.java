@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
@@ -16,31 +17,44 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs game rules, and turns every way in which one can fail into a rejection that changes nothing. */
 public final class Engine {
+    /** Limit on the transaction operations of one run. It ends a rule that loops without terminating. */
+    public static final int MAX_ACCESS_COUNT = 2_000_000;
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Engine.class);
     /** Reasons are stored in the player record. */
     private static final int MAX_REASON_LENGTH = 160;
 
     private final RuleRegistry rules;
     private final WorldSettings world;
+    private final Quotas quotas;
     /** A faulty rule can fail for every edit, so each failure site is logged once. */
     private final Set<List<StackTraceElement>> loggedFailureSites = new HashSet<>();
 
-    public Engine(RuleRegistry rules, WorldSettings world) {
+    public Engine(RuleRegistry rules, WorldSettings world, Quotas quotas) {
         this.rules = rules;
         this.world = world;
+        this.quotas = quotas;
     }
 
+    public WorldSettings getWorld() {
+        return world;
+    }
+
+    /** Decodes and authorizes an action. If either fails, the edit needs only the player record, and is rejected. */
     public PreparedEdit prepareAction(Actor actor, long sequenceNumber, int actionId, byte[] payload) {
         return prepareEdit(
                 ResourceId.ofPlayer(actor.playerId()),
+                actor.hasPermission(Actor.ADMIN_PERMISSION) ? QuotaLedger.NO_PAYER : actor.playerId(),
                 resources -> bindRule(
                         rules.getAction(actionId),
                         payload,
+                        () -> actor,
                         resources,
                         workingSet -> new ActionContext(workingSet, actor, sequenceNumber)));
     }
@@ -48,16 +62,18 @@ public final class Engine {
     public PreparedEdit prepareMachineStep(BlockPosition position, Machine machine, long tick) {
         return prepareEdit(
                 position.getChunkId(),
+                QuotaLedger.NO_PAYER,
                 resources -> bindRule(
                         rules.getMachine(machine.ruleId()),
                         machine.configuration().clone(),
+                        null,
                         resources,
                         workingSet -> new MachineContext(workingSet, position, tick)));
     }
 
     /** Returns an edit that needs {@code resourceId} and runs no rule. */
     public PreparedEdit prepareEmptyEdit(ResourceId resourceId) {
-        return prepareEdit(resourceId, _ -> _ -> {});
+        return prepareEdit(resourceId, QuotaLedger.NO_PAYER, _ -> _ -> {});
     }
 
     public ExecutionResult executeEdit(PreparedEdit edit, Environment environment) {
@@ -66,7 +82,8 @@ public final class Engine {
         try {
             edit.applyRule(workingSet);
             if (!workingSet.isIncomplete()) {
-                return new ExecutionResult.Applied(workingSet.commit());
+                new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
+                return workingSet.commit();
             }
         } catch (Throwable e) {
             failure = e;
@@ -75,33 +92,61 @@ public final class Engine {
         // A rule that catches the signal for a missing resource is restarted all the same.
         return failure == null || workingSet.isIncomplete()
                 ? new ExecutionResult.Incomplete()
-                : new ExecutionResult.Rejected(describeFailure(failure));
+                : describeFailure(failure);
     }
 
-    private PreparedEdit prepareEdit(ResourceId ownResourceId, Function<ResourceSet, Consumer<WorkingSet>> ruleBinder) {
+    /**
+     * Runs the rule on the resources that are available, and discards its changes. This finds out whether a rule that
+     * checks its player only in {@link Rule#apply} gets past those checks.
+     *
+     * @return whether the rule stopped at an unavailable resource other than the player's record
+     */
+    public boolean needsOtherResources(PreparedEdit edit, Environment environment) {
+        var workingSet = new WorkingSet(world, edit.getResources(), environment);
+        try {
+            edit.applyRule(workingSet);
+        } catch (Throwable _) {
+            // The run that follows reports the failure, unless the state has changed by then.
+        }
+        workingSet.rollBack();
+        return workingSet.isIncomplete()
+                && !edit.getResources().getOwnResourceId().equals(workingSet.getMissingResourceId());
+    }
+
+    private PreparedEdit prepareEdit(
+            ResourceId ownResourceId, long payerId, Function<ResourceSet, Consumer<WorkingSet>> ruleBinder) {
         try {
             var resources = new ResourceSet(world, ownResourceId);
-            return new PreparedEdit(resources, ruleBinder.apply(resources));
+            return new PreparedEdit(resources, payerId, ruleBinder.apply(resources));
         } catch (Throwable e) {
-            String reason = describeFailure(e);
-            return new PreparedEdit(new ResourceSet(world, ownResourceId), _ -> {
-                throw new RejectionException(reason);
+            ExecutionResult.Rejected rejection = describeFailure(e);
+            return new PreparedEdit(new ResourceSet(world, ownResourceId), payerId, _ -> {
+                throw rejection.isFault()
+                        ? new RuleFaultException(rejection.reason())
+                        : new RejectionException(rejection.reason());
             });
         }
     }
 
     private static <P, T extends Transaction> Consumer<WorkingSet> bindRule(
-            Rule<P, T> rule, byte[] encodedPayload, ResourceSet resources, Function<WorkingSet, T> transactionFactory) {
+            Rule<P, T> rule,
+            byte[] encodedPayload,
+            @Nullable Authorization authorization,
+            ResourceSet resources,
+            Function<WorkingSet, T> transactionFactory) {
         try {
             P payload = rule.decodePayload(encodedPayload);
+            if (authorization != null) {
+                rule.authorize(payload, authorization);
+            }
             rule.declareResources(payload, resources);
             return workingSet -> rule.apply(payload, transactionFactory.apply(workingSet));
         } catch (IOException | DecodingException e) {
-            throw new RejectionException("malformed payload: " + e.getMessage());
+            throw new RuleFaultException("malformed payload: " + e.getMessage());
         }
     }
 
-    private String describeFailure(Throwable failure) {
+    private ExecutionResult.Rejected describeFailure(Throwable failure) {
         boolean isExpected = failure instanceof RejectionException || failure instanceof IllegalArgumentException;
         if (!isExpected
                 && loggedFailureSites.add(
@@ -111,6 +156,8 @@ public final class Engine {
         String reason = isExpected
                 ? String.valueOf(failure.getMessage())
                 : "rule failed: exception=" + failure.getClass().getSimpleName();
-        return reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH));
+        return new ExecutionResult.Rejected(
+                reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)),
+                !isExpected || failure instanceof RuleFaultException);
     }
 }

@@ -4,8 +4,13 @@ import java.util.List;
 
 /** The result of one run of a rule. Only {@link Applied} leaves any resource changed. */
 public sealed interface ExecutionResult {
-    /** The mutations are applied, and the caller advances the versions. The lists belong to the caller. */
-    record Applied(List<ResourceChange> changes) implements ExecutionResult {
+    /**
+     * The mutations are applied, and the caller advances the versions. The lists belong to the caller.
+     *
+     * @param logBytes an estimate of the mutations' encoding
+     * @param addedBytes the growth of the resources' contents, which may be negative
+     */
+    record Applied(List<ResourceChange> changes, long logBytes, long addedBytes) implements ExecutionResult {
         public int countMutations() {
             int mutationCount = 0;
             for (ResourceChange change : changes) {
@@ -15,8 +20,12 @@ public sealed interface ExecutionResult {
         }
     }
 
-    /** The rule, a limit or the conservation check refused the edit. */
-    record Rejected(String reason) implements ExecutionResult {}
+    /**
+     * The rule, a limit or the conservation check refused the edit.
+     *
+     * @param isFault false if the rule chose to reject the edit
+     */
+    record Rejected(String reason, boolean isFault) implements ExecutionResult {}
 
     /** The rule used a resource that was not available. It has been added to the edit's set. */
     record Incomplete() implements ExecutionResult {}

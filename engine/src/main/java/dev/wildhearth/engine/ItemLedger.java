@@ -1,6 +1,5 @@
 package dev.wildhearth.engine;
 
-import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.ItemStack;
 import java.util.HashMap;
 import java.util.Map;
@@ -20,7 +19,7 @@ final class ItemLedger {
 
     void requireBalance() {
         balances.forEach((item, balance) -> {
-            throw new RejectionException("items are not conserved: type=%d uniqueId=%d undeclaredChange=%d"
+            throw new RuleFaultException("items are not conserved: type=%d uniqueId=%d undeclaredChange=%d"
                     .formatted(item.type(), item.uniqueId(), balance));
         });
     }

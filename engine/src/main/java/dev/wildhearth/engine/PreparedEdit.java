@@ -5,9 +5,11 @@ import java.util.function.Consumer;
 /** A rule bound to its decoded payload. It can be executed any number of times. */
 public final class PreparedEdit {
     private final ResourceSet resources;
+    private final long payerId;
     private final Consumer<WorkingSet> body;
 
-    PreparedEdit(ResourceSet resources, Consumer<WorkingSet> body) {
+    PreparedEdit(ResourceSet resources, long payerId, Consumer<WorkingSet> body) {
+        this.payerId = payerId;
         this.resources = resources;
         this.body = body;
     }
@@ -15,6 +17,16 @@ public final class PreparedEdit {
     /** Returns every resource that was declared, or used by a run so far. */
     public ResourceSet getResources() {
         return resources;
+    }
+
+    /** Returns the same edit with only the player's record or the machine's chunk. It asks for others as it runs. */
+    public PreparedEdit withoutDeclarations() {
+        return new PreparedEdit(resources.withOnlyOwnResource(), payerId, body);
+    }
+
+    /** See {@link QuotaLedger#payerId}. */
+    long getPayerId() {
+        return payerId;
     }
 
     void applyRule(WorkingSet workingSet) {

@@ -10,14 +10,16 @@ import java.util.Arrays;
 /** The resources of one edit, in lock order. It only grows. */
 public final class ResourceSet implements ResourceDeclaration {
     private final WorldSettings world;
+    private final ResourceId ownResourceId;
     private long[] sortKeys = new long[4];
     private boolean[] needsBlocks = new boolean[4];
     private int size;
     private boolean needsCustomData;
 
-    ResourceSet(WorldSettings world, ResourceId firstResourceId) {
+    ResourceSet(WorldSettings world, ResourceId ownResourceId) {
+        this.ownResourceId = ownResourceId;
         this.world = world;
-        sortKeys[size++] = firstResourceId.getSortKey();
+        sortKeys[size++] = ownResourceId.getSortKey();
     }
 
     public int size() {
@@ -53,6 +55,15 @@ public final class ResourceSet implements ResourceDeclaration {
         addResource(ResourceId.ofPlayer(playerId), false);
     }
 
+    /** Returns the acting player's record, or the machine's chunk. */
+    ResourceId getOwnResourceId() {
+        return ownResourceId;
+    }
+
+    ResourceSet withOnlyOwnResource() {
+        return new ResourceSet(world, ownResourceId);
+    }
+
     void addCustomData() {
         needsCustomData = true;
     }
@@ -72,7 +83,7 @@ public final class ResourceSet implements ResourceDeclaration {
                     "outside the world: chunkId=" + resourceId + " sideChunks=" + world.sideChunks());
         }
         if (size == MAX_RESOURCE_COUNT) {
-            throw new RejectionException("too many resources: maxResourceCount=" + MAX_RESOURCE_COUNT);
+            throw new RuleFaultException("too many resources: maxResourceCount=" + MAX_RESOURCE_COUNT);
         }
         if (size == sortKeys.length) {
             needsBlocks = Arrays.copyOf(needsBlocks, 2 * size);

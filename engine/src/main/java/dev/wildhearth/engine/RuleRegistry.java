@@ -5,7 +5,6 @@ import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Recipe;
-import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -58,7 +57,7 @@ public final class RuleRegistry implements GameRegistry {
     private static <R> R getRule(Int2ObjectMap<R> rules, int ruleId, String reasonPrefix) {
         R rule = rules.get(ruleId);
         if (rule == null) {
-            throw new RejectionException(reasonPrefix + ruleId);
+            throw new RuleFaultException(reasonPrefix + ruleId);
         }
         return rule;
     }

@@ -46,7 +46,11 @@ public final class TestWorld {
     private long tick;
 
     public TestWorld(GamePlugin... plugins) {
-        engine = new Engine(new RuleRegistry(List.of(plugins)), WorldSettings.DEFAULTS);
+        this(Quotas.DEFAULTS, plugins);
+    }
+
+    public TestWorld(Quotas quotas, GamePlugin... plugins) {
+        engine = new Engine(new RuleRegistry(List.of(plugins)), WorldSettings.DEFAULTS, quotas);
     }
 
     /** Gives the player a record, as a login does. */
@@ -67,6 +71,7 @@ public final class TestWorld {
         var origin = new BlockPosition(0, 0, 0);
         var edit = new PreparedEdit(
                 new ResourceSet(WorldSettings.DEFAULTS, origin.getChunkId()),
+                QuotaLedger.NO_PAYER,
                 workingSet -> body.accept(new MachineContext(workingSet, origin, tick)));
         Outcome outcome = executeEdit(edit);
         if (!outcome.equals(Outcome.SAVED)) {
@@ -125,10 +130,10 @@ public final class TestWorld {
 
     private Outcome executeEdit(PreparedEdit edit) {
         ExecutionResult result = engine.executeEdit(edit, environment);
-        if (result instanceof ExecutionResult.Applied(List<ResourceChange> changes)) {
-            changes.forEach(change -> change.resource().advanceVersion(change.mutations()));
+        if (result instanceof ExecutionResult.Applied applied) {
+            applied.changes().forEach(change -> change.resource().advanceVersion(change.mutations()));
         }
-        return result instanceof ExecutionResult.Rejected(String reason)
+        return result instanceof ExecutionResult.Rejected(String reason, boolean _)
                 ? new Outcome(Outcome.Status.REJECTED, reason)
                 : Outcome.SAVED;
     }

@@ -3,6 +3,7 @@ package dev.wildhearth.engine;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation.Reversible;
+import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Mutation.SetSlot;
@@ -10,6 +11,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,12 +21,17 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkingSet {
     private static final int MAX_DELTA_BYTES = 4 << 20;
-    /** Ends a rule that loops over its transaction without terminating. */
-    private static final int MAX_ACCESS_COUNT = 2_000_000;
     /** Upper bound on the encoding of a mutation, not counting its variable-length fields. */
     private static final int MAX_FIXED_MUTATION_BYTES = 32;
 
-    private record UndoEntry(Resource resource, Reversible inverse) {}
+    private static final int TYPICAL_MUTATION_BYTES = 8;
+
+    /** An empty container is a small mutation, but occupies memory. */
+    private static final int MAX_ADDED_BYTES = 16 << 20;
+
+    private record Installation(ResourceId chunkId, int blockIndex, boolean isMachine) {}
+
+    record UndoEntry(Resource resource, Reversible inverse) {}
 
     final WorldSettings world;
     final Environment environment;
@@ -39,8 +46,13 @@ final class WorkingSet {
     private boolean hasLastBlocks;
 
     private long deltaBytes;
+    private long addedBytes;
+    private boolean hasInstallations;
     private int accessCount;
-    private boolean isIncomplete;
+
+    /** The first resource that the run could not use. */
+    private @Nullable ResourceId missingResourceId;
+
     private boolean isClosed;
 
     WorkingSet(WorldSettings world, ResourceSet resources, Environment environment) {
@@ -57,7 +69,7 @@ final class WorkingSet {
         resources.addResource(resourceId, withBlocks);
         Resource resource = environment.findResource(resourceId);
         if (resource == null || (withBlocks && !((Chunk) resource).hasTerrain())) {
-            throw markIncomplete();
+            throw markIncomplete(resourceId);
         }
         lastResource = resource;
         hasLastBlocks = withBlocks;
@@ -68,7 +80,7 @@ final class WorkingSet {
         Resource resource = getResource(resourceId, false);
         if (!resource.hasCustomData()) {
             resources.addCustomData();
-            throw markIncomplete();
+            throw markIncomplete(resourceId);
         }
         return resource;
     }
@@ -78,8 +90,8 @@ final class WorkingSet {
         if (isClosed) {
             throw new IllegalStateException("transaction has ended");
         }
-        if (++accessCount > MAX_ACCESS_COUNT) {
-            throw new RejectionException("too many operations: maxAccessCount=" + MAX_ACCESS_COUNT);
+        if (++accessCount > Engine.MAX_ACCESS_COUNT) {
+            throw new RuleFaultException("too many operations: maxAccessCount=" + Engine.MAX_ACCESS_COUNT);
         }
     }
 
@@ -87,7 +99,7 @@ final class WorkingSet {
         countAccess();
         deltaBytes += MAX_FIXED_MUTATION_BYTES + computeVariableBytes(mutation);
         if (deltaBytes > MAX_DELTA_BYTES) {
-            throw new RejectionException("edit is too large: maxDeltaBytes=" + MAX_DELTA_BYTES);
+            throw new RuleFaultException("edit is too large: maxDeltaBytes=" + MAX_DELTA_BYTES);
         }
         long previousContentBytes = resource.getContentBytes();
         Reversible inverse = resource.computeInverse(mutation);
@@ -103,19 +115,47 @@ final class WorkingSet {
             throw new RejectionException("resource is full: resourceId=" + resource.getId() + " maxContentBytes="
                     + Resource.MAX_CONTENT_BYTES);
         }
+        hasInstallations |= mutation instanceof SetMachine || mutation instanceof SetContainer;
+        addedBytes += resource.getContentBytes() - previousContentBytes;
+        if (addedBytes > MAX_ADDED_BYTES) {
+            throw new RuleFaultException("edit adds too much: maxAddedBytes=" + MAX_ADDED_BYTES);
+        }
         isClosed = false;
     }
 
     boolean isIncomplete() {
-        return isIncomplete;
+        return missingResourceId != null;
+    }
+
+    @Nullable
+    ResourceId getMissingResourceId() {
+        return missingResourceId;
+    }
+
+    /** Returns the original state of each container and machine of a chunk that the run has set. */
+    List<UndoEntry> listReplacedInstallations() {
+        if (!hasInstallations) {
+            return List.of();
+        }
+        var originals = new LinkedHashMap<Installation, UndoEntry>();
+        for (UndoEntry entry : undoLog) {
+            ResourceId resourceId = entry.resource().getId();
+            if (entry.inverse() instanceof SetMachine set) {
+                originals.putIfAbsent(new Installation(resourceId, set.blockIndex(), true), entry);
+            } else if (entry.inverse() instanceof SetContainer set && resourceId.isChunk()) {
+                originals.putIfAbsent(new Installation(resourceId, set.containerKey(), false), entry);
+            }
+        }
+        return List.copyOf(originals.values());
     }
 
     /** Checks item conservation and returns the changes. */
-    List<ResourceChange> commit() {
+    ExecutionResult.Applied commit() {
         countAccess();
         ledger.requireBalance();
         isClosed = true;
-        return changes;
+        long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
+        return new ExecutionResult.Applied(changes, logBytes, addedBytes);
     }
 
     void rollBack() {
@@ -123,8 +163,10 @@ final class WorkingSet {
         undoLog.reversed().forEach(entry -> entry.resource().apply(entry.inverse()));
     }
 
-    private RejectionException markIncomplete() {
-        isIncomplete = true;
+    private RejectionException markIncomplete(ResourceId resourceId) {
+        if (missingResourceId == null) {
+            missingResourceId = resourceId;
+        }
         return new RejectionException("a resource is not loaded; the rule will be restarted");
     }
 

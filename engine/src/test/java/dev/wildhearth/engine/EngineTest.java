@@ -146,7 +146,7 @@ class EngineTest {
     @Test
     void restartsRuleThatUsesUnavailableResource() {
         var player = (PlayerRecord) Resource.createInitial(ResourceId.ofPlayer(1));
-        var engine = new Engine(new RuleRegistry(List.of(plugin)), WorldSettings.DEFAULTS);
+        var engine = new Engine(new RuleRegistry(List.of(plugin)), WorldSettings.DEFAULTS, Quotas.DEFAULTS);
         ruleBody = transaction -> {
             transaction.declareCreated(STONES);
             transaction.getActorInventory().addItems(STONES);

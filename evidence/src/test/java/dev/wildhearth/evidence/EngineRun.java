@@ -14,6 +14,7 @@ import dev.wildhearth.client.EditResult;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.game.WildhearthPlugin;
@@ -50,7 +51,7 @@ final class EngineRun implements Environment {
     private static final List<String> PERMISSIONS = List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION);
 
     private final Path directory;
-    private final Engine engine = new Engine(new RuleRegistry(List.of(new WildhearthPlugin())), WORLD);
+    private final Engine engine = new Engine(new RuleRegistry(List.of(new WildhearthPlugin())), WORLD, Quotas.DEFAULTS);
     private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
     private final Map<Long, PlayerRecorder> recorders = new TreeMap<>();
     private final List<StorageRecord> trail = new ArrayList<>();
@@ -108,7 +109,7 @@ final class EngineRun implements Environment {
                 this);
         List<ResourceChange> changes =
                 execution instanceof ExecutionResult.Applied applied ? applied.changes() : new ArrayList<>();
-        Outcome outcome = execution instanceof ExecutionResult.Rejected(String reason)
+        Outcome outcome = execution instanceof ExecutionResult.Rejected(String reason, boolean _)
                 ? new Outcome(Outcome.Status.REJECTED, reason)
                 : Outcome.SAVED;
         ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(sequenceNumber, outcome));
@@ -126,7 +127,7 @@ final class EngineRun implements Environment {
                     var step = engine.prepareMachineStep(
                             BlockPosition.ofBlockIndex(chunk.getId(), index), machine, position);
                     if (engine.executeEdit(step, this)
-                            instanceof ExecutionResult.Applied(List<ResourceChange> changes)) {
+                            instanceof ExecutionResult.Applied(List<ResourceChange> changes, long _, long _)) {
                         commitChanges(new ResourceDelta.Cause(0, 1, machine.ruleId(), changes.size()), changes);
                     }
                 });

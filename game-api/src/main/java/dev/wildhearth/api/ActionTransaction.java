@@ -1,29 +1,14 @@
 package dev.wildhearth.api;
 
-import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 
 /** The transaction of a player's edit. */
-public interface ActionTransaction extends Transaction {
-    Actor getActor();
-
+public interface ActionTransaction extends Transaction, Authorization {
     /** Returns the edit's number, which no other edit of this player has. */
     long getSequenceNumber();
 
     default Inventory getActorInventory() {
         return getInventory(getActor().playerId());
-    }
-
-    default void requirePermission(String permission) {
-        if (!getActor().hasPermission(permission)) {
-            throw new RejectionException("missing permission: permission=" + permission);
-        }
-    }
-
-    default void requireReach(BlockPosition target) {
-        if (!getActor().canReach(target)) {
-            throw new RejectionException("out of reach: position=" + getActor().position() + " target=" + target);
-        }
     }
 
     /** Returns the container at {@code position} if it is in reach and not another player's, or rejects the edit. */

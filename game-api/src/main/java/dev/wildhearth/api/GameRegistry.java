@@ -7,6 +7,8 @@ import java.util.Optional;
  * world and must never change meaning. Ids below 1000 are reserved for the built-in rules.
  */
 public interface GameRegistry {
+    int FIRST_PLUGIN_RULE_ID = 1000;
+
     /** Adds a rule that runs when a player sends an edit with {@code ruleId} as its action id. */
     void addAction(int ruleId, Rule<?, ActionTransaction> rule);
 

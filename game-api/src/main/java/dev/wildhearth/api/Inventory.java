@@ -21,7 +21,7 @@ public interface Inventory {
     /** Returns how many of the item in {@code stack} are present, ignoring its count. */
     long countItems(ItemStack stack);
 
-    /** Adds all of {@code items} and returns true, or adds none if they do not fit. */
+    /** Adds all of {@code items} and returns true, or adds none if they do not fit even with partial stacks merged. */
     boolean tryAddItems(ItemStack items);
 
     /** Adds {@code items}, or rejects the edit if they do not fit. */

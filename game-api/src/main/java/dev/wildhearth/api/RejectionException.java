@@ -1,7 +1,7 @@
 package dev.wildhearth.api;
 
 /** Rejects an edit. The player receives the message as the reason. */
-public final class RejectionException extends RuntimeException {
+public class RejectionException extends RuntimeException {
     private static final long serialVersionUID = 1;
 
     public RejectionException(String reason) {

@@ -14,6 +14,12 @@ public interface Rule<P, T extends Transaction> {
     P decodePayload(byte[] payload) throws IOException;
 
     /**
+     * Rejects an action that its sender may not make. It runs before {@link #declareResources}, so a rejected edit
+     * leases and loads nothing, and its reason reveals nothing about the world. It is not called for a machine.
+     */
+    default void authorize(P payload, Authorization authorization) {}
+
+    /**
      * Names the resources to load before {@link #apply}. The acting player or the machine's chunk is included already.
      * Using another resource is allowed, but may restart the rule.
      */

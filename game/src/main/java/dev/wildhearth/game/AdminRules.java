@@ -5,6 +5,7 @@ import static dev.wildhearth.game.Payloads.toBlockPosition;
 import static dev.wildhearth.game.Payloads.toItemStack;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
@@ -31,6 +32,7 @@ final class AdminRules {
                 ActionId.GRANT_ITEMS_VALUE,
                 createRule(
                         GrantItems.parser(),
+                        AdminRules::requireAdmin,
                         (_, _) -> {},
                         (action, transaction) ->
                                 grantItems(transaction.getActor().playerId(), action, transaction)));
@@ -38,24 +40,30 @@ final class AdminRules {
                 ActionId.GRANT_ITEMS_TO_PLAYER_VALUE,
                 createRule(
                         GrantItemsToPlayer.parser(),
+                        AdminRules::requireAdmin,
                         (action, resources) -> resources.addPlayer(action.getRecipientId()),
                         (action, transaction) -> grantItems(action.getRecipientId(), action.getGrant(), transaction)));
         registry.addAction(
                 ActionId.INSTALL_CONTAINER_VALUE,
                 createRule(
                         InstallContainer.parser(),
+                        AdminRules::requireAdmin,
                         (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(action.getPosition())),
                         AdminRules::installContainer));
         registry.addAction(
                 ActionId.INSTALL_MACHINE_VALUE,
                 createRule(
                         InstallMachine.parser(),
+                        AdminRules::requireAdmin,
                         (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(action.getPosition())),
                         AdminRules::installMachine));
     }
 
+    private static void requireAdmin(Object action, Authorization authorization) {
+        authorization.requirePermission(Actor.ADMIN_PERMISSION);
+    }
+
     private static void grantItems(long recipientId, GrantItems action, ActionTransaction transaction) {
-        transaction.requirePermission(Actor.ADMIN_PERMISSION);
         Inventory inventory = transaction.getInventory(recipientId);
         ContainerSpec spec = inventory.getSpec();
         var grownSpec = new ContainerSpec(
@@ -104,7 +112,6 @@ final class AdminRules {
     }
 
     private static void installBlock(ActionTransaction transaction, BlockPosition position, int blockType) {
-        transaction.requirePermission(Actor.ADMIN_PERMISSION);
         if (transaction.findContainer(position).isPresent()
                 || transaction.findMachine(position).isPresent()) {
             throw new RejectionException("position has a container or machine: position=" + position);

@@ -1,6 +1,6 @@
 package dev.wildhearth.game;
 
-import static dev.wildhearth.game.Payloads.createRule;
+import static dev.wildhearth.game.Payloads.createBlockRule;
 import static dev.wildhearth.game.Payloads.toBlockPosition;
 
 import dev.wildhearth.api.ActionTransaction;
@@ -10,37 +10,36 @@ import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.protocol.game.BreakBlock;
 import dev.wildhearth.protocol.game.PlaceBlock;
+import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
+import java.util.ArrayList;
+import java.util.List;
 
 /** Placing turns one item into a block, and breaking turns it back. */
 final class BlockRules {
     private static final int CHEST_SLOT_COUNT = 27;
     private static final int CHEST_STACK_LIMIT = 64;
 
+    /** Finding room takes a scan of the inventory for each stack. */
+    private static final int MAX_MERGED_STACK_COUNT = 256;
+
     private BlockRules() {}
 
     static void registerRules(GameRegistry registry) {
         registry.addAction(
                 ActionId.PLACE_BLOCK_VALUE,
-                createRule(
-                        PlaceBlock.parser(),
-                        (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(action.getPosition())),
-                        BlockRules::placeBlock));
+                createBlockRule(PlaceBlock.parser(), PlaceBlock::getPosition, BlockRules::placeBlock));
         registry.addAction(
                 ActionId.BREAK_BLOCK_VALUE,
-                createRule(
-                        BreakBlock.parser(),
-                        (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(action.getPosition())),
-                        BlockRules::breakBlock));
+                createBlockRule(BreakBlock.parser(), BreakBlock::getPosition, BlockRules::breakBlock));
     }
 
     private static void placeBlock(PlaceBlock action, ActionTransaction transaction) {
         BlockPosition position = toBlockPosition(action.getPosition());
         int blockType = action.getBlockType();
-        transaction.requireReach(position);
         if (!Materials.isBuildable(blockType)) {
             throw new RejectionException("block cannot be placed: blockType=" + blockType);
         }
@@ -54,28 +53,68 @@ final class BlockRules {
         if (blockType == Materials.CHEST || blockType == Materials.SHARED_CHEST) {
             long ownerId = blockType == Materials.CHEST ? transaction.getActor().playerId() : ContainerSpec.NO_OWNER;
             transaction.createContainer(position, new ContainerSpec(CHEST_SLOT_COUNT, CHEST_STACK_LIMIT, ownerId));
+        } else if (blockType == Materials.CONVEYOR) {
+            Conveyor.installUnlinked(transaction, position);
         }
     }
 
+    /** An administrator breaks every block, whoever owns it. Only a buildable block becomes an item. */
     private static void breakBlock(BreakBlock action, ActionTransaction transaction) {
         BlockPosition position = toBlockPosition(action.getPosition());
-        transaction.requireReach(position);
+        boolean isAdmin = transaction.getActor().hasPermission(Actor.ADMIN_PERMISSION);
         int blockType = transaction.getBlock(position);
-        if (!Materials.isBuildable(blockType)) {
+        boolean hasContainer = transaction.findContainer(position).isPresent();
+        boolean hasMachine = transaction.findMachine(position).isPresent();
+        boolean isEmpty = blockType == NaturalBlocks.AIR && !hasContainer && !hasMachine;
+        if (isAdmin ? isEmpty : !Materials.isBuildable(blockType)) {
             throw new RejectionException("block cannot be broken: position=" + position + " blockType=" + blockType);
         }
-        Inventory inventory = transaction.getActorInventory();
-        if (transaction.findContainer(position).isPresent()) {
-            transaction.openContainer(position);
-            transaction.removeContainer(position).forEach(inventory::addItems);
+        var items = new ArrayList<ItemStack>();
+        if (hasContainer) {
+            if (!isAdmin) {
+                transaction.openContainer(position);
+            }
+            items.addAll(transaction.removeContainer(position));
         }
-        if (transaction.findMachine(position).isPresent()) {
-            Conveyor.requireOwnership(transaction, position);
+        if (hasMachine) {
+            if (!isAdmin) {
+                Conveyor.requireOwnership(transaction, position);
+            }
             transaction.removeMachine(position);
         }
-        var item = ItemStack.of(blockType, 1);
         transaction.setBlock(position, NaturalBlocks.AIR);
-        transaction.declareCreated(item);
-        inventory.addItems(item);
+        if (Materials.isBuildable(blockType)) {
+            items.add(ItemStack.of(blockType, 1));
+            transaction.declareCreated(items.getLast());
+        }
+        if (isAdmin) {
+            addItemsWithGrowth(transaction.getActorInventory(), items);
+        } else {
+            items.forEach(transaction.getActorInventory()::addItems);
+        }
+    }
+
+    /** Adds {@code items}, and enlarges {@code inventory} for those that do not fit, so that none is destroyed. */
+    private static void addItemsWithGrowth(Inventory inventory, List<ItemStack> items) {
+        var overflow = new ArrayList<>(items);
+        if (items.size() <= MAX_MERGED_STACK_COUNT) {
+            overflow.removeIf(inventory::tryAddItems);
+        }
+        if (overflow.isEmpty()) {
+            return;
+        }
+        ContainerSpec spec = inventory.getSpec();
+        int slotIndex = inventory.getUsedSlotCount();
+        if (slotIndex + overflow.size() > ContainerSpec.MAX_SLOT_COUNT) {
+            throw new RejectionException("no room: stackCount=%d usedSlotCount=%d maxSlotCount=%d"
+                    .formatted(overflow.size(), slotIndex, ContainerSpec.MAX_SLOT_COUNT));
+        }
+        inventory.setSpec(new ContainerSpec(
+                Math.max(spec.slotCount(), slotIndex + overflow.size()),
+                overflow.stream().mapToInt(ItemStack::count).reduce(spec.stackLimit(), Math::max),
+                spec.ownerId()));
+        for (ItemStack stack : overflow) {
+            inventory.setSlot(slotIndex++, stack);
+        }
     }
 }

@@ -5,6 +5,7 @@ import static dev.wildhearth.game.Payloads.toBlockPosition;
 import static dev.wildhearth.game.Payloads.toItemStack;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.ResourceDeclaration;
@@ -23,11 +24,16 @@ final class ContainerRules {
                 ActionId.EXCHANGE_ITEMS_VALUE,
                 createRule(
                         ExchangeItems.parser(),
+                        (action, authorization) -> authorization.requireReach(toBlockPosition(action.getContainer())),
                         (action, resources) -> resources.addChunk(toBlockPosition(action.getContainer())),
                         ContainerRules::exchangeItems));
         registry.addAction(
                 ActionId.TRANSFER_ITEMS_VALUE,
-                createRule(TransferItems.parser(), ContainerRules::declareTransfer, ContainerRules::transferItems));
+                createRule(
+                        TransferItems.parser(),
+                        ContainerRules::authorizeTransfer,
+                        ContainerRules::declareTransfer,
+                        ContainerRules::transferItems));
     }
 
     private static void exchangeItems(ExchangeItems action, ActionTransaction transaction) {
@@ -37,6 +43,11 @@ final class ContainerRules {
                 List.of(toItemStack(action.getDeposit())),
                 container,
                 List.of(toItemStack(action.getWithdrawal())));
+    }
+
+    private static void authorizeTransfer(TransferItems action, Authorization authorization) {
+        authorization.requireReach(toBlockPosition(action.getSource()));
+        authorization.requireReach(toBlockPosition(action.getTarget()));
     }
 
     private static void declareTransfer(TransferItems action, ResourceDeclaration resources) {

@@ -4,13 +4,13 @@ import static dev.wildhearth.game.Payloads.createRule;
 import static dev.wildhearth.game.Payloads.toBlockPosition;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Rule;
-import dev.wildhearth.api.Transaction;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.protocol.game.ActionId;
@@ -18,7 +18,7 @@ import dev.wildhearth.protocol.game.LinkMachine;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
-import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +28,7 @@ final class Conveyor implements Rule<Conveyor.Configuration, MachineTransaction>
     private static final int MAX_CONTAINER_COUNT = ResourceDeclaration.MAX_RESOURCE_COUNT;
     private static final int MAX_PLAYER_CONTAINER_COUNT = 16;
     private static final int PLAYER_PERIOD_TICKS = 8;
+    private static final String PLAYER_LABEL = "conveyor";
     private static final Codec<Configuration> CODEC = Codecs.derive(Configuration.class);
 
     /** {@code ownerId} is the player whose chests the conveyor may use besides shared ones. */
@@ -49,9 +50,15 @@ final class Conveyor implements Rule<Conveyor.Configuration, MachineTransaction>
         registry.addAction(
                 ActionId.LINK_MACHINE_VALUE,
                 createRule(
-                        LinkMachine.parser(),
-                        (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(action.getMachine())),
-                        Conveyor::linkMachine));
+                        LinkMachine.parser(), Conveyor::authorizeLink, Conveyor::declareLink, Conveyor::linkMachine));
+    }
+
+    /** Records the actor as the owner of a new conveyor block, in a machine that has no link and is almost never due. */
+    static void installUnlinked(ActionTransaction transaction, BlockPosition position) {
+        var configuration =
+                new Configuration(transaction.getActor().playerId(), List.of(position), false, ItemStack.EMPTY);
+        transaction.setMachine(
+                position, configuration.toMachine(PLAYER_LABEL, new Machine.Schedule(Integer.MAX_VALUE, 0)));
     }
 
     /** Rejects the edit if the machine at {@code position} is another player's conveyor. */
@@ -77,69 +84,54 @@ final class Conveyor implements Rule<Conveyor.Configuration, MachineTransaction>
 
     @Override
     public void apply(Configuration configuration, MachineTransaction transaction) {
-        int containerCount = configuration.containers().size();
-        int linkCount = configuration.isRing() ? containerCount : containerCount - 1;
-        // The last link runs first, so that an item does not travel the whole chain in one step.
-        for (int linkIndex = linkCount - 1; linkIndex >= 0; linkIndex--) {
-            Inventory source = findContainer(configuration, linkIndex, transaction);
-            Inventory target = findContainer(configuration, (linkIndex + 1) % containerCount, transaction);
-            if (source != null && target != null) {
-                moveOneItem(
-                        source,
-                        target,
-                        HashCommon.murmurHash3(transaction.getTick() * MAX_CONTAINER_COUNT + linkIndex));
-            }
+        var containers =
+                new ArrayList<@Nullable Inventory>(configuration.containers().size());
+        for (BlockPosition position : configuration.containers()) {
+            // Ownership is checked in every step, because another player's chest may have replaced the linked one.
+            containers.add(transaction
+                    .findContainer(position)
+                    .filter(container -> container.getSpec().isAccessibleTo(configuration.ownerId()))
+                    .orElse(null));
         }
-        Inventory first =
-                configuration.createdPerStep().isEmpty() ? null : findContainer(configuration, 0, transaction);
-        if (first != null) {
+        new ConveyorStep(containers, configuration.isRing(), transaction.getTick()).moveItems();
+        Inventory first = containers.getFirst();
+        if (first != null && !configuration.createdPerStep().isEmpty()) {
             Producer.produceItems(transaction, first, configuration.createdPerStep());
         }
     }
 
-    /** Ownership is checked in every step, because another player's chest may have replaced the linked one. */
-    private static @Nullable Inventory findContainer(Configuration configuration, int index, Transaction transaction) {
-        return transaction
-                .findContainer(configuration.containers().get(index))
-                .filter(container -> container.getSpec().isAccessibleTo(configuration.ownerId()))
-                .orElse(null);
-    }
-
-    /** Starts at a slot chosen by {@code hash}, so that a conveyor does not drain one item type before the others. */
-    private static void moveOneItem(Inventory source, Inventory target, long hash) {
-        int usedSlotCount = source.getUsedSlotCount();
-        for (int attempt = 0; attempt < usedSlotCount; attempt++) {
-            int slotIndex = Math.floorMod((hash >>> 1) + attempt, usedSlotCount);
-            ItemStack stack = source.getSlot(slotIndex);
-            if (!stack.isEmpty()) {
-                source.setSlot(slotIndex, stack.withCount(stack.count() - 1));
-                if (!target.tryAddItems(stack.withCount(1))) {
-                    source.setSlot(slotIndex, stack);
-                }
-                return;
-            }
-        }
-    }
-
-    private static void linkMachine(LinkMachine action, ActionTransaction transaction) {
-        BlockPosition position = toBlockPosition(action.getMachine());
-        transaction.requireReach(position);
-        if (transaction.getBlock(position) != Materials.CONVEYOR) {
-            throw new RejectionException("no conveyor: position=" + position);
-        }
+    private static void authorizeLink(LinkMachine action, Authorization authorization) {
+        authorization.requireReach(toBlockPosition(action.getMachine()));
         if (action.getContainersCount() < 2 || action.getContainersCount() > MAX_PLAYER_CONTAINER_COUNT) {
             throw new RejectionException("containerCount must be from 2 to " + MAX_PLAYER_CONTAINER_COUNT
                     + ": containerCount=" + action.getContainersCount());
         }
+        listContainers(action).forEach(authorization::requireReach);
+    }
+
+    private static void declareLink(LinkMachine action, ResourceDeclaration resources) {
+        resources.addChunkWithBlocks(toBlockPosition(action.getMachine()));
+        listContainers(action).forEach(resources::addChunk);
+    }
+
+    private static void linkMachine(LinkMachine action, ActionTransaction transaction) {
+        BlockPosition position = toBlockPosition(action.getMachine());
+        if (transaction.getBlock(position) != Materials.CONVEYOR) {
+            throw new RejectionException("no conveyor: position=" + position);
+        }
         requireOwnership(transaction, position);
-        List<BlockPosition> containers = action.getContainersList().stream()
-                .map(Payloads::toBlockPosition)
-                .toList();
+        List<BlockPosition> containers = listContainers(action);
         containers.forEach(transaction::openContainer);
         var configuration =
                 new Configuration(transaction.getActor().playerId(), containers, action.getIsRing(), ItemStack.EMPTY);
         var schedule = new Machine.Schedule(
                 PLAYER_PERIOD_TICKS, Math.floorMod(transaction.getSequenceNumber(), PLAYER_PERIOD_TICKS));
-        transaction.setMachine(position, configuration.toMachine("conveyor", schedule));
+        transaction.setMachine(position, configuration.toMachine(PLAYER_LABEL, schedule));
+    }
+
+    private static List<BlockPosition> listContainers(LinkMachine action) {
+        return action.getContainersList().stream()
+                .map(Payloads::toBlockPosition)
+                .toList();
     }
 }

@@ -52,6 +52,7 @@ final class CraftingRules {
                 createRule(
                         CraftItems.parser(),
                         (_, _) -> {},
+                        (_, _) -> {},
                         (action, transaction) -> craftItems(registry, action, transaction)));
     }
 
@@ -61,24 +62,34 @@ final class CraftingRules {
         if (action.getCount() < 1 || action.getCount() > MAX_CRAFT_COUNT) {
             throw new RejectionException("count must be from 1 to " + MAX_CRAFT_COUNT + ": count=" + action.getCount());
         }
-        for (int count = 0; count < action.getCount(); count++) {
-            applyRecipe(recipe, transaction);
-        }
+        consumeInputsAndAddOutputs(recipe, action.getCount(), transaction);
     }
 
-    private static void applyRecipe(Recipe recipe, ActionTransaction transaction) {
+    /** Adds the outputs last, when every slot that the inputs occupied is free. An output can be a later input. */
+    private static void consumeInputsAndAddOutputs(Recipe recipe, int craftCount, ActionTransaction transaction) {
         Inventory inventory = transaction.getActorInventory();
-        for (ItemStack input : recipe.inputs()) {
-            inventory.removeItems(input);
-            transaction.declareDestroyed(input);
-        }
-        if (recipe.isUnique()) {
-            for (int count = 0; count < recipe.output().count(); count++) {
-                inventory.addItems(transaction.createUniqueItem(recipe.output().type()));
+        ItemStack output = recipe.output();
+        long outputCount = 0;
+        for (int count = 0; count < craftCount; count++) {
+            for (ItemStack input : recipe.inputs()) {
+                boolean isOutput = !recipe.isUnique() && input.withCount(1).equals(output.withCount(1));
+                int reusedCount = isOutput ? (int) Math.min(outputCount, input.count()) : 0;
+                outputCount -= reusedCount;
+                inventory.removeItems(input.withCount(input.count() - reusedCount));
+                transaction.declareDestroyed(input.withCount(input.count() - reusedCount));
             }
-        } else {
-            transaction.declareCreated(recipe.output());
-            inventory.addItems(recipe.output());
+            outputCount += output.count();
+        }
+        while (outputCount > 0) {
+            ItemStack items;
+            if (recipe.isUnique()) {
+                items = transaction.createUniqueItem(output.type());
+            } else {
+                items = output.withCount(Math.clamp(outputCount, 1, Integer.MAX_VALUE));
+                transaction.declareCreated(items);
+            }
+            inventory.addItems(items);
+            outputCount -= items.count();
         }
     }
 

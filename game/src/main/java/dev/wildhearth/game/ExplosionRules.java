@@ -1,9 +1,11 @@
 package dev.wildhearth.game;
 
+import static dev.wildhearth.game.Payloads.createBlockRule;
 import static dev.wildhearth.game.Payloads.createRule;
 import static dev.wildhearth.game.Payloads.toBlockPosition;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
@@ -55,19 +57,19 @@ final class ExplosionRules {
     static void registerRules(GameRegistry registry) {
         registry.addAction(
                 ActionId.IGNITE_EXPLOSIVE_VALUE,
-                createRule(
-                        IgniteExplosive.parser(),
-                        (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(action.getPosition())),
-                        ExplosionRules::igniteExplosive));
+                createBlockRule(
+                        IgniteExplosive.parser(), IgniteExplosive::getPosition, ExplosionRules::igniteExplosive));
         registry.addAction(
                 ActionId.TRIGGER_EXPLOSION_VALUE,
                 createRule(
-                        TriggerExplosion.parser(), ExplosionRules::declareCenters, ExplosionRules::triggerExplosion));
+                        TriggerExplosion.parser(),
+                        (_, authorization) -> authorizeExplosion(authorization),
+                        ExplosionRules::declareCenters,
+                        ExplosionRules::triggerExplosion));
     }
 
     private static void igniteExplosive(IgniteExplosive action, ActionTransaction transaction) {
         BlockPosition origin = toBlockPosition(action.getPosition());
-        transaction.requireReach(origin);
         if (transaction.getBlock(origin) != Materials.EXPLOSIVE) {
             throw new RejectionException("no explosive: position=" + origin);
         }
@@ -111,13 +113,21 @@ final class ExplosionRules {
         }
         for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {
             ItemStack stack = container.getSlot(slotIndex);
-            if (!transaction.getActorInventory().tryAddItems(stack)) {
-                return false;
+            if (!stack.isEmpty() && transaction.getActorInventory().tryAddItems(stack)) {
+                container.setSlot(slotIndex, ItemStack.EMPTY);
             }
-            container.removeItems(stack);
+        }
+        if (container.getUsedSlotCount() > 0) {
+            return false;
         }
         transaction.removeContainer(position);
         return true;
+    }
+
+    private static void authorizeExplosion(Authorization authorization) {
+        if (!authorization.getActor().hasPermission(Actor.ADMIN_PERMISSION)) {
+            authorization.requirePermission(EXPLODE_PERMISSION);
+        }
     }
 
     private static void declareCenters(TriggerExplosion action, ResourceDeclaration resources) {
@@ -125,9 +135,6 @@ final class ExplosionRules {
     }
 
     private static void triggerExplosion(TriggerExplosion action, ActionTransaction transaction) {
-        if (!transaction.getActor().hasPermission(Actor.ADMIN_PERMISSION)) {
-            transaction.requirePermission(EXPLODE_PERMISSION);
-        }
         action.getCentersList()
                 .forEach(center -> createCrater(transaction, toBlockPosition(center), action.getBlocksPerCenter()));
     }

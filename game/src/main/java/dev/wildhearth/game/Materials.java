@@ -15,9 +15,9 @@ public final class Materials {
 
     public static final int EXPLOSIVE = 10_004;
     public static final int CONVEYOR = 10_005;
-    /** Installed by an administrator; it cannot be broken or blown up. */
+    /** Only an administrator installs and breaks it, and it cannot be blown up. */
     public static final int REINFORCED_CHEST = 10_006;
-    /** Installed by an administrator; it cannot be broken or blown up. */
+    /** Only an administrator installs and breaks it, and it cannot be blown up. */
     public static final int REINFORCED_MACHINE = 10_007;
 
     public static final int IRON_INGOT = 20_000;

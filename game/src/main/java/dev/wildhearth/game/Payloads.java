@@ -3,6 +3,7 @@ package dev.wildhearth.game;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.protocol.Items;
@@ -10,17 +11,26 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /** Converts Protobuf payloads to validated world types. */
 final class Payloads {
     private Payloads() {}
 
     static <P> Rule<P, ActionTransaction> createRule(
-            Parser<P> parser, BiConsumer<P, ResourceDeclaration> declaration, BiConsumer<P, ActionTransaction> body) {
+            Parser<P> parser,
+            BiConsumer<P, Authorization> authorizer,
+            BiConsumer<P, ResourceDeclaration> declaration,
+            BiConsumer<P, ActionTransaction> body) {
         return new Rule<>() {
             @Override
             public P decodePayload(byte[] payload) throws InvalidProtocolBufferException {
                 return parser.parseFrom(payload);
+            }
+
+            @Override
+            public void authorize(P payload, Authorization authorization) {
+                authorizer.accept(payload, authorization);
             }
 
             @Override
@@ -33,6 +43,16 @@ final class Payloads {
                 body.accept(payload, transaction);
             }
         };
+    }
+
+    /** Creates the rule of an action on one block, which must be in reach. */
+    static <P> Rule<P, ActionTransaction> createBlockRule(
+            Parser<P> parser, Function<P, Position> getPosition, BiConsumer<P, ActionTransaction> body) {
+        return createRule(
+                parser,
+                (action, authorization) -> authorization.requireReach(toBlockPosition(getPosition.apply(action))),
+                (action, resources) -> resources.addChunkWithBlocks(toBlockPosition(getPosition.apply(action))),
+                body);
     }
 
     static BlockPosition toBlockPosition(Position position) {

@@ -4,6 +4,7 @@ import static dev.wildhearth.game.Payloads.createRule;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.RejectionException;
@@ -38,24 +39,27 @@ final class TradeRules {
                 ActionId.OFFER_TRADE_VALUE,
                 createRule(
                         OfferTrade.parser(),
+                        TradeRules::authorizeOffer,
                         (action, resources) -> resources.addPlayer(action.getRecipientId()),
                         TradeRules::offerTrade));
         registry.addAction(
                 ActionId.ACCEPT_TRADE_VALUE,
                 createRule(
                         AcceptTrade.parser(),
+                        (_, _) -> {},
                         (action, resources) -> resources.addPlayer(action.getSenderId()),
                         TradeRules::acceptTrade));
         registry.addAction(
                 ActionId.CANCEL_TRADE_VALUE,
                 createRule(
                         CancelTrade.parser(),
+                        TradeRules::authorizeCancellation,
                         (action, resources) -> resources.addPlayer(action.getRecipientId()),
                         TradeRules::cancelTrade));
     }
 
-    private static void offerTrade(OfferTrade action, ActionTransaction transaction) {
-        long senderId = transaction.getActor().playerId();
+    private static void authorizeOffer(OfferTrade action, Authorization authorization) {
+        long senderId = authorization.getActor().playerId();
         if (action.getRecipientId() == senderId) {
             throw new RejectionException("recipientId is the sender: recipientId=" + senderId);
         }
@@ -64,6 +68,10 @@ final class TradeRules {
                 == 0) {
             throw new RejectionException("offer has no items");
         }
+    }
+
+    private static void offerTrade(OfferTrade action, ActionTransaction transaction) {
+        long senderId = transaction.getActor().playerId();
         CustomData offers = getOffers(transaction, action.getRecipientId());
         TradeOffer offer = TradeOffer.newBuilder()
                 .setSenderId(senderId)
@@ -96,11 +104,14 @@ final class TradeRules {
                 toItemStacks(offer.getRequestedList()));
     }
 
-    private static void cancelTrade(CancelTrade action, ActionTransaction transaction) {
-        long playerId = transaction.getActor().playerId();
+    private static void authorizeCancellation(CancelTrade action, Authorization authorization) {
+        long playerId = authorization.getActor().playerId();
         if (playerId != action.getSenderId() && playerId != action.getRecipientId()) {
             throw new RejectionException("player is not a party to the offer: playerId=" + playerId);
         }
+    }
+
+    private static void cancelTrade(CancelTrade action, ActionTransaction transaction) {
         getOffers(transaction, action.getRecipientId()).removeValue(KEY_PREFIX + action.getSenderId());
     }
 

@@ -6,27 +6,17 @@ import static dev.wildhearth.world.NaturalBlocks.STONE;
 import static dev.wildhearth.world.Outcome.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.Message;
-import dev.wildhearth.engine.TestWorld;
-import dev.wildhearth.protocol.Items;
-import dev.wildhearth.protocol.Position;
-import dev.wildhearth.protocol.game.AcceptTrade;
 import dev.wildhearth.protocol.game.ActionId;
-import dev.wildhearth.protocol.game.BreakBlock;
 import dev.wildhearth.protocol.game.CancelTrade;
 import dev.wildhearth.protocol.game.CraftItems;
-import dev.wildhearth.protocol.game.ExchangeItems;
 import dev.wildhearth.protocol.game.GrantItems;
 import dev.wildhearth.protocol.game.GrantItemsToPlayer;
 import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
-import dev.wildhearth.protocol.game.LinkMachine;
 import dev.wildhearth.protocol.game.OfferTrade;
-import dev.wildhearth.protocol.game.PlaceBlock;
 import dev.wildhearth.protocol.game.TransferItems;
 import dev.wildhearth.protocol.game.TriggerExplosion;
-import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
@@ -35,16 +25,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class WildhearthPluginTest {
-    /** Blocks with x up to 31 are in one chunk, and those from 32 in the next. */
-    private static final Actor FIRST_PLAYER = new Actor(1, toBlock(32), List.of());
-
-    private static final Actor SECOND_PLAYER = new Actor(2, toBlock(32), List.of());
-    private static final Actor ADMIN = new Actor(3, toBlock(32), List.of(Actor.ADMIN_PERMISSION));
-
-    private final TestWorld world = new TestWorld(new WildhearthPlugin());
-    private long lastSequenceNumber;
-
+class WildhearthPluginTest extends RuleFixture {
     @Test
     void convertsItemToBlockAndBack() {
         assertThat(placeBlock(FIRST_PLAYER, 30, STONE)).isEqualTo(SAVED);
@@ -271,83 +252,5 @@ class WildhearthPluginTest {
                         runAction(FIRST_PLAYER, ActionId.INSTALL_MACHINE, InstallMachine.newBuilder()),
                         runAction(FIRST_PLAYER, ActionId.TRIGGER_EXPLOSION, TriggerExplosion.newBuilder())))
                 .allMatch(outcome -> outcome.reason().startsWith("missing permission"));
-    }
-
-    private Outcome placeBlock(Actor actor, int x, int blockType) {
-        world.giveItems(actor.playerId(), ItemStack.of(blockType, 1));
-        return runAction(
-                actor,
-                ActionId.PLACE_BLOCK,
-                PlaceBlock.newBuilder().setPosition(toPosition(x)).setBlockType(blockType));
-    }
-
-    private Outcome breakBlock(Actor actor, int x) {
-        return runAction(actor, ActionId.BREAK_BLOCK, BreakBlock.newBuilder().setPosition(toPosition(x)));
-    }
-
-    private void placeChest(int x, int blockType, int logCount) {
-        placeBlock(FIRST_PLAYER, x, blockType);
-        world.giveItems(1, ItemStack.of(LOG, logCount));
-        assertThat(runAction(
-                        FIRST_PLAYER,
-                        ActionId.EXCHANGE_ITEMS,
-                        ExchangeItems.newBuilder().setContainer(toPosition(x)).setDeposit(toItems(LOG, logCount))))
-                .isEqualTo(SAVED);
-    }
-
-    private Outcome withdrawLogs(Actor actor, int x) {
-        return runAction(
-                actor,
-                ActionId.EXCHANGE_ITEMS,
-                ExchangeItems.newBuilder().setContainer(toPosition(x)).setWithdrawal(toItems(LOG, 1)));
-    }
-
-    private void linkConveyor(int... chestXs) {
-        placeBlock(FIRST_PLAYER, 32, Materials.CONVEYOR);
-        var action = LinkMachine.newBuilder().setMachine(toPosition(32));
-        IntStream.of(chestXs).forEach(x -> action.addContainers(toPosition(x)));
-        assertThat(runAction(FIRST_PLAYER, ActionId.LINK_MACHINE, action)).isEqualTo(SAVED);
-    }
-
-    private long offerLogsForStone(int logCount) {
-        world.giveItems(1, ItemStack.of(LOG, logCount));
-        world.giveItems(2, ItemStack.of(STONE, 1));
-        assertThat(runAction(
-                        FIRST_PLAYER,
-                        ActionId.OFFER_TRADE,
-                        OfferTrade.newBuilder()
-                                .setRecipientId(2)
-                                .addOffered(toItems(LOG, logCount))
-                                .addRequested(toItems(STONE, 1))))
-                .isEqualTo(SAVED);
-        return lastSequenceNumber;
-    }
-
-    private Outcome acceptTrade(long offerId) {
-        return runAction(
-                SECOND_PLAYER,
-                ActionId.ACCEPT_TRADE,
-                AcceptTrade.newBuilder().setSenderId(1).setOfferId(offerId));
-    }
-
-    private Outcome runAction(Actor actor, ActionId actionId, Message.Builder payload) {
-        lastSequenceNumber++;
-        return world.runAction(actor, actionId.getNumber(), payload.build().toByteArray());
-    }
-
-    private int getBlock(int x) {
-        return world.query(transaction -> transaction.getBlock(toBlock(x)));
-    }
-
-    private static BlockPosition toBlock(int x) {
-        return new BlockPosition(x, 220, 40);
-    }
-
-    private static Position toPosition(int x) {
-        return Position.newBuilder().setX(x).setY(220).setZ(40).build();
-    }
-
-    private static Items toItems(int type, int count) {
-        return Items.newBuilder().setType(type).setCount(count).build();
     }
 }

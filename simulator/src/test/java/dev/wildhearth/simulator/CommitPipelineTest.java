@@ -86,7 +86,8 @@ class CommitPipelineTest {
                         defaults.editDeadline(),
                         defaults.idleLeaseTimeout(),
                         defaults.maxQueuedRequests(),
-                        defaults.cacheBytes()));
+                        defaults.cacheBytes(),
+                        SimulationSettings.DEFAULTS.worker().limits()));
     }
 
     /** Loads chunk 0, and starts a batch interval. */

@@ -369,7 +369,8 @@ class CustomDataTest {
                 defaults.editDeadline(),
                 defaults.idleLeaseTimeout(),
                 defaults.maxQueuedRequests(),
-                cacheBytes);
+                cacheBytes,
+                SimulationSettings.DEFAULTS.worker().limits());
         startCluster(new Simulation(1), SimulationSettings.DEFAULTS.withWorker(worker));
     }
 

@@ -24,6 +24,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.LinkFaults;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.worker.WorkerLimits;
 import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
@@ -90,7 +91,44 @@ final class TestCluster implements AutoCloseable {
                 defaults.editDeadline(),
                 idleLeaseTimeout,
                 maxQueuedRequests,
-                defaults.cacheBytes()));
+                defaults.cacheBytes(),
+                SimulationSettings.DEFAULTS.worker().limits()));
+    }
+
+    static SimulationSettings createSettings(int workerCount, WorkerLimits limits) {
+        WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
+        return SimulationSettings.DEFAULTS
+                .withWorkerCount(workerCount)
+                .withWorker(new WorkerSettings(
+                        defaults.partitionCheck(),
+                        defaults.execution(),
+                        defaults.batchInterval(),
+                        defaults.editDeadline(),
+                        defaults.idleLeaseTimeout(),
+                        defaults.maxQueuedRequests(),
+                        defaults.cacheBytes(),
+                        limits));
+    }
+
+    /** Returns a position above the terrain in the {@code chunkIndex}-th chunk from the world's corner. */
+    static Position createChunkPosition(int chunkIndex, int y) {
+        int sideChunks = SimulationSettings.WORLD_SIDE_CHUNKS;
+        return Actions.createPosition(
+                chunkIndex % sideChunks * BlockPosition.CHUNK_SIDE,
+                y,
+                chunkIndex / sideChunks * BlockPosition.CHUNK_SIDE);
+    }
+
+    static BlockPosition toBlockPosition(Position position) {
+        return new BlockPosition(position.getX(), position.getY(), position.getZ());
+    }
+
+    void saveEdits(PlayerClient client, List<Action> actions) {
+        actions.stream().map(client.getSdk()::submitAsync).toList().forEach(this::waitUntilSaved);
+    }
+
+    EditResult runEdit(PlayerClient client, Action action) {
+        return waitForResult(client.getSdk().submitAsync(action));
     }
 
     /** Logs in through the first gateway. */

@@ -3,10 +3,9 @@ package dev.wildhearth.worker;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.engine.ExecutionResult;
-import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
-import dev.wildhearth.world.AreaId;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
@@ -18,51 +17,60 @@ import org.jspecify.annotations.Nullable;
 
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
 final class ActionTask extends PlayerTask {
-    private static final Outcome EXPIRED = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
-    private static final Outcome SHED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
+    /** What an edit needs besides {@link PlayerTask.Context}. */
+    record Context(
+            EventLoop loop,
+            RuleRunner rules,
+            EditRouter router,
+            LargeEditLimiter largeEdits,
+            PlayerBudgets budgets,
+            FaultReporter faults) {}
+
     private static final int CACHE_LINE_BYTES = 64;
     private static final int MAX_PREFETCH_BYTES = 512;
 
+    /** Bounds the leases that one player's backlog requests before any of its cost is charged. */
+    private static final int MAX_EARLY_RESOURCE_COUNT = 16;
+
+    private final Context context;
     private final PlayerRequest.Edit request;
     private final long arrivalNanos;
     private final boolean isInHotArea;
-    /** Decoded on first use, so that a refused request costs little. */
-    private @Nullable PreparedEdit edit;
+    private final EditCost cost = new EditCost();
+    private final ActionRule rule;
 
-    /** Present once the edit is to be recorded as expired without running its rule. */
-    private @Nullable Outcome expiration;
+    /** Present while the rule is not to run, because the edit is refused or the cached record has its outcome. */
+    private @Nullable ResourceSet recordOnly;
 
+    private @Nullable Outcome refusal;
     private int mutationCount;
+    private int extraCost;
 
-    /** The cached player record had this edit's outcome, so {@link #edit} needs only that record. */
-    private boolean isDuplicate;
-
-    ActionTask(Session session, PlayerRequest.Edit request, GatewayConnection gateway, long arrivalNanos) {
-        super(session, request, gateway);
+    ActionTask(
+            PlayerTask.Context playerContext,
+            Context context,
+            PlayerRequest.Edit request,
+            GatewayConnection gateway,
+            long arrivalNanos) {
+        super(playerContext, request, gateway);
+        this.context = context;
         this.request = request;
         this.arrivalNanos = arrivalNanos;
-        isInHotArea = session.services.placement().isHot(AreaId.ofChunk(request.anchorChunk()));
+        isInHotArea = context.router().isHot(request.anchorChunk());
+        rule = new ActionRule(context.rules(), context.loop(), request, cost);
     }
 
     @Override
     @Nullable
     ResourceId findRemoteHotChunk() {
-        if (isInHotArea || request.isRedirected()) {
-            return null;
-        }
-        ResourceSet resources = getResources();
-        for (int index = 0; index < resources.size(); index++) {
-            ResourceId chunkId = findHotChunk(resources.getResourceId(index));
-            if (chunkId != null && isRemote(AreaId.ofChunk(chunkId))) {
-                return chunkId;
-            }
-        }
-        return null;
+        return isInHotArea || request.isRedirected()
+                ? null
+                : context.router().findRemoteHotChunk(request, getResources(), arrivalNanos);
     }
 
     @Override
     boolean tryRedirectToOwner() {
-        if (request.isRedirected() || !isRemote(AreaId.ofChunk(request.anchorChunk()))) {
+        if (request.isRedirected() || !context.router().isRemote(request.anchorChunk())) {
             return false;
         }
         sendRedirect(request.anchorChunk());
@@ -85,8 +93,23 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
+    boolean mayRequestResourcesEarly() {
+        // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
+        return !isInHotArea
+                && context.budgets().findRefusal(getPlayerId(), arrivalNanos) == null
+                && getResources().size() <= MAX_EARLY_RESOURCE_COUNT
+                && findRemoteHotChunk() == null
+                && rule.checkDeclarations();
+    }
+
+    @Override
+    boolean wasSlow() {
+        return cost.computeTimeCost() > 0;
+    }
+
+    @Override
     Priority getPriority() {
-        if (session.largeEdits.isLargeAction(request.actionId())) {
+        if (context.largeEdits().isLargeAction(request.actionId())) {
             return isInHotArea ? Priority.LARGE_CROWD : Priority.LARGE;
         }
         return isInHotArea ? Priority.CROWD : Priority.PLAYER;
@@ -113,7 +136,7 @@ final class ActionTask extends PlayerTask {
     /** Behind an expired edit the deadline counts from the arrival, so that a backlog's deadlines do not add up. */
     @Override
     void onDequeued(PlayerTask predecessor) {
-        if (predecessor instanceof ActionTask action && EXPIRED.equals(action.expiration)) {
+        if (predecessor instanceof ActionTask action && Refusals.UNAVAILABLE.equals(action.refusal)) {
             waitStartNanos = arrivalNanos;
         }
     }
@@ -121,46 +144,66 @@ final class ActionTask extends PlayerTask {
     @Override
     void onFirstDispatch() {
         super.onFirstDispatch();
-        if (expiration == null
-                && !isDuplicate
-                && session.largeEdits.isOverloaded()
-                && session.largeEdits.isSheddable(
-                        request.actionId(), session.services.loop().getMonotonicNanos() - arrivalNanos)) {
-            session.services.metrics().shedEdits.increment();
-            expiration = SHED;
-            edit = prepareEmptyEdit();
+        if (recordOnly != null) {
+            return;
+        }
+        long nowNanos = context.loop().getMonotonicNanos();
+        refusal = context.budgets().findRefusal(getPlayerId(), nowNanos);
+        if (refusal == null
+                && context.largeEdits().isOverloaded()
+                && context.largeEdits().isSheddable(request.actionId(), nowNanos - arrivalNanos)) {
+            getMetrics().shedEdits.increment();
+            refusal = Refusals.OVERLOADED;
+        }
+        if (refusal != null) {
+            skipRule();
         }
     }
 
     @Override
+    void chargeLoad(ResourceId resourceId, long byteCount) {
+        cost.addLoad(resourceId.equals(ResourceId.ofPlayer(getPlayerId())), byteCount);
+    }
+
+    @Override
     void onCommitted(long position) {
-        session.largeEdits.onEditFinished(mutationCount);
+        context.largeEdits().onEditFinished(mutationCount);
         super.onCommitted(position);
     }
 
     @Override
     void onAborted() {
-        session.largeEdits.onEditFinished(mutationCount);
+        context.largeEdits().onEditFinished(mutationCount);
         super.onAborted();
     }
 
     /** The resend of an edit that has an outcome needs only the player record. */
     @Override
     boolean tryReduceResources() {
-        if (!isDuplicate
-                && expiration == null
-                && session.findResource(ResourceId.ofPlayer(getPlayerId())) instanceof PlayerRecord player
-                && request.sequenceNumber() <= player.getLastSequenceNumber()) {
-            isDuplicate = true;
-            edit = prepareEmptyEdit();
+        if (recordOnly != null) {
+            return false;
+        }
+        PlayerRecord player = findPlayerRecord();
+        if (player != null && request.sequenceNumber() <= player.getLastSequenceNumber()) {
+            skipRule();
             return true;
         }
-        return false;
+        return rule.tryPostponeDeclarations();
+    }
+
+    @Override
+    boolean tryRefuse(Outcome outcome) {
+        if (refusal != null || getResources().size() == 1) {
+            return false;
+        }
+        refusal = outcome;
+        skipRule();
+        return true;
     }
 
     @Override
     ResourceSet getResources() {
-        return getEdit().getResources();
+        return recordOnly != null ? recordOnly : rule.getResources();
     }
 
     @Override
@@ -172,53 +215,23 @@ final class ActionTask extends PlayerTask {
             repeatOutcome(player.findOutcome(request.sequenceNumber()).orElse(null));
         } else if (request.sequenceNumber() > player.getLastSequenceNumber() + 1) {
             onAborted();
-        } else if (isDuplicate) {
+        } else if (refusal != null) {
+            commitOutcome(player, new ArrayList<>(), refusal);
+        } else if (recordOnly != null) {
             // The outcome was uncommitted and has been discarded, so the rule must run after all.
-            isDuplicate = false;
-            edit = null;
+            recordOnly = null;
             return false;
-        } else if (expiration != null) {
-            commitOutcome(player, new ArrayList<>(), expiration);
         } else {
             return tryRunRule(player);
         }
         return true;
     }
 
-    @Override
-    boolean tryExpire() {
-        if (expiration != null || getResources().size() == 1) {
-            return false;
-        }
-        expiration = EXPIRED;
-        edit = prepareEmptyEdit();
-        return true;
-    }
-
-    private PreparedEdit prepareEmptyEdit() {
-        return session.services.engine().prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()));
-    }
-
-    /** Returns the resource itself if it is a hot chunk, or the chunk of a player whose record is contended. */
-    private @Nullable ResourceId findHotChunk(ResourceId resourceId) {
-        if (resourceId.isChunk()) {
-            return session.services.placement().isHot(AreaId.ofChunk(resourceId)) ? resourceId : null;
-        }
-        return isOtherPlayer(resourceId) ? session.contendedPlayers.findChunk(resourceId, arrivalNanos) : null;
-    }
-
-    private boolean isRemote(AreaId areaId) {
-        Services services = session.services;
-        return !services.placement().findOwner(areaId).orElse(services.nodeId()).equals(services.nodeId());
-    }
-
-    private PreparedEdit getEdit() {
-        if (edit == null) {
-            edit = session.services
-                    .engine()
-                    .prepareAction(request.actor(), request.sequenceNumber(), request.actionId(), request.payload());
-        }
-        return edit;
+    private void skipRule() {
+        recordOnly = context.rules()
+                .getEngine()
+                .prepareEmptyEdit(ResourceId.ofPlayer(getPlayerId()))
+                .getResources();
     }
 
     private void repeatOutcome(@Nullable Outcome outcome) {
@@ -228,15 +241,21 @@ final class ActionTask extends PlayerTask {
     }
 
     private boolean tryRunRule(PlayerRecord player) {
-        switch (session.executeEdit(getEdit(), request.anchorChunk())) {
+        switch (rule.executeRule()) {
             case ExecutionResult.Applied applied -> {
                 mutationCount = applied.countMutations();
-                session.largeEdits.onEditApplied(request.actionId(), mutationCount);
-                recordOtherPlayers();
+                cost.addWrites(applied);
+                context.largeEdits().onEditApplied(request.actionId(), mutationCount);
+                context.router().recordOtherPlayers(request, getResources());
                 commitOutcome(player, applied.changes(), Outcome.SAVED);
             }
-            case ExecutionResult.Rejected(String reason) ->
+            case ExecutionResult.Rejected(String reason, boolean isFault) -> {
+                if (isFault) {
+                    getMetrics().faultyEdits.increment();
+                    context.faults().reportEdit(request, reason);
+                }
                 commitOutcome(player, new ArrayList<>(), new Outcome(Outcome.Status.REJECTED, reason));
+            }
             case ExecutionResult.Incomplete() -> {
                 return false;
             }
@@ -244,33 +263,19 @@ final class ActionTask extends PlayerTask {
         return true;
     }
 
-    private boolean isOtherPlayer(ResourceId resourceId) {
-        return !resourceId.isChunk() && resourceId.getPlayerId() != getPlayerId();
-    }
-
-    private void recordOtherPlayers() {
-        ResourceSet resources = getResources();
-        for (int index = 0; index < resources.size(); index++) {
-            if (isOtherPlayer(resources.getResourceId(index))) {
-                session.recordOtherPlayer(request.anchorChunk(), resources.getResourceId(index));
-            }
-        }
-    }
-
     private void commitOutcome(PlayerRecord player, List<ResourceChange> changes, Outcome outcome) {
         ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(request.sequenceNumber(), outcome));
         BlockPosition playerPosition = request.actor().position();
         if (!playerPosition.equals(player.getPosition().orElse(null))) {
-            player.getPosition()
-                    .ifPresent(previous -> session.load.recordPlayerUse(
-                            request.anchorChunk(), previous.getChunkId(), session.services.placement()));
+            player.getPosition().ifPresent(previous -> context.router().recordPlayerUse(request, previous));
             ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(playerPosition));
         }
-        int lockWaitMicros =
-                Math.clamp((session.services.loop().getMonotonicNanos() - arrivalNanos) / 1000, 0, Integer.MAX_VALUE);
+        long nowNanos = context.loop().getMonotonicNanos();
+        int lockWaitMicros = Math.clamp((nowNanos - arrivalNanos) / 1000, 0, Integer.MAX_VALUE);
         commitChanges(changes, request.sequenceNumber(), request.actionId(), position -> {
-            session.services.metrics().countEdit(outcome);
-            return new PlayerReply.Completed(requestId, outcome, position, lockWaitMicros, 0);
+            getMetrics().countEdit(outcome);
+            return new PlayerReply.Completed(requestId, outcome, position, lockWaitMicros, extraCost);
         });
+        extraCost = context.budgets().chargeEdit(request.actor(), cost, nowNanos);
     }
 }

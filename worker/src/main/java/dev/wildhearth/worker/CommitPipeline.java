@@ -86,6 +86,7 @@ final class CommitPipeline {
         for (int index = 0; index < resources.size(); index++) {
             Lease lease = requireNonNull(leases.findLease(resources.getResourceId(index)));
             openBatch.addGuard(lease);
+            lease.chargeLoads(edit);
             leases.getCache().recordUse(lease, resources.needsBlocks(index), openBatch.openNanos);
         }
         for (ResourceChange change : changes) {

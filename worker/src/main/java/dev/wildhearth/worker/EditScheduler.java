@@ -3,11 +3,13 @@ package dev.wildhearth.worker;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.world.Outcome;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers each edit's resources by pinning their leases in ascending order, then executes it. Waits point only to
@@ -18,15 +20,18 @@ final class EditScheduler implements LeaseTable.Listener {
     /** An edit that waits this long without progress drops its pins, so that an outage does not spread through them. */
     private static final long PIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
 
-    private final Set<PendingEdit> waitingEdits = new LinkedHashSet<>();
+    private final SequencedSet<PendingEdit> waitingEdits = new LinkedHashSet<>();
     private final Services services;
     private final LeaseTable leases;
     private final RunQueue runQueue;
+    private final MemoryLimiter memory;
 
     EditScheduler(Services services, BooleanSupplier isPaused, LargeEditLimiter largeEdits) {
         this.services = services;
         leases = new LeaseTable(services, this);
         runQueue = new RunQueue(services.loop(), isPaused, largeEdits, this::advanceEdit);
+        memory = new MemoryLimiter(
+                leases, waitingEdits, services.settings().limits().editBytes(), this::preemptEdit);
     }
 
     LeaseTable getLeases() {
@@ -37,8 +42,12 @@ final class EditScheduler implements LeaseTable.Listener {
         runQueue.addEdit(edit, priority);
     }
 
-    void scheduleSuccessor(PendingEdit edit, PendingEdit.Priority priority) {
-        runQueue.addSuccessor(edit, priority);
+    void scheduleSuccessor(PendingEdit edit, PendingEdit.Priority priority, boolean mustYield) {
+        if (mustYield) {
+            runQueue.addEdit(edit, priority);
+        } else {
+            runQueue.addSuccessor(edit, priority);
+        }
     }
 
     /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
@@ -66,6 +75,7 @@ final class EditScheduler implements LeaseTable.Listener {
                 restartEdit(edit, countLoadingPins(edit));
             }
         }
+        memory.releaseExcessPins();
     }
 
     /** Aborts every edit that has not run, because the session has ended. */
@@ -92,6 +102,11 @@ final class EditScheduler implements LeaseTable.Listener {
     }
 
     @Override
+    public void onBytesLoaded(long byteCount) {
+        memory.onBytesLoaded(byteCount);
+    }
+
+    @Override
     public void onLeaseInvalidated(Lease lease) {
         waitingEdits.stream().filter(edit -> edit.pins.contains(lease)).toList().forEach(edit -> restartEdit(edit, 0));
     }
@@ -100,9 +115,16 @@ final class EditScheduler implements LeaseTable.Listener {
         if (edit.waitStartNanos == 0) {
             edit.onFirstDispatch();
         }
+        Outcome refusal = edit.pendingRefusal != null ? edit.pendingRefusal : memory.findRefusal(edit.getResources());
+        if (refusal != null) {
+            edit.pendingRefusal = null;
+            chargeLoads(edit);
+            refuseEdit(edit, refusal);
+            return;
+        }
         while (areResourcesUsable(edit.getResources())) {
             if (usesBlockedPartition(edit.getResources())) {
-                expireEdit(edit);
+                refuseEdit(edit, Refusals.UNAVAILABLE);
                 return;
             }
             if (edit.tryExecute()) {
@@ -221,12 +243,34 @@ final class EditScheduler implements LeaseTable.Listener {
             return false;
         }
         edit.waitStartNanos = nowNanos;
-        expireEdit(edit);
+        refuseEdit(edit, Refusals.UNAVAILABLE);
         return true;
     }
 
-    private void expireEdit(PendingEdit edit) {
-        if (edit.tryExpire()) {
+    private void preemptEdit(PendingEdit edit, @Nullable Outcome refusal) {
+        if (refusal != null) {
+            edit.pendingRefusal = refusal;
+            chargeLoads(edit);
+        }
+        restartEdit(edit, 0);
+        if (refusal != null) {
+            leases.cancelLoads(edit.getResources());
+        }
+    }
+
+    /** A refused edit pays for what was loaded for it. */
+    private void chargeLoads(PendingEdit edit) {
+        ResourceSet resources = edit.getResources();
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = leases.findLease(resources.getResourceId(index));
+            if (lease != null) {
+                lease.chargeLoads(edit);
+            }
+        }
+    }
+
+    private void refuseEdit(PendingEdit edit, Outcome outcome) {
+        if (edit.tryRefuse(outcome)) {
             restartEdit(edit, 0);
         } else {
             edit.onAborted();

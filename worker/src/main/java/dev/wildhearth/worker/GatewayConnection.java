@@ -50,9 +50,7 @@ final class GatewayConnection implements ConnectionHandler<EditProtocol.Requests
         var tasks = new ArrayList<PlayerTask>();
         var firstTasks = new ArrayList<PlayerTask>();
         for (PlayerRequest request : requests) {
-            PlayerTask task = request instanceof PlayerRequest.Edit edit
-                    ? new ActionTask(session, edit, this, nowNanos)
-                    : new ConnectionTask(session, request, this);
+            PlayerTask task = session.createTask(request, this, nowNanos);
             // A crowd's edits stay undecoded until they are admitted, and a player's later edits until dispatch.
             if (!task.isInHotArea() && (tasks.isEmpty() || tasks.getLast().getPlayerId() != task.getPlayerId())) {
                 firstTasks.add(task);

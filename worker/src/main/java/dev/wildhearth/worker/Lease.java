@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
@@ -47,8 +48,10 @@ final class Lease {
     boolean needsCustomData;
     boolean isReading;
     /** A read that finished before the fence did, so that it is not yet known to be current. */
-    @Nullable
-    Runnable deferredRead;
+    ReadProtocol.@Nullable Image deferredImage;
+
+    /** The loaded bytes that no edit has been charged for. */
+    int unchargedBytes;
 
     // Null while the resource, or its terrain, is not in the cache.
     RecencyList.@Nullable Node recency;
@@ -126,6 +129,14 @@ final class Lease {
 
     boolean hasCustomData() {
         return resource != null && resource.hasCustomData();
+    }
+
+    /** Charges {@code edit} for what has been loaded since the previous call. */
+    void chargeLoads(PendingEdit edit) {
+        if (unchargedBytes != 0) {
+            edit.chargeLoad(resourceId, unchargedBytes);
+            unchargedBytes = 0;
+        }
     }
 
     /** See {@link Resource#prefetchContents}. */

@@ -21,6 +21,9 @@ final class LeaseTable {
         /** The lease was loaded or released. */
         void onLeaseChanged(Lease lease);
 
+        /** The cache has grown by {@code byteCount}. */
+        void onBytesLoaded(long byteCount);
+
         /** The lease will never be usable, so all its pins must go. */
         void onLeaseInvalidated(Lease lease);
     }
@@ -49,6 +52,26 @@ final class LeaseTable {
     @Nullable
     Lease findLease(ResourceId resourceId) {
         return leases.get(resourceId.value());
+    }
+
+    @Nullable
+    Resource findUsableResource(ResourceId resourceId) {
+        Lease lease = findLease(resourceId);
+        return lease == null ? null : lease.findUsableResource();
+    }
+
+    /** Releases those of {@code resources} that are still loading and that no edit waits for. */
+    void cancelLoads(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = findLease(resources.getResourceId(index));
+            if (lease != null
+                    && lease.isGranted()
+                    && lease.resource == null
+                    && !lease.isBusy()
+                    && lease.getWaiters().isEmpty()) {
+                invalidateLease(lease);
+            }
+        }
     }
 
     /** Loads what {@code edits} use into the CPU cache. Each loop is short, so the misses of its iterations overlap. */
@@ -168,6 +191,7 @@ final class LeaseTable {
         lease.isSurrendered = true;
         lease.isAbandoned = true;
         lease.resource = null;
+        loader.takeDeferredImage(lease);
         cache.removeLease(lease);
     }
 
@@ -179,8 +203,12 @@ final class LeaseTable {
     }
 
     private void onLoaded(Lease lease) {
+        long previousBytes = lease.heapBytes;
         cache.recordUse(lease, lease.hasTerrain(), services.loop().getMonotonicNanos());
+        int loadedBytes = Math.clamp(lease.heapBytes - previousBytes, 1, Integer.MAX_VALUE);
+        lease.unchargedBytes = Math.clamp((long) lease.unchargedBytes + loadedBytes, 1, Integer.MAX_VALUE);
         listener.onLeaseChanged(lease);
+        listener.onBytesLoaded(loadedBytes);
     }
 
     private @Nullable Lease findGrant(ResourceId resourceId, FencingToken token) {

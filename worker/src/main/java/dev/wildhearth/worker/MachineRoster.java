@@ -3,11 +3,14 @@ package dev.wildhearth.worker;
 import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +22,14 @@ final class MachineRoster {
     /** Spreads a takeover's listings over ticks, so that players are served first. */
     private static final int MAX_CONCURRENT_LISTINGS = 64;
 
+    /** A chunk's machines beyond this many get only the first half of the worker's capacity. */
+    private static final int MAX_PREFERRED_MACHINES_PER_CHUNK = 1024;
+
+    private static final Duration UNSCHEDULED_RETRY_INTERVAL = Duration.ofSeconds(30);
+
+    /** The machines of a chunk that run here, and the number of its others, for which there was no capacity. */
+    private record ChunkMachines(long digest, List<ScheduledMachine> machines, int unscheduledCount) {}
+
     private static final class Area {
         final AreaId id;
         /** A listing must be at least this recent. */
@@ -26,7 +37,11 @@ final class MachineRoster {
 
         boolean isOwned;
         boolean isListing;
-        Map<MachineIndex.Entry, ScheduledMachine> machines = Map.of();
+
+        /** Rises when the area is lost. A listing holds only the changes to what was known when it was requested. */
+        int ownershipCount;
+
+        final Map<ResourceId, ChunkMachines> chunks = new HashMap<>();
 
         Area(AreaId id) {
             this.id = id;
@@ -39,14 +54,27 @@ final class MachineRoster {
     private final Services services;
     private final MachineIndex index;
     private final Consumer<ScheduledMachine> onMachineAdded;
+    private final Consumer<ScheduledMachine> onMachineRemoved;
     private int listingCount;
+    private int machineCount;
+    private int unscheduledCount;
 
-    MachineRoster(Services services, MachineIndex index, Consumer<ScheduledMachine> onMachineAdded) {
+    MachineRoster(
+            Services services,
+            MachineIndex index,
+            Consumer<ScheduledMachine> onMachineAdded,
+            Consumer<ScheduledMachine> onMachineRemoved) {
         this.services = services;
         this.index = index;
         this.onMachineAdded = onMachineAdded;
+        this.onMachineRemoved = onMachineRemoved;
         index.watchAreas(this::onAreaChanged);
         services.placement().addListener(this::onPlacementChanged);
+        services.loop().scheduleRepeating(UNSCHEDULED_RETRY_INTERVAL, this::retryUnscheduledMachines);
+    }
+
+    int getMachineCount() {
+        return machineCount;
     }
 
     void listOutdatedAreas() {
@@ -57,7 +85,12 @@ final class MachineRoster {
                 iterator.remove();
                 area.isListing = true;
                 listingCount++;
-                index.listMachines(area.id, area.changePosition, entries -> onListed(area, entries));
+                int ownershipCount = area.ownershipCount;
+                index.listMachines(
+                        area.id,
+                        listKnownChunks(area),
+                        area.changePosition,
+                        listing -> onListed(area, ownershipCount, listing));
             }
         }
     }
@@ -93,29 +126,96 @@ final class MachineRoster {
             outdatedAreas.add(area);
         } else if (wasOwned && !area.isOwned) {
             outdatedAreas.remove(area);
-            replaceMachines(area, List.of());
+            List.copyOf(area.chunks.keySet())
+                    .forEach(chunkId -> replaceMachines(area, new MachineIndex.ChunkListing(chunkId, 0, List.of())));
+            area.ownershipCount++;
         }
     }
 
-    private void onListed(Area area, List<MachineIndex.Entry> entries) {
+    private static List<MachineIndex.KnownChunk> listKnownChunks(Area area) {
+        return area.chunks.entrySet().stream()
+                .map(chunk -> new MachineIndex.KnownChunk(
+                        chunk.getKey(), chunk.getValue().digest()))
+                .toList();
+    }
+
+    private void onListed(Area area, int ownershipCount, MachineIndex.Listing listing) {
         area.isListing = false;
         listingCount--;
-        if (area.isOwned) {
-            replaceMachines(area, entries);
+        if (ownershipCount == area.ownershipCount) {
+            listing.changedChunks().forEach(chunk -> replaceMachines(area, chunk));
+            if (!listing.isComplete()) {
+                outdatedAreas.add(area);
+            }
         }
     }
 
-    private void replaceMachines(Area area, List<MachineIndex.Entry> entries) {
-        var machines = new HashMap<MachineIndex.Entry, ScheduledMachine>();
-        for (MachineIndex.Entry entry : entries) {
-            ScheduledMachine machine = area.machines.get(entry);
-            if (machine == null) {
-                machine = new ScheduledMachine(entry);
-                onMachineAdded.accept(machine);
-            }
-            machines.put(entry, machine);
+    private void replaceMachines(Area area, MachineIndex.ChunkListing listing) {
+        var removedMachines = new LinkedHashMap<MachineIndex.Entry, ScheduledMachine>();
+        ChunkMachines previous = area.chunks.remove(listing.chunkId());
+        if (previous != null) {
+            previous.machines().forEach(machine -> removedMachines.put(machine.entry, machine));
+            unscheduledCount -= previous.unscheduledCount();
         }
-        area.machines.forEach((entry, machine) -> machine.isCancelled = !machines.containsKey(entry));
-        area.machines = machines;
+        var machines = new ArrayList<ScheduledMachine>(listing.entries().size());
+        var addedEntries = new ArrayList<MachineIndex.Entry>();
+        for (MachineIndex.Entry entry : listing.entries()) {
+            ScheduledMachine machine = removedMachines.remove(entry);
+            if (machine == null) {
+                addedEntries.add(entry);
+            } else {
+                machines.add(machine);
+            }
+        }
+        removedMachines.values().forEach(onMachineRemoved);
+        machineCount -= removedMachines.size();
+        scheduleMachines(addedEntries, machines);
+        int excessCount = listing.entries().size() - machines.size();
+        if (excessCount > 0) {
+            machines.trimToSize();
+            services.faults().reportUnscheduledMachines(listing.chunkId(), excessCount, getMaxMachineCount());
+        }
+        if (!listing.entries().isEmpty()) {
+            area.chunks.put(listing.chunkId(), new ChunkMachines(listing.digest(), machines, excessCount));
+        }
+        unscheduledCount += excessCount;
+        services.metrics().unscheduledMachines.set(unscheduledCount);
+    }
+
+    /** Adds as many of {@code entries} to a chunk's {@code machines} as the worker has capacity for. */
+    private void scheduleMachines(List<MachineIndex.Entry> entries, List<ScheduledMachine> machines) {
+        for (MachineIndex.Entry entry : entries) {
+            if (!hasCapacity(machines.size())) {
+                return;
+            }
+            machines.add(new ScheduledMachine(entry));
+            machineCount++;
+            onMachineAdded.accept(machines.getLast());
+        }
+    }
+
+    /** Forgets the digests of chunks whose unscheduled machines would now fit, so that those are listed again. */
+    private void retryUnscheduledMachines() {
+        if (unscheduledCount == 0) {
+            return;
+        }
+        for (Area area : areas.values()) {
+            area.chunks.replaceAll((_, chunk) -> {
+                if (chunk.unscheduledCount() == 0
+                        || !hasCapacity(chunk.machines().size())) {
+                    return chunk;
+                }
+                outdatedAreas.add(area);
+                return new ChunkMachines(0, chunk.machines(), chunk.unscheduledCount());
+            });
+        }
+    }
+
+    private boolean hasCapacity(int chunkMachineCount) {
+        return machineCount < getMaxMachineCount() / (chunkMachineCount < MAX_PREFERRED_MACHINES_PER_CHUNK ? 1 : 2);
+    }
+
+    private int getMaxMachineCount() {
+        return services.settings().limits().machineCount();
     }
 }

@@ -24,26 +24,48 @@ final class MachineScheduler {
     /** The chunks of the steps that are due up to this tick have been requested. */
     private long lastRequestedTick;
 
+    /** The cancelled machines that are still in {@link #machinesByDueTick}. */
+    private int cancelledCount;
+
     MachineScheduler(Services services, TickClock clock, MachineIndex index) {
         this.services = services;
         this.clock = clock;
-        roster = new MachineRoster(services, index, machine -> scheduleAfter(machine, clock.getCurrentTick()));
+        roster = new MachineRoster(
+                services, index, machine -> scheduleAfter(machine, clock.getCurrentTick()), this::cancelMachine);
     }
 
     /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
     void startDueSteps(long currentTick, @Nullable Session session) {
         roster.listOutdatedAreas();
+        removeCancelledMachines();
         if (session != null) {
             requestUpcomingChunks(currentTick, session);
         }
         while (!machinesByDueTick.isEmpty() && machinesByDueTick.firstKey() <= currentTick) {
             Map.Entry<Long, List<ScheduledMachine>> due = machinesByDueTick.pollFirstEntry();
             for (ScheduledMachine machine : due.getValue()) {
-                if (!machine.isCancelled) {
+                if (machine.isCancelled) {
+                    cancelledCount--;
+                } else {
                     startStep(machine, due.getKey(), currentTick, session);
                     scheduleAfter(machine, currentTick);
                 }
             }
+        }
+    }
+
+    private void cancelMachine(ScheduledMachine machine) {
+        machine.isCancelled = true;
+        cancelledCount++;
+        services.suspensions().clearFaults(machine);
+    }
+
+    /** A cancelled machine otherwise stays until its next step is due, which can take years. */
+    private void removeCancelledMachines() {
+        if (cancelledCount > roster.getMachineCount()) {
+            machinesByDueTick.values().forEach(machines -> machines.removeIf(machine -> machine.isCancelled));
+            machinesByDueTick.values().removeIf(List::isEmpty);
+            cancelledCount = 0;
         }
     }
 
@@ -56,7 +78,9 @@ final class MachineScheduler {
                 .subMap(lastRequestedTick, false, horizonTick, true)
                 .values()) {
             for (ScheduledMachine machine : machines) {
-                if (!machine.isCancelled && machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS) {
+                if (!machine.isCancelled
+                        && machine.faultCount == 0
+                        && machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS) {
                     session.leases.requestLease(machine.entry.chunkId());
                 }
             }
@@ -66,13 +90,11 @@ final class MachineScheduler {
 
     private void startStep(ScheduledMachine machine, long dueTick, long currentTick, @Nullable Session session) {
         long skippedCount = (currentTick - dueTick) / machine.entry.schedule().periodTicks();
-        if (session == null || machine.hasPendingStep) {
+        if (session == null || machine.hasPendingStep || !services.suspensions().tryStartStep(machine)) {
             skippedCount++;
         } else {
             machine.hasPendingStep = true;
-            session.scheduler.scheduleEdit(
-                    new MachineStep(session, machine, dueTick, clock.getStartNanos(dueTick)),
-                    PendingEdit.Priority.MACHINE);
+            session.startMachineStep(machine, dueTick, clock.getStartNanos(dueTick));
         }
         if (skippedCount > 0) {
             services.metrics().getMachineMetrics(machine.label).skipped().add(skippedCount);

@@ -7,30 +7,40 @@ import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One step of a machine. It first loads the machine's chunk, which holds the configuration that names the rest. */
 final class MachineStep extends PendingEdit {
-    private final Session session;
+    /** What a step needs. */
+    record Context(
+            EventLoop loop,
+            RuleRunner rules,
+            CommitPipeline pipeline,
+            SuspendedMachines suspensions,
+            WorkerMetrics metrics) {}
+
+    private final Context context;
     private final ScheduledMachine scheduled;
     private final long tick;
     private final long dueNanos;
     private PreparedEdit edit;
+
     /** The machine from which {@link #edit} was prepared. */
     private @Nullable Machine preparedMachine;
 
-    MachineStep(Session session, ScheduledMachine scheduled, long tick, long dueNanos) {
-        this.session = session;
+    MachineStep(Context context, ScheduledMachine scheduled, long tick, long dueNanos) {
+        this.context = context;
         this.scheduled = scheduled;
         this.tick = tick;
         this.dueNanos = dueNanos;
-        edit = session.services.engine().prepareEmptyEdit(scheduled.entry.chunkId());
+        edit = context.rules().getEngine().prepareEmptyEdit(scheduled.entry.chunkId());
     }
 
     @Override
@@ -42,44 +52,38 @@ final class MachineStep extends PendingEdit {
     boolean tryExecute() {
         MachineIndex.Entry entry = scheduled.entry;
         Machine machine =
-                ((Chunk) requireNonNull(session.findResource(entry.chunkId()))).getMachine(entry.blockIndex());
+                ((Chunk) requireNonNull(context.rules().findResource(entry.chunkId()))).getMachine(entry.blockIndex());
         if (machine == null || scheduled.isCancelled || !machine.schedule().equals(entry.schedule())) {
             scheduled.hasPendingStep = false;
             return true;
         }
-        if (!machine.equals(preparedMachine)) {
-            preparedMachine = machine;
-            scheduled.label = machine.label();
-            edit = session.services
-                    .engine()
-                    .prepareMachineStep(BlockPosition.ofBlockIndex(entry.chunkId(), entry.blockIndex()), machine, tick);
-            return false;
+        if (machine.equals(preparedMachine)) {
+            return tryRunRule(machine);
         }
-        switch (session.executeEdit(edit, entry.chunkId())) {
-            case ExecutionResult.Applied(List<ResourceChange> changes)
-            when changes.isEmpty() -> finishStep(getMetrics().idle());
-            case ExecutionResult.Applied(List<ResourceChange> changes) ->
-                session.pipeline.addEdit(
-                        this,
-                        changes,
-                        new ResourceDelta.Cause(
-                                0, session.pipeline.getNextEditNumber(), machine.ruleId(), changes.size()));
-            case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
-            case ExecutionResult.Incomplete() -> {
-                return false;
-            }
+        if (!context.suspensions().mayRunStep(scheduled, machine)) {
+            finishStep(getMetrics().skipped());
+            return true;
         }
-        return true;
+        preparedMachine = machine;
+        scheduled.label = machine.label();
+        edit = context.rules().getEngine().prepareMachineStep(scheduled.getPosition(), machine, tick);
+        return false;
     }
 
     @Override
-    boolean tryExpire() {
+    boolean tryRefuse(Outcome outcome) {
+        // Resources that are unavailable are no fault of the machine.
+        if (!outcome.equals(Refusals.UNAVAILABLE)) {
+            context.suspensions()
+                    .recordFault(
+                            scheduled, preparedMachine, outcome.reason(), outcome.status() == Outcome.Status.REJECTED);
+        }
         return false;
     }
 
     @Override
     void onCommitted(long position) {
-        getMetrics().latency().recordNanos(session.services.loop().getMonotonicNanos() - dueNanos);
+        getMetrics().latency().recordNanos(context.loop().getMonotonicNanos() - dueNanos);
         finishStep(getMetrics().saved());
     }
 
@@ -88,12 +92,39 @@ final class MachineStep extends PendingEdit {
         finishStep(getMetrics().failed());
     }
 
+    private boolean tryRunRule(Machine machine) {
+        ExecutionResult result = context.rules().executeEdit(edit, scheduled.entry.chunkId());
+        switch (result) {
+            case ExecutionResult.Applied applied
+            when applied.changes().isEmpty() -> finishStep(getMetrics().idle());
+            case ExecutionResult.Applied applied -> commitChanges(machine, applied.changes());
+            case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
+            case ExecutionResult.Incomplete() -> {
+                return false;
+            }
+        }
+        if (result instanceof ExecutionResult.Rejected(String reason, boolean isFault) && isFault) {
+            context.suspensions().recordFault(scheduled, machine, reason, false);
+        } else {
+            context.suspensions().clearFaults(scheduled);
+        }
+        return true;
+    }
+
+    private void commitChanges(Machine machine, List<ResourceChange> changes) {
+        CommitPipeline pipeline = context.pipeline();
+        pipeline.addEdit(
+                this,
+                changes,
+                new ResourceDelta.Cause(0, pipeline.getNextEditNumber(), machine.ruleId(), changes.size()));
+    }
+
     private void finishStep(Metrics.Counter outcomeCounter) {
         scheduled.hasPendingStep = false;
         outcomeCounter.increment();
     }
 
     private WorkerMetrics.MachineMetrics getMetrics() {
-        return session.services.metrics().getMachineMetrics(scheduled.label);
+        return context.metrics().getMachineMetrics(scheduled.label);
     }
 }

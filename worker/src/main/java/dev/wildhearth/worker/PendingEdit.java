@@ -1,6 +1,8 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +40,10 @@ abstract class PendingEdit {
 
     long lastProgressNanos;
 
+    /** Decided while the edit waited, and applied when it next leaves the run queue. */
+    @Nullable
+    Outcome pendingRefusal;
+
     abstract ResourceSet getResources();
 
     /** Returns the class in which the edit continues after a wait. */
@@ -64,8 +70,11 @@ abstract class PendingEdit {
         return false;
     }
 
-    /** Gives up waiting. Returns true if the edit is to run with fewer resources, and false if it is to be aborted. */
-    abstract boolean tryExpire();
+    /** The edit is not to run. Returns true if it records {@code outcome} instead, and false if it is to be aborted. */
+    abstract boolean tryRefuse(Outcome outcome);
+
+    /** The edit is the first to use {@code byteCount} loaded bytes of a resource. */
+    void chargeLoad(ResourceId resourceId, long byteCount) {}
 
     /** The edit has left the scheduler, executed or not. */
     void onUnscheduled() {}

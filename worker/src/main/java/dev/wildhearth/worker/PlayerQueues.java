@@ -86,7 +86,7 @@ final class PlayerQueues {
         } else {
 
             queue.getFirst().onDequeued(predecessor);
-            scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority());
+            scheduler.scheduleSuccessor(queue.getFirst(), queue.getFirst().getPriority(), predecessor.wasSlow());
         }
     }
 
@@ -135,8 +135,7 @@ final class PlayerQueues {
     }
 
     private void requestResources(PlayerTask task) {
-        // A crowd's chunks are either loaded already or contended, and an early request would not keep them.
-        if (!task.hasRequestedResources && !task.isInHotArea() && task.findRemoteHotChunk() == null) {
+        if (!task.hasRequestedResources && task.mayRequestResourcesEarly()) {
             scheduler.requestResources(task.getResources());
         }
         task.hasRequestedResources = true;

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
@@ -14,7 +15,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's request on a player record. Its reply is decided when it runs, and sent when its batch is committed. */
 abstract class PlayerTask extends PendingEdit {
-    final Session session;
+    /** What every request needs. */
+    record Context(PlayerQueues queues, LeaseTable leases, CommitPipeline pipeline, WorkerMetrics metrics) {}
+
+    private final Context context;
 
     // Copied, because the request has left the CPU cache by the time of the reply.
     long requestId;
@@ -25,8 +29,8 @@ abstract class PlayerTask extends PendingEdit {
     boolean isPrefetchedInBacklog;
     boolean hasRequestedResources;
 
-    PlayerTask(Session session, PlayerRequest request, GatewayConnection gateway) {
-        this.session = session;
+    PlayerTask(Context context, PlayerRequest request, GatewayConnection gateway) {
+        this.context = context;
         requestId = request.requestId();
         playerId = request.playerId();
         this.gateway = gateway;
@@ -65,6 +69,16 @@ abstract class PlayerTask extends PendingEdit {
         return false;
     }
 
+    /** Returns whether this request's leases may be requested while it is still behind the player's earlier ones. */
+    boolean mayRequestResourcesEarly() {
+        return true;
+    }
+
+    /** Returns whether running this request took so long that the player's next one must yield to other players. */
+    boolean wasSlow() {
+        return false;
+    }
+
     Priority getPriority() {
         return Priority.PLAYER;
     }
@@ -90,7 +104,7 @@ abstract class PlayerTask extends PendingEdit {
     }
 
     void sendRedirect(ResourceId chunkId) {
-        session.services.metrics().redirects.increment();
+        context.metrics().redirects.increment();
         sendReply(new PlayerReply.Redirect(requestId, chunkId));
     }
 
@@ -102,7 +116,7 @@ abstract class PlayerTask extends PendingEdit {
     @Override
     void onFirstDispatch() {
         if (!isPrefetchedInBacklog) {
-            session.players.prefetchBacklog(playerId);
+            context.queues().prefetchBacklog(playerId);
         }
     }
 
@@ -113,12 +127,12 @@ abstract class PlayerTask extends PendingEdit {
 
     @Override
     void onWaitStarted() {
-        session.players.requestBacklogResources(playerId);
+        context.queues().requestBacklogResources(playerId);
     }
 
     @Override
     void onUnscheduled() {
-        session.players.advanceQueue(getPlayerId());
+        context.queues().advanceQueue(getPlayerId());
     }
 
     @Override
@@ -128,20 +142,34 @@ abstract class PlayerTask extends PendingEdit {
 
     @Override
     void onAborted() {
-        session.services.metrics().retries.increment();
+        context.metrics().retries.increment();
         sendReply(new PlayerReply.Retry(requestId));
     }
 
+    WorkerMetrics getMetrics() {
+        return context.metrics();
+    }
+
+    @Nullable
+    Resource findResource(ResourceId resourceId) {
+        return context.leases().findUsableResource(resourceId);
+    }
+
+    @Nullable
+    PlayerRecord findPlayerRecord() {
+        return (PlayerRecord) findResource(ResourceId.ofPlayer(getPlayerId()));
+    }
+
     PlayerRecord getPlayerRecord() {
-        return (PlayerRecord) requireNonNull(session.findResource(ResourceId.ofPlayer(getPlayerId())));
+        return requireNonNull(findPlayerRecord());
     }
 
     /** Commits {@code changes}, then sends the reply that {@code newReplyFactory} creates for the log position. */
     void commitChanges(
             List<ResourceChange> changes, long sequenceNumber, int ruleId, LongFunction<PlayerReply> newReplyFactory) {
         replyFactory = newReplyFactory;
-        session.pipeline.addEdit(
-                this, changes, new ResourceDelta.Cause(getPlayerId(), sequenceNumber, ruleId, changes.size()));
+        context.pipeline()
+                .addEdit(this, changes, new ResourceDelta.Cause(getPlayerId(), sequenceNumber, ruleId, changes.size()));
     }
 
     /** Sends a reply that depends on cached state once that state is known to be committed and current. */

@@ -21,11 +21,14 @@ final class ResourceCache {
     private final Consumer<Lease> leaseEvictor;
     private final RecencyList leasesByUse;
     private final RecencyList leasesByTerrainUse;
+    private final long hardLimitBytes;
     private long totalBytes;
 
     ResourceCache(Services services, Consumer<Lease> leaseEvictor) {
         this.services = services;
         this.leaseEvictor = leaseEvictor;
+        hardLimitBytes = services.settings().cacheBytes()
+                + 2 * services.settings().limits().editBytes();
         Duration idleTimeout = services.settings().idleLeaseTimeout();
         leasesByUse = new RecencyList(idleTimeout, lease -> lease.lastUseNanos);
         leasesByTerrainUse = new RecencyList(idleTimeout, lease -> lease.lastTerrainUseNanos);
@@ -59,6 +62,17 @@ final class ResourceCache {
         leasesByUse.evictLeases(nowNanos, this::isFull, leaseEvictor);
         services.metrics().cachedResources.set(leasesByUse.size());
         services.metrics().cacheBytes.set(totalBytes);
+    }
+
+    /**
+     * Returns whether the cache is within its hard limit, after evicting at once if it was not. Only pins and
+     * uncommitted edits can keep it above that limit, which leaves room for two edits beyond {@code cacheBytes}.
+     */
+    boolean tryMakeRoom() {
+        if (totalBytes > hardLimitBytes) {
+            evictResources(services.loop().getMonotonicNanos());
+        }
+        return totalBytes <= hardLimitBytes;
     }
 
     private boolean isFull() {

@@ -5,6 +5,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Fences a granted resource and reads it. The read overlaps the fence, but its copy is used only after the fence is
@@ -15,6 +16,9 @@ final class ResourceLoader {
     private final Services services;
     private final Consumer<Lease> onLoaded;
     private final Consumer<Lease> onSuperseded;
+
+    /** The size of all {@link Lease#deferredImage}s. */
+    private long deferredBytes;
 
     ResourceLoader(Services services, Consumer<Lease> onLoaded, Consumer<Lease> onSuperseded) {
         this.services = services;
@@ -37,11 +41,19 @@ final class ResourceLoader {
 
     void onFenced(Lease lease, long minReadPosition) {
         lease.minReadPosition = Math.max(lease.minReadPosition, minReadPosition);
-        Runnable deferredRead = lease.deferredRead;
-        lease.deferredRead = null;
-        if (deferredRead != null) {
-            deferredRead.run();
+        ReadProtocol.Image image = takeDeferredImage(lease);
+        if (image != null) {
+            onRead(lease, image);
+        } else if (!lease.isAbandoned) {
+            readMissingParts(lease);
         }
+    }
+
+    ReadProtocol.@Nullable Image takeDeferredImage(Lease lease) {
+        ReadProtocol.Image image = lease.deferredImage;
+        lease.deferredImage = null;
+        deferredBytes -= image == null ? 0 : image.image().getByteCount();
+        return image;
     }
 
     private void readMissingParts(Lease lease) {
@@ -61,7 +73,7 @@ final class ResourceLoader {
             return;
         }
         if (lease.minReadPosition < 0) {
-            lease.deferredRead = () -> onRead(lease, image);
+            deferImage(lease, image);
             return;
         }
         lease.isReading = false;
@@ -74,6 +86,16 @@ final class ResourceLoader {
             onLoaded.accept(lease);
         } else {
             onSuperseded.accept(lease);
+        }
+    }
+
+    /** While the log is slow, images beyond the limit are dropped, and read again after their fences. */
+    private void deferImage(Lease lease, ReadProtocol.Image image) {
+        if (deferredBytes < services.settings().limits().editBytes()) {
+            deferredBytes += image.image().getByteCount();
+            lease.deferredImage = image;
+        } else {
+            lease.isReading = false;
         }
     }
 

@@ -17,8 +17,6 @@ final class RunQueue {
     private static final int EDITS_PER_SLICE = 256;
     private static final long SLICE_NANOS = Duration.ofMillis(1).toNanos();
 
-    private static final int EDITS_PER_CLOCK_READ = 8;
-
     /** One slice in this many boosts one class, in round-robin order, so that overload slows a class but starves none. */
     private static final int SLICES_PER_BOOST = 2;
 
@@ -131,7 +129,7 @@ final class RunQueue {
             edit.isQueued = false;
             consecutiveCount = edit.predecessorCount + 1;
             runner.accept(edit);
-            if ((priority.isLarge() || count % EDITS_PER_CLOCK_READ == 0) && loop.getMonotonicNanos() > deadlineNanos) {
+            if (loop.getMonotonicNanos() > deadlineNanos) {
                 break;
             }
         }

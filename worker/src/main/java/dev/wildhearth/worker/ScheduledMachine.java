@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.world.BlockPosition;
 
 /** A machine in an area that this worker owns. */
 final class ScheduledMachine {
@@ -13,7 +14,14 @@ final class ScheduledMachine {
 
     boolean isCancelled;
 
+    /** The steps that have failed since the last one that did not. */
+    int faultCount;
+
     ScheduledMachine(MachineIndex.Entry entry) {
         this.entry = entry;
+    }
+
+    BlockPosition getPosition() {
+        return BlockPosition.ofBlockIndex(entry.chunkId(), entry.blockIndex());
     }
 }

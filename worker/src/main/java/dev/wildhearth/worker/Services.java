@@ -20,4 +20,6 @@ record Services(
         CommitStream commitStream,
         ResourceReader resourceReader,
         PlacementView placement,
-        WorkerMetrics metrics) {}
+        WorkerMetrics metrics,
+        FaultReporter faults,
+        SuspendedMachines suspensions) {}

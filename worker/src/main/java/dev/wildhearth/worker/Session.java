@@ -1,62 +1,50 @@
 package dev.wildhearth.worker;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.lock.SessionId;
-import dev.wildhearth.engine.Environment;
-import dev.wildhearth.engine.ExecutionResult;
-import dev.wildhearth.engine.PreparedEdit;
-import dev.wildhearth.world.PlayerRecord;
-import dev.wildhearth.world.Resource;
-import dev.wildhearth.world.ResourceId;
-import org.jspecify.annotations.Nullable;
 
 /** All state that depends on one lock-service session. When that expires, the worker drops this object whole. */
-final class Session implements Environment {
-    private static final int UNIQUE_ITEM_COUNTER_BITS = 28;
-
-    final Services services;
+final class Session {
     final EditScheduler scheduler;
     final LeaseTable leases;
     final CommitPipeline pipeline;
     final PlayerQueues players;
+    final RuleRunner rules;
+    final PlayerBudgets budgets;
     final LoadTracker load = new LoadTracker();
-    final ContendedPlayers contendedPlayers = new ContendedPlayers();
     final LargeEditLimiter largeEdits = new LargeEditLimiter();
 
-    private final SessionId sessionId;
-    private long uniqueItemCount;
+    private final PlayerTask.Context playerContext;
+    private final ActionTask.Context actionContext;
+    private final MachineStep.Context machineContext;
 
     Session(Services services, SessionId sessionId) {
-        this.services = services;
-        this.sessionId = sessionId;
-        scheduler = new EditScheduler(services, this::isPipelineFull, largeEdits);
+        scheduler = new EditScheduler(services, this::isPaused, largeEdits);
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(services, leases);
         players = new PlayerQueues(services, scheduler);
+        rules = new RuleRunner(services.engine(), services.loop(), leases, load, sessionId);
+        budgets = new PlayerBudgets(services.settings().limits().playerCostPerSecond());
+        playerContext = new PlayerTask.Context(players, leases, pipeline, services.metrics());
+        actionContext = new ActionTask.Context(
+                services.loop(),
+                rules,
+                new EditRouter(services.nodeId(), services.loop(), services.placement(), leases, load),
+                largeEdits,
+                budgets,
+                services.faults());
+        machineContext =
+                new MachineStep.Context(services.loop(), rules, pipeline, services.suspensions(), services.metrics());
     }
 
-    ExecutionResult executeEdit(PreparedEdit edit, ResourceId anchorChunk) {
-        ExecutionResult result = services.engine().executeEdit(edit, this);
-        if (!(result instanceof ExecutionResult.Incomplete)) {
-            load.recordEdit(
-                    anchorChunk,
-                    edit.getResources(),
-                    result instanceof ExecutionResult.Applied applied ? applied.countMutations() : 0);
-        }
-        return result;
+    PlayerTask createTask(PlayerRequest request, GatewayConnection gateway, long arrivalNanos) {
+        return request instanceof PlayerRequest.Edit edit
+                ? new ActionTask(playerContext, actionContext, edit, gateway, arrivalNanos)
+                : new ConnectionTask(playerContext, rules.getEngine(), request, gateway);
     }
 
-    /** Notes the position and contention of a player whose record another player's edit has just used. */
-    void recordOtherPlayer(ResourceId anchorChunk, ResourceId recordId) {
-        Lease lease = requireNonNull(leases.findLease(recordId));
-        ((PlayerRecord) requireNonNull(lease.resource)).getPosition().ifPresent(position -> {
-            load.recordPlayerUse(anchorChunk, position.getChunkId(), services.placement());
-            if (lease.isSurrendered) {
-                contendedPlayers.addPlayer(
-                        recordId, position.getChunkId(), services.loop().getMonotonicNanos());
-            }
-        });
+    void startMachineStep(ScheduledMachine machine, long tick, long dueNanos) {
+        scheduler.scheduleEdit(new MachineStep(machineContext, machine, tick, dueNanos), PendingEdit.Priority.MACHINE);
     }
 
     void abortEdits() {
@@ -65,26 +53,9 @@ final class Session implements Environment {
         players.abortRequests();
     }
 
-    @Override
-    public @Nullable Resource findResource(ResourceId resourceId) {
-        Lease lease = leases.findLease(resourceId);
-        return lease == null ? null : lease.findUsableResource();
-    }
-
-    @Override
-    public long allocateUniqueItemId() {
-        if (++uniqueItemCount >= 1L << UNIQUE_ITEM_COUNTER_BITS) {
-            throw new IllegalStateException("session has no unique item ids left: sessionId=" + sessionId);
-        }
-        return (sessionId.value() << UNIQUE_ITEM_COUNTER_BITS) | uniqueItemCount;
-    }
-
-    @Override
-    public long getWallClockMillis() {
-        return services.loop().getWallClockMillis();
-    }
-
-    private boolean isPipelineFull() {
-        return pipeline.isFull();
+    private boolean isPaused() {
+        return pipeline.isFull()
+                || !rules.hasUniqueItemIds()
+                || !leases.getCache().tryMakeRoom();
     }
 }

@@ -37,17 +37,21 @@ public final class Worker implements Server {
             WorldSettings world,
             RuleRegistry rules,
             WorkerClients clients) {
+        var metrics = new WorkerMetrics(context.metrics());
+        var faults = new FaultReporter(context.loop());
         services = new Services(
                 context.nodeId(),
                 context.loop(),
                 settings,
                 world,
-                new Engine(rules, world),
+                new Engine(rules, world, settings.limits().quotas()),
                 clients.lockSessionFactory().apply(new LockEvents()),
                 clients.commitStreamFactory().apply(new CommitEvents()),
                 clients.resourceReader(),
                 clients.placement(),
-                new WorkerMetrics(context.metrics()));
+                metrics,
+                faults,
+                new SuspendedMachines(context.loop(), faults, metrics.suspendedMachines));
         reportStorageReachability();
         var clock = new TickClock(context.loop());
         machines = new MachineScheduler(services, clock, clients.machineIndex());
@@ -93,6 +97,7 @@ public final class Worker implements Server {
     private void runTick(long tick) {
         services.metrics().ticks.increment();
         reportStorageReachability();
+        replaceExhaustedSession();
         services.lockSession().renewIfDue();
         withSession(current -> current.largeEdits.finishTick(current.scheduler.hasBacklog()));
         machines.startDueSteps(tick, services.lockSession().isValid() ? session : null);
@@ -103,11 +108,21 @@ public final class Worker implements Server {
         session.players.scheduleDeferredRequests();
         session.scheduler.checkDeadlines(nowNanos);
         session.leases.getCache().evictResources(nowNanos);
+        session.scheduler.resumeExecution();
         if (tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
             services.lockSession()
                     .reportLoad(session.load.takeReport(
                             Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick)));
+            session.budgets.removeIdlePlayers(nowNanos);
             lastReportTick = tick;
+        }
+    }
+
+    /** A session without unique item ids runs no edit. Gateways resend the queued ones, as after an expiry. */
+    private void replaceExhaustedSession() {
+        if (session != null && !session.rules.hasUniqueItemIds() && session.pipeline.isEmpty()) {
+            dropSession();
+            services.lockSession().replaceSession();
         }
     }
 

@@ -31,6 +31,9 @@ final class WorkerMetrics {
     final Metrics.Counter leaseGrants;
     final Metrics.Counter staleReads;
     final Metrics.Counter refusedBatches;
+    final Metrics.Counter faultyEdits;
+    final Metrics.Gauge suspendedMachines;
+    final Metrics.Gauge unscheduledMachines;
     final Metrics.Gauge cachedResources;
     final Metrics.Gauge cacheBytes;
     final Metrics.Histogram lockWait;
@@ -52,6 +55,10 @@ final class WorkerMetrics {
         staleReads =
                 metrics.getCounter("worker_stale_reads_total", "Reads repeated because they preceded the last write");
         refusedBatches = metrics.getCounter("worker_refused_batches_total", "Batches that the commit log refused");
+        faultyEdits = metrics.getCounter(
+                "worker_rule_faults_total", "Edits whose rule failed, timed out or exceeded a limit");
+        suspendedMachines = metrics.getGauge("worker_suspended_machines", "Machines whose steps keep failing");
+        unscheduledMachines = metrics.getGauge("worker_unscheduled_machines", "Machines beyond this worker's limit");
         cachedResources = metrics.getGauge("worker_cached_resources", "Chunks and player records in the cache");
         cacheBytes = metrics.getGauge("worker_cache_bytes", "Estimated size of the cache");
         lockWait = metrics.getHistogram(

@@ -18,7 +18,8 @@ public record WorkerSettings(
         Duration editDeadline,
         Duration idleLeaseTimeout,
         int maxQueuedRequests,
-        long cacheBytes) {
+        long cacheBytes,
+        WorkerLimits limits) {
     public static final WorkerSettings DEFAULTS = new WorkerSettings(
             PartitionCheck.PROBE,
             Execution.ON_ARRIVAL,
@@ -26,7 +27,8 @@ public record WorkerSettings(
             Duration.ofSeconds(8),
             Duration.ofMinutes(2),
             40_000,
-            Runtime.getRuntime().maxMemory() / 3);
+            Runtime.getRuntime().maxMemory() / 3,
+            WorkerLimits.createDefaults(Runtime.getRuntime().maxMemory()));
 
     /** How a worker establishes that it is not cut off from the lock service before it submits a batch. */
     public enum PartitionCheck {

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.plugin;
 
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Rule;
@@ -28,6 +29,16 @@ final class TimeLimitedRule<P, T extends Transaction> implements Rule<P, T> {
         startRun();
         try {
             return rule.decodePayload(payload);
+        } finally {
+            finishRun();
+        }
+    }
+
+    @Override
+    public void authorize(P payload, Authorization authorization) {
+        startRun();
+        try {
+            rule.authorize(payload, authorization);
         } finally {
             finishRun();
         }

@@ -31,7 +31,6 @@ public final class LockClient implements LockSession {
 
     private final NodeContext context;
     private final Listener listener;
-    private final long processId;
     private final LeaderConnection<SessionProtocol.Request, LeaderMessage<SessionProtocol.Response>> sessionConnection;
     private final LeaderConnection<LeaseProtocol.Request, LeaderMessage<LeaseProtocol.Response>> leaseConnection;
     private final MajorityProber prober;
@@ -41,6 +40,11 @@ public final class LockClient implements LockSession {
     private Optional<LeaseStream> stream = Optional.empty();
 
     private final List<Runnable> closeCallbacks = new ArrayList<>();
+    private long processId;
+
+    /** Whether no session has been opened under {@link #processId}. The first one ends the node's previous one. */
+    private boolean isFirstSession = true;
+
     private long termNanos;
     private long validUntilNanos;
     private long nextRequestNanos;
@@ -124,6 +128,15 @@ public final class LockClient implements LockSession {
         sendSessionRequest();
     }
 
+    /** To the lock service, this is a restart of the process. */
+    @Override
+    public void replaceSession() {
+        processId = context.random().nextLong();
+        isFirstSession = true;
+        discardSession();
+        sendSessionRequest();
+    }
+
     @Override
     public void close(Runnable onClosed) {
         boolean isClosed = isClosing && closeCallbacks.isEmpty();
@@ -154,7 +167,7 @@ public final class LockClient implements LockSession {
                     processId, stream.get().getSessionId(), nowNanos, isDraining, isStorageReachable));
         } else if (isStorageReachable) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
-            sessionConnection.send(new SessionProtocol.Open(processId, lastSessionId == 0, isDraining));
+            sessionConnection.send(new SessionProtocol.Open(processId, isFirstSession, isDraining));
         }
     }
 
@@ -189,6 +202,7 @@ public final class LockClient implements LockSession {
             return;
         }
         lastSessionId = opened.sessionId().value();
+        isFirstSession = false;
         isSuperseded = false;
         termNanos = TimeUnit.MILLISECONDS.toNanos(opened.termMillis());
         stream = Optional.of(new LeaseStream(processId, opened.sessionId(), leaseConnection::send, listener));

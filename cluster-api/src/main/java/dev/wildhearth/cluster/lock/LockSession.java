@@ -58,6 +58,9 @@ public interface LockSession {
     /** Removes this worker from the placement for the rest of the process's life, while it keeps its leases. */
     void startDraining();
 
+    /** Ends the session and all its leases, and opens another. The listener is told only of the new one. */
+    void replaceSession();
+
     /** Ends the session and all its leases, opens no other, and then calls {@code onClosed}. */
     void close(Runnable onClosed);
 }

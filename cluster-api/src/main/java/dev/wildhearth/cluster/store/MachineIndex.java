@@ -11,6 +11,19 @@ public interface MachineIndex {
     /** One machine. */
     record Entry(ResourceId chunkId, int blockIndex, Machine.Schedule schedule) {}
 
+    /** A chunk whose machines the caller has, with the {@link ChunkListing#digest} that it received. */
+    record KnownChunk(ResourceId chunkId, long digest) {}
+
+    /** All machines of a chunk, and a hash of them. A known chunk that has lost its machines has no entries. */
+    record ChunkListing(ResourceId chunkId, long digest, List<Entry> entries) {}
+
+    /**
+     * The chunks of an area whose machines differ from what the caller has.
+     *
+     * @param isComplete false if further chunks differ, which the next listing returns
+     */
+    record Listing(List<ChunkListing> changedChunks, boolean isComplete) {}
+
     /** Receives areas to list. */
     interface Listener {
         /**
@@ -23,5 +36,5 @@ public interface MachineIndex {
     void watchAreas(Listener listener);
 
     /** Lists an area's machines at {@code minPosition} or later. It retries until it succeeds. */
-    void listMachines(AreaId areaId, long minPosition, Consumer<List<Entry>> callback);
+    void listMachines(AreaId areaId, List<KnownChunk> knownChunks, long minPosition, Consumer<Listing> callback);
 }

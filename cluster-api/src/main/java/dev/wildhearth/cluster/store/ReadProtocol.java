@@ -13,7 +13,7 @@ import java.util.List;
 /** Reads and machine listings, from a worker to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 2, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 3, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -52,7 +52,7 @@ public final class ReadProtocol {
 
     /** Answered by {@link Machines}. */
     @Tag(2)
-    public record ListMachines(AreaId areaId) implements Query {
+    public record ListMachines(AreaId areaId, List<MachineIndex.KnownChunk> knownChunks) implements Query {
         @Override
         public int getPartition(WorldSettings world) {
             return world.getPartition(areaId.getFirstChunk());
@@ -99,7 +99,7 @@ public final class ReadProtocol {
 
     /** An area's machines. */
     @Tag(2)
-    public record Machines(List<MachineIndex.Entry> entries) implements Result {}
+    public record Machines(MachineIndex.Listing listing) implements Result {}
 
     /** The store does not serve the partition at present. */
     @Tag(3)

@@ -90,11 +90,12 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     @Override
-    public void listMachines(AreaId areaId, long minPosition, Consumer<List<Entry>> callback) {
+    public void listMachines(
+            AreaId areaId, List<KnownChunk> knownChunks, long minPosition, Consumer<Listing> callback) {
         submitCall(
-                new ReadProtocol.ListMachines(areaId),
+                new ReadProtocol.ListMachines(areaId, knownChunks),
                 minPosition,
-                result -> callback.accept(((ReadProtocol.Machines) result).entries()));
+                result -> callback.accept(((ReadProtocol.Machines) result).listing()));
     }
 
     @Override

@@ -90,7 +90,7 @@ class StoreReadClientTest {
     private void submitCalls() {
         for (int index = 0; index < CALL_COUNT; index++) {
             ResourceId chunkId = ResourceId.ofChunk(index % 64 * AreaId.SIDE_CHUNKS, index / 64 * AreaId.SIDE_CHUNKS);
-            client.listMachines(AreaId.ofChunk(chunkId), 0, _ -> resultCount++);
+            client.listMachines(AreaId.ofChunk(chunkId), List.of(), 0, _ -> resultCount++);
         }
     }
 
@@ -118,7 +118,7 @@ class StoreReadClientTest {
                     call.callId(),
                     call.callId() <= maxRefusedCallId
                             ? new ReadProtocol.Unavailable()
-                            : new ReadProtocol.Machines(List.of()));
+                            : new ReadProtocol.Machines(new MachineIndex.Listing(List.of(), true)));
         }
 
         private ConnectionHandler<ReadProtocol.Request> acceptConnection(Connection<ReadProtocol.Response> connection) {

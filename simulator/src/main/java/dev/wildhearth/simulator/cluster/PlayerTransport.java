@@ -21,6 +21,9 @@ import java.util.List;
 
 /** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
 public record PlayerTransport(NodeContext context) implements Scheduler, Transport {
+    /** Players from this id up have no permission. */
+    public static final long FIRST_ORDINARY_PLAYER_ID = 1_000_000;
+
     private static final Protocol<byte[], byte[]> PROTOCOL =
             Protocol.of("player", 1, byte[].class, byte[].class, Role.ADMIN);
 
@@ -69,15 +72,18 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
         }
     }
 
-    /** Returns an unsigned token, which a simulated gateway accepts with all permissions. */
+    /** Returns an unsigned token, which has all permissions below {@link #FIRST_ORDINARY_PLAYER_ID}. */
     public static String createToken(long playerId) {
         return Long.toString(playerId);
     }
 
     static PlayerIdentity parseToken(String token) {
+        long playerId = Long.parseLong(token);
         return new PlayerIdentity(
-                Long.parseLong(token),
-                List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION, Actor.TELEPORT_PERMISSION));
+                playerId,
+                playerId >= FIRST_ORDINARY_PLAYER_ID
+                        ? List.of()
+                        : List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION, Actor.TELEPORT_PERMISSION));
     }
 
     static void acceptPlayers(NodeContext gatewayContext, Gateway gateway) {

@@ -8,6 +8,7 @@ import dev.wildhearth.gateway.routing.RoutingMode;
 import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.lock.planner.PlacementSettings;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.worker.WorkerLimits;
 import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.WorldSettings;
@@ -169,7 +170,8 @@ public record SimulationSettings(
                 selector.selectValue(List.of(defaults.editDeadline(), Duration.ofMillis(2500), Duration.ofMillis(300))),
                 selector.selectValue(List.of(defaults.idleLeaseTimeout(), Duration.ofSeconds(1))),
                 selector.selectValue(List.of(defaults.maxQueuedRequests(), defaults.maxQueuedRequests(), 6)),
-                selector.selectValue(List.of(64 << 20, 64 << 20, 48 << 10, 1)));
+                selector.selectValue(List.of(64 << 20, 64 << 20, 48 << 10, 1)),
+                WorkerLimits.createDefaults(256 << 20));
     }
 
     private static GatewaySettings createGatewaySettings(RoutingMode routing) {

@@ -1,6 +1,7 @@
 package dev.wildhearth.examples.shop;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.ResourceDeclaration;
@@ -20,6 +21,11 @@ final class BuyItems implements Rule<BuyItems.Order, ActionTransaction> {
     }
 
     @Override
+    public void authorize(Order order, Authorization authorization) {
+        authorization.requireReach(order.listing().chest());
+    }
+
+    @Override
     public void declareResources(Order order, ResourceDeclaration resources) {
         resources.addChunk(order.listing().chest());
     }
@@ -27,14 +33,17 @@ final class BuyItems implements Rule<BuyItems.Order, ActionTransaction> {
     @Override
     public void apply(Order order, ActionTransaction transaction) {
         Listing listing = order.listing();
-        transaction.requireReach(listing.chest());
         Inventory chest = transaction.getContainer(listing.chest());
         byte[] terms = transaction.getChunkData(listing.chest()).getValue(listing.getKey());
         if (!Arrays.equals(terms, listing.encodeTerms(chest.getSpec().ownerId()))) {
             throw new RejectionException("not for sale at this price: unitPrice=" + listing.unitPrice());
         }
         Inventory buyer = transaction.getActorInventory();
-        chest.moveItems(ItemStack.of(listing.itemType(), order.count()), buyer);
-        buyer.moveItems(ItemStack.of(ShopPlugin.COIN, Math.multiplyExact(listing.unitPrice(), order.count())), chest);
+        var goods = ItemStack.of(listing.itemType(), order.count());
+        var payment = ItemStack.of(ShopPlugin.COIN, Math.multiplyExact(listing.unitPrice(), order.count()));
+        // The buyer pays first, so a rejection tells only a buyer who can afford the goods that the chest lacks them.
+        buyer.removeItems(payment);
+        chest.moveItems(goods, buyer);
+        chest.addItems(payment);
     }
 }

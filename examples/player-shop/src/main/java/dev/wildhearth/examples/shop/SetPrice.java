@@ -1,6 +1,7 @@
 package dev.wildhearth.examples.shop;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
@@ -11,6 +12,11 @@ final class SetPrice implements Rule<Listing, ActionTransaction> {
     @Override
     public Listing decodePayload(byte[] payload) {
         return Listing.read(ByteBuffer.wrap(payload));
+    }
+
+    @Override
+    public void authorize(Listing listing, Authorization authorization) {
+        authorization.requireReach(listing.chest());
     }
 
     @Override

@@ -1,0 +1,159 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation.SetContainer;
+import dev.wildhearth.world.Mutation.SetCustomData;
+import dev.wildhearth.world.Mutation.SetMachine;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Charges the machines and containers that one run has installed to {@link Quotas}, and refunds those that it removed.
+ * The totals are custom data, so they commit with the edit: a player's are in the player record, and an area's are in
+ * its first chunk. A machine's chunk records who was charged for it, and a machine without such a record is free.
+ *
+ * @param payerId the player to charge, or {@link #NO_PAYER}
+ */
+record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
+    /** Rules can neither list nor change the keys with this prefix. */
+    static final String KEY_PREFIX = "wildhearth/quota/";
+
+    /** The payer of machine steps and of administrators' edits. */
+    static final long NO_PAYER = 0;
+
+    private static final String STEPS_KEY = KEY_PREFIX + "steps";
+    private static final String CONTAINERS_KEY = KEY_PREFIX + "containers";
+    private static final String MACHINE_KEY_PREFIX = KEY_PREFIX + "machine/";
+    private static final int TICKS_PER_MINUTE = (int) Duration.ofMinutes(1).dividedBy(Machine.Schedule.TICK_DURATION);
+
+    /** A slower machine counts as this many, which bounds the number of machines. */
+    private static final int MIN_STEPS_PER_MINUTE = 5;
+
+    private static final Codec<MachineCharge> CHARGE_CODEC = Codecs.derive(MachineCharge.class);
+
+    record MachineCharge(long payerId, int stepsPerMinute) {}
+
+    /** Refunds come first, so that a player at the quota can move a machine or container. */
+    void settleInstallations() {
+        List<WorkingSet.UndoEntry> originals = workingSet.listReplacedInstallations();
+        for (WorkingSet.UndoEntry original : originals) {
+            var chunk = (Chunk) original.resource();
+            if (original.inverse() instanceof SetMachine(int blockIndex, Optional<Machine> machine)) {
+                if (machine.isPresent() && (payerId != NO_PAYER || chunk.getMachine(blockIndex) == null)) {
+                    refundMachine(chunk, blockIndex);
+                }
+            } else if (original.inverse() instanceof SetContainer previous && hasNewOwner(chunk, previous)) {
+                previous.spec().ifPresent(spec -> refundContainer(spec.ownerId()));
+            }
+        }
+        if (payerId != NO_PAYER) {
+            originals.forEach(this::chargeInstallation);
+        }
+    }
+
+    private void chargeInstallation(WorkingSet.UndoEntry original) {
+        var chunk = (Chunk) original.resource();
+        if (original.inverse() instanceof SetMachine previous) {
+            Machine machine = chunk.getMachine(previous.blockIndex());
+            if (machine != null) {
+                chargeMachine(chunk, previous.blockIndex(), machine.schedule());
+            }
+        } else if (original.inverse() instanceof SetContainer previous && hasNewOwner(chunk, previous)) {
+            Container container = chunk.getContainer(previous.containerKey());
+            if (container != null) {
+                chargeContainer(chunk, container.getSpec().ownerId());
+            }
+        }
+    }
+
+    private static boolean hasNewOwner(Chunk chunk, SetContainer previous) {
+        return !previous.spec()
+                .map(ContainerSpec::ownerId)
+                .equals(Optional.ofNullable(chunk.getContainer(previous.containerKey()))
+                        .map(container -> container.getSpec().ownerId()));
+    }
+
+    private void chargeMachine(Chunk chunk, int blockIndex, Machine.Schedule schedule) {
+        int steps = Math.max(MIN_STEPS_PER_MINUTE, Math.ceilDiv(TICKS_PER_MINUTE, schedule.periodTicks()));
+        requireQuota(
+                "playerMachineStepsPerMinute",
+                addToTotal(ResourceId.ofPlayer(payerId), STEPS_KEY, steps),
+                quotas.playerMachineStepsPerMinute());
+        requireQuota(
+                "areaMachineStepsPerMinute",
+                addToTotal(getAreaChunkId(chunk), STEPS_KEY, steps),
+                quotas.areaMachineStepsPerMinute());
+        workingSet.applyMutation(
+                workingSet.getResourceWithCustomData(chunk.getId()),
+                new SetCustomData(
+                        MACHINE_KEY_PREFIX + blockIndex, CHARGE_CODEC.encode(new MachineCharge(payerId, steps))));
+    }
+
+    private void refundMachine(Chunk chunk, int blockIndex) {
+        String key = MACHINE_KEY_PREFIX + blockIndex;
+        byte[] encodedCharge =
+                workingSet.getResourceWithCustomData(chunk.getId()).getCustomValue(key);
+        if (encodedCharge.length > 0) {
+            MachineCharge charge = CHARGE_CODEC.decode(encodedCharge);
+            workingSet.applyMutation(chunk, new SetCustomData(key, new byte[0]));
+            addToTotal(ResourceId.ofPlayer(charge.payerId()), STEPS_KEY, -charge.stepsPerMinute());
+            addToTotal(getAreaChunkId(chunk), STEPS_KEY, -charge.stepsPerMinute());
+        }
+    }
+
+    private void chargeContainer(Chunk chunk, long ownerId) {
+        long containerCount = chunk.getContainers().values().stream()
+                .filter(container -> container.getSpec().ownerId() == ownerId)
+                .count();
+        requireQuota("chunkContainersPerOwner", containerCount, quotas.chunkContainersPerOwner());
+        if (ownerId == payerId) {
+            requireQuota(
+                    "playerContainers",
+                    addToTotal(ResourceId.ofPlayer(ownerId), CONTAINERS_KEY, 1),
+                    quotas.playerContainers());
+        }
+    }
+
+    private void refundContainer(long ownerId) {
+        if (ownerId >= 1 && ownerId <= ResourceId.MAX_PLAYER_ID) {
+            addToTotal(ResourceId.ofPlayer(ownerId), CONTAINERS_KEY, -1);
+        }
+    }
+
+    /** Returns the new total. It stops at 0, because a container that was never charged is refunded too. */
+    private long addToTotal(ResourceId resourceId, String key, int amount) {
+        Resource resource = workingSet.getResourceWithCustomData(resourceId);
+        byte[] encodedTotal = resource.getCustomValue(key);
+        long previousTotal =
+                encodedTotal.length == 0 ? 0 : ByteBuffer.wrap(encodedTotal).getLong();
+        long total = Math.max(0, previousTotal + amount);
+        if (total != previousTotal) {
+            byte[] value = total == 0
+                    ? new byte[0]
+                    : ByteBuffer.allocate(Long.BYTES).putLong(total).array();
+            workingSet.applyMutation(resource, new SetCustomData(key, value));
+        }
+        return total;
+    }
+
+    private static ResourceId getAreaChunkId(Chunk chunk) {
+        return AreaId.ofChunk(chunk.getId()).getFirstChunk();
+    }
+
+    private static void requireQuota(String name, long total, int quota) {
+        if (total > quota) {
+            throw new RejectionException("quota exceeded: %s=%d".formatted(name, quota));
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package dev.wildhearth.worker;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/** Decides which edits belong on another worker, and records the uses of player records that later decisions need. */
+final class EditRouter {
+    private final ContendedPlayers contendedPlayers = new ContendedPlayers();
+    private final NodeId nodeId;
+    private final EventLoop loop;
+    private final PlacementView placement;
+    private final LeaseTable leases;
+    private final LoadTracker load;
+
+    EditRouter(NodeId nodeId, EventLoop loop, PlacementView placement, LeaseTable leases, LoadTracker load) {
+        this.loop = loop;
+        this.nodeId = nodeId;
+        this.placement = placement;
+        this.leases = leases;
+        this.load = load;
+    }
+
+    boolean isHot(ResourceId chunkId) {
+        return placement.isHot(AreaId.ofChunk(chunkId));
+    }
+
+    /** Returns whether another worker owns the area of {@code chunkId}. */
+    boolean isRemote(ResourceId chunkId) {
+        return !placement.findOwner(AreaId.ofChunk(chunkId)).orElse(nodeId).equals(nodeId);
+    }
+
+    /** Returns a chunk of another worker that is hot, or is where a player with a contended record is. */
+    @Nullable
+    ResourceId findRemoteHotChunk(PlayerRequest.Edit edit, ResourceSet resources, long nowNanos) {
+        for (int index = 0; index < resources.size(); index++) {
+            ResourceId resourceId = resources.getResourceId(index);
+            ResourceId chunkId;
+            if (resourceId.isChunk()) {
+                chunkId = isHot(resourceId) ? resourceId : null;
+            } else {
+                chunkId = isOtherPlayer(edit, resourceId) ? contendedPlayers.findChunk(resourceId, nowNanos) : null;
+            }
+            if (chunkId != null && isRemote(chunkId)) {
+                return chunkId;
+            }
+        }
+        return null;
+    }
+
+    /** Notes the position and contention of the other players whose records {@code edit} has just used. */
+    void recordOtherPlayers(PlayerRequest.Edit edit, ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            ResourceId recordId = resources.getResourceId(index);
+            if (isOtherPlayer(edit, recordId)) {
+                Lease lease = requireNonNull(leases.findLease(recordId));
+                ((PlayerRecord) requireNonNull(lease.resource)).getPosition().ifPresent(position -> {
+                    recordPlayerUse(edit, position);
+                    if (lease.isSurrendered) {
+                        contendedPlayers.addPlayer(recordId, position.getChunkId(), loop.getMonotonicNanos());
+                    }
+                });
+            }
+        }
+    }
+
+    /** Notes that {@code edit} has used a player record that was last used at {@code playerPosition}. */
+    void recordPlayerUse(PlayerRequest.Edit edit, BlockPosition playerPosition) {
+        load.recordPlayerUse(edit.anchorChunk(), playerPosition.getChunkId(), placement);
+    }
+
+    private static boolean isOtherPlayer(PlayerRequest.Edit edit, ResourceId resourceId) {
+        return !resourceId.isChunk() && resourceId.getPlayerId() != edit.playerId();
+    }
+}

@@ -1,0 +1,19 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.world.Outcome;
+
+/** The outcomes of edits whose rules do not run. */
+final class Refusals {
+    static final Outcome UNAVAILABLE = new Outcome(Outcome.Status.EXPIRED, "resources were unavailable");
+    static final Outcome OVERLOADED = new Outcome(Outcome.Status.EXPIRED, "worker is overloaded");
+
+    private Refusals() {}
+
+    static Outcome createTooLarge(long maxEditBytes) {
+        return new Outcome(Outcome.Status.REJECTED, "edit loads too much: maxEditBytes=" + maxEditBytes);
+    }
+
+    static Outcome createRateLimited(int costPerSecond) {
+        return new Outcome(Outcome.Status.REJECTED, "rate limit exceeded: playerCostPerSecond=" + costPerSecond);
+    }
+}
