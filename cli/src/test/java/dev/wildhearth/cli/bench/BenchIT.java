@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.wildhearth.bench.cluster.NodeRestarter;
 import dev.wildhearth.bench.cluster.Parallel;
+import dev.wildhearth.bench.coordination.CoordinatorAccess;
+import dev.wildhearth.bench.coordination.CoordinatorClient;
 import dev.wildhearth.bench.result.Json;
 import dev.wildhearth.cli.Main;
 import dev.wildhearth.cli.TestClusters;
@@ -58,34 +60,8 @@ class BenchIT {
                 """);
         Path results = directory.resolve("results");
         Path accessFile = results.resolve("coordinator.json");
-        CompletableFuture<Result> bench = CompletableFuture.supplyAsync(
-                () -> runCommand(
-                        "bench",
-                        scenario,
-                        "--output",
-                        results,
-                        "--listen=127.0.0.1:0",
-                        "--shard-count=2",
-                        "--set=gateway.routing=random",
-                        TestClusters.OPTIONS),
-                Thread::startVirtualThread);
-        Polling.waitUntil(
-                () -> bench.isDone() || Files.exists(accessFile), Duration.ofMinutes(5), () -> "no access file");
-        assertThat(bench).isNotDone();
-
-        Parallel.runForEach(
-                List.of(0, 1),
-                index -> runCommand(
-                                "bots",
-                                scenario,
-                                "--shard-index",
-                                index,
-                                "--shard-count=2",
-                                "--coordinator",
-                                accessFile,
-                                "--output",
-                                directory.resolve("shard-" + index))
-                        .requireSuccess());
+        CompletableFuture<Result> bench = startCoordinator(scenario, results, "--set=gateway.routing=random");
+        Parallel.runForEach(List.of(0, 1), index -> runShard(scenario, index, accessFile));
 
         String output = bench.join().output();
         assertThat(results.resolve("report.json")).as(output).exists();
@@ -103,6 +79,52 @@ class BenchIT {
 
         Files.delete(results.resolve("histories/shard-1/shard-1.history"));
         assertThat(runCommand("verify", results).exitCode()).isOne();
+    }
+
+    @Test
+    void reportsSlowNodesOnEditedWorldDespiteLostShard() throws IOException {
+        Path scenario = Files.writeString(directory.resolve("scenario.yaml"), """
+            schema_version: 1
+            name: lost-shard
+            world: {side_chunks: 16, stored_as: edited, chunk_bytes: {distribution: uniform, min: 0, max: 40000}}
+            regions: {town: {center: [0.5, 0.5], size_chunks: [4, 4]}}
+            groups:
+              traders:
+                player_count: 20
+                placement: {region: town}
+                view_radius_chunks: 1
+                arrivals: {process: poisson, edits_per_s: 2}
+                actions: [{type: block_edit}, {type: trade, accept_delay_s: 1}]
+            phases: [{name: steady, duration_s: 10}]
+            faults:
+              - {phase: steady, type: slow_network, delay_ms: 200, target: {role: commitlog, selection: all}}
+              - {phase: steady, type: cpu_throttle, running_ms: 40, stopped_ms: 20, target: {role: worker}, duration_s: 3}
+              - {phase: steady, offset_s: 2, type: kill, target: {role: chunkstore}, duration_s: 1}
+            """);
+        Path results = directory.resolve("results");
+        Path accessFile = results.resolve("coordinator.json");
+        CompletableFuture<Result> bench = startCoordinator(scenario, results);
+        CompletableFuture<Void> survivor = Parallel.startTask(() -> runShard(scenario, 0, accessFile));
+        try (var lostShard = new CoordinatorClient(CoordinatorAccess.readFile(accessFile), 1)) {
+            lostShard.awaitStartUnixMillis();
+        }
+        Parallel.awaitResult(survivor);
+
+        String output = bench.join().output();
+        JsonNode report = Json.MAPPER.readTree(results.resolve("report.json").toFile());
+        assertThat(output)
+                .contains("Unchecked: ", "shard_indexes=[1]", "group=traders action=trade")
+                .endsWith("FAILED\n");
+        assertThat(report.get("violations"))
+                .as(output)
+                .singleElement()
+                .asString()
+                .contains("complete_evidence");
+        assertThat(report.get("unsupported")).as(output).isEmpty();
+        assertThat(report.at("/summary/offer_ack_p50_ms").asDouble()).as(output).isGreaterThan(200);
+        assertThat(report.at("/summary/redundancy_restored_s").asDouble())
+                .as(output)
+                .isStrictlyBetween(0.0, Double.MAX_VALUE);
     }
 
     @Test
@@ -131,6 +153,41 @@ class BenchIT {
 
             assertThat(output).contains("group=town action=block_edit");
         }
+    }
+
+    /** Returns once the coordinator of two shards has written its access file. */
+    private static CompletableFuture<Result> startCoordinator(Path scenario, Path results, String... options) {
+        CompletableFuture<Result> bench = CompletableFuture.supplyAsync(
+                () -> runCommand(
+                        "bench",
+                        scenario,
+                        "--output",
+                        results,
+                        "--listen=127.0.0.1:0",
+                        "--shard-count=2",
+                        List.of(options),
+                        TestClusters.OPTIONS),
+                Thread::startVirtualThread);
+        Polling.waitUntil(
+                () -> bench.isDone() || Files.exists(results.resolve("coordinator.json")),
+                Duration.ofMinutes(5),
+                () -> "no access file");
+        assertThat(bench).isNotDone();
+        return bench;
+    }
+
+    private void runShard(Path scenario, int index, Path accessFile) {
+        runCommand(
+                        "bots",
+                        scenario,
+                        "--shard-index",
+                        index,
+                        "--shard-count=2",
+                        "--coordinator",
+                        accessFile,
+                        "--output",
+                        directory.resolve("shard-" + index))
+                .requireSuccess();
     }
 
     private static Result runCommand(Object... arguments) {

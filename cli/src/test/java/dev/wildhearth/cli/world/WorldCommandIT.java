@@ -30,6 +30,9 @@ class WorldCommandIT {
                     .contains(" 12 chunk copies");
             assertThat(runCommand(1, "world generate --region 50,5,2,2")).contains("outside the world");
             assertThat(runCommand(0, "world census --json")).containsIgnoringWhitespaces("\"resource_count\": 0");
+            assertThat(runCommand(0, "world generate --as-edited --chunk-bytes 20000"))
+                    .contains("4 of 4 partitions, 100 chunks");
+            assertThat(runCommand(0, "world census --json")).containsIgnoringWhitespaces("\"resource_count\": 100");
         } finally {
             runCommand(0, "cluster down");
         }

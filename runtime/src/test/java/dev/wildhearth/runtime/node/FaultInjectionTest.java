@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +72,28 @@ class FaultInjectionTest {
         injectFault(admin, new FaultCommand.ClearFaults());
         assertThat(nodes.serverEvents.takeEvent()).isEqualTo("during");
         assertThat(nodes.serverEvents.takeEvent()).isEqualTo(CLOSED);
+    }
+
+    @Test
+    void delaysSendsAndKeepsTheirOrderWhenTheDelayEnds() throws InterruptedException {
+        startTestServer();
+        Connection<String> connection = connectAndSend(client, PROTOCOL, recorder, "before");
+        assertThat(recorder.takeEvent()).isEqualTo("before");
+        assertThat(nodes.serverEvents.takeEvent()).isEqualTo("before");
+        Duration delay = Duration.ofMillis(300);
+        injectFault(admin, new FaultCommand.SetSendDelay(delay.toNanos()));
+
+        long startNanos = System.nanoTime();
+        client.getContext().loop().execute(() -> connection.send("delayed"));
+        assertThat(recorder.takeEvent()).isEqualTo("delayed");
+        assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(delay.toNanos());
+
+        client.getContext().loop().execute(() -> connection.send("first"));
+        assertThat(List.of(nodes.serverEvents.takeEvent(), nodes.serverEvents.takeEvent()))
+                .containsExactly("delayed", "first");
+        injectFault(admin, new FaultCommand.ClearFaults());
+        client.getContext().loop().execute(() -> connection.send("second"));
+        assertThat(List.of(recorder.takeEvent(), recorder.takeEvent())).containsExactly("first", "second");
     }
 
     @Test
