@@ -78,6 +78,9 @@ final class RunFixture {
     /** Alters the records of the second replica of each partition. */
     Consumer<List<StorageRecord>> replicaCorruption = _ -> {};
 
+    /** Chunks that a bulk load filled before the run, and that no edit changes. */
+    final List<ResourceState> loadedChunks = new ArrayList<>();
+
     int expectedReplicaCount = 2;
     long trimmedPosition;
     long nowMillis = 1000;
@@ -237,10 +240,24 @@ final class RunFixture {
         EvidenceWriter.writeRecords(directory.resolve("shard-0.history"), HistoryRecord.class, history);
         EvidenceWriter.writeRecords(directory.resolve("lock-1.leases"), LeaseRecord.class, journal);
         faults.writeTo(directory);
+        long startPosition = loadedChunks.isEmpty() ? 0 : 1;
+        if (!loadedChunks.isEmpty()) {
+            Path initialDirectory = directory.resolve(EvidenceFiles.INITIAL_STATE);
+            var replica = new Replica("chunkstore-1", 0, 0);
+            EvidenceWriter.writeRecords(
+                    replica.resolveFile(initialDirectory), StorageRecord.class, List.copyOf(loadedChunks));
+            new StorageManifest(
+                            new byte[0],
+                            startPosition,
+                            startPosition,
+                            1,
+                            List.of(new Partition(0, 0, List.of(replica))))
+                    .writeTo(initialDirectory);
+        }
         Path stateDirectory = directory.resolve(EvidenceFiles.FINAL_STATE);
         new StorageManifest(
                         new byte[0],
-                        0,
+                        startPosition,
                         position,
                         expectedReplicaCount,
                         List.of(writePartition(stateDirectory, 0), writePartition(stateDirectory, 1)))
@@ -256,6 +273,9 @@ final class RunFixture {
                 .collect(Collectors.groupingBy(Delta::resourceId))
                 .values()
                 .forEach(resourceTrail -> records.add(exportResource(resourceTrail)));
+        if (partition == 0) {
+            records.addAll(loadedChunks);
+        }
         var replicas = List.of(
                 new Replica("chunkstore-1", partition, trimmedPosition),
                 new Replica("chunkstore-2", partition, trimmedPosition));

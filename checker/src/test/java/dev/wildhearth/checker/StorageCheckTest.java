@@ -8,10 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.checker.format.HistoryRecord;
 import dev.wildhearth.checker.format.StorageRecord;
 import dev.wildhearth.checker.format.StorageRecord.ResourceState;
+import dev.wildhearth.checker.format.Write;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,26 @@ class StorageCheckTest {
 
         assertThat(run.assertViolations(Invariant.SINGLE_HISTORY).toString())
                 .contains("store=chunkstore-2 resource=chunk(0,0)");
+    }
+
+    @Test
+    void detectsReplicaThatLostOrChangedLoadedChunk() {
+        ResourceState loadedChunk = createLoadedChunk(1);
+        run.loadedChunks.add(loadedChunk);
+        run.assertValid();
+
+        run.replicaCorruption = records -> records.remove(loadedChunk);
+        assertThat(run.assertViolations(Invariant.SINGLE_HISTORY).toString()).contains("actual=absent");
+
+        run.replicaCorruption = records -> Collections.replaceAll(records, loadedChunk, createLoadedChunk(2));
+        run.assertViolations(Invariant.SINGLE_HISTORY);
+    }
+
+    private static ResourceState createLoadedChunk(int checksum) {
+        return new ResourceState(
+                RunFixture.CHUNK_ID + 2, 0, 0, 0, 0, new byte[0], List.of(new Write.DataWrite("padding", new byte[] {
+                    (byte) checksum
+                })));
     }
 
     @Test
