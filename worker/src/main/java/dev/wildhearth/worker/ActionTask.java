@@ -2,6 +2,7 @@ package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.edit.WorkerTrace;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
@@ -13,6 +14,7 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
@@ -44,6 +46,8 @@ final class ActionTask extends PlayerTask {
 
     private @Nullable Outcome refusal;
     private int mutationCount;
+    private long executionNanos;
+    private @Nullable WorkerTrace trace;
     private int extraCost;
 
     ActionTask(
@@ -166,6 +170,19 @@ final class ActionTask extends PlayerTask {
     }
 
     @Override
+    void traceCommit(long closeNanos, long submitNanos, long commitNanos) {
+        if (WorkerTrace.isSampled(getPlayerId(), request.sequenceNumber())) {
+            long queueEndNanos = isDelayed() ? waitStartNanos : executionNanos;
+            trace = new WorkerTrace(
+                    WorkerTrace.toMicros(queueEndNanos - arrivalNanos),
+                    Math.max(isDelayed() ? 1 : 0, WorkerTrace.toMicros(executionNanos - queueEndNanos)),
+                    WorkerTrace.toMicros(closeNanos - executionNanos),
+                    WorkerTrace.toMicros(submitNanos - closeNanos),
+                    WorkerTrace.toMicros(commitNanos - submitNanos));
+        }
+    }
+
+    @Override
     void onCommitted(long position) {
         context.largeEdits().onEditFinished(mutationCount);
         super.onCommitted(position);
@@ -271,10 +288,12 @@ final class ActionTask extends PlayerTask {
             ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(playerPosition));
         }
         long nowNanos = context.loop().getMonotonicNanos();
-        int lockWaitMicros = Math.clamp((nowNanos - arrivalNanos) / 1000, 0, Integer.MAX_VALUE);
+        executionNanos = nowNanos;
+        int lockWaitMicros = WorkerTrace.toMicros(nowNanos - arrivalNanos);
         commitChanges(changes, request.sequenceNumber(), request.actionId(), position -> {
             getMetrics().countEdit(outcome);
-            return new PlayerReply.Completed(requestId, outcome, position, lockWaitMicros, extraCost);
+            return new PlayerReply.Completed(
+                    requestId, outcome, position, lockWaitMicros, extraCost, Optional.ofNullable(trace));
         });
         extraCost = context.budgets().chargeEdit(request.actor(), cost, nowNanos);
     }

@@ -118,7 +118,8 @@ final class CommitPipeline {
                 && services.lockSession().isValid()) {
             PendingBatch batch = closedBatches.removeFirst();
             submittedBatches.add(batch);
-            services.metrics().probeLatency.recordNanos(services.loop().getMonotonicNanos() - batch.closeNanos);
+            batch.submitNanos = services.loop().getMonotonicNanos();
+            services.metrics().probeLatency.recordNanos(batch.submitNanos - batch.closeNanos);
             services.commitStream().submitBatch(batch.takeBatch(services.loop().getWallClockMillis()));
         }
     }
@@ -126,7 +127,8 @@ final class CommitPipeline {
     void onBatchAccepted(long position) {
         PendingBatch batch = submittedBatches.removeFirst();
         uncommittedBytes -= batch.getSizeBytes();
-        services.metrics().commitLatency.recordNanos(services.loop().getMonotonicNanos() - batch.closeNanos);
+        long commitNanos = services.loop().getMonotonicNanos();
+        services.metrics().commitLatency.recordNanos(commitNanos - batch.closeNanos);
         for (Lease lease : batch.leases) {
             if (lease.needsTerrain) {
                 // The batch may have set blocks, which a later read of evicted terrain must include.
@@ -138,6 +140,7 @@ final class CommitPipeline {
             }
         }
         for (PendingEdit edit : batch.edits) {
+            edit.traceCommit(batch.closeNanos, batch.submitNanos, commitNanos);
             edit.onCommitted(position);
         }
         services.metrics().publishEditCounts();

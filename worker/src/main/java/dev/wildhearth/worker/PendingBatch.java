@@ -23,6 +23,7 @@ final class PendingBatch {
 
     long openNanos;
     long closeNanos;
+    long submitNanos;
 
     /** Present from the close until the submission. */
     List<Batch.PartitionDeltas> deltas = List.of();

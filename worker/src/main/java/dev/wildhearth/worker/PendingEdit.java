@@ -79,6 +79,9 @@ abstract class PendingEdit {
     /** The edit has left the scheduler, executed or not. */
     void onUnscheduled() {}
 
+    /** Precedes {@link #onCommitted}, with the times of the edit's batch. */
+    void traceCommit(long closeNanos, long submitNanos, long commitNanos) {}
+
     /** The edit's batch is durable at or before {@code position}. */
     abstract void onCommitted(long position);
 

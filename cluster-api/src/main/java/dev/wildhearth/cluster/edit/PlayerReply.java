@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.edit;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
 
 /** The answer to a {@link PlayerRequest}. It reveals only committed state. */
 public sealed interface PlayerReply {
@@ -34,8 +35,18 @@ public sealed interface PlayerReply {
      * @param extraCost the leases, bytes and rule time that the edit used, as a number of further plain edits
      */
     @Tag(5)
-    record Completed(long requestId, Outcome outcome, long position, int lockWaitMicros, int extraCost)
-            implements PlayerReply {}
+    record Completed(
+            long requestId,
+            Outcome outcome,
+            long position,
+            int lockWaitMicros,
+            int extraCost,
+            Optional<WorkerTrace> trace)
+            implements PlayerReply {
+        public Completed(long requestId, Outcome outcome, long position, int lockWaitMicros, int extraCost) {
+            this(requestId, outcome, position, lockWaitMicros, extraCost, Optional.empty());
+        }
+    }
 
     /**
      * The request may or may not land, because of overload, a failover or a missing predecessor. After a delay, the
