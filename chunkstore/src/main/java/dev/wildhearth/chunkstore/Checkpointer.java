@@ -1,7 +1,5 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.chunkstore.audit.AuditRetention;
-import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.runtime.Disk;
@@ -125,15 +123,7 @@ final class Checkpointer implements PartitionTable.Listener {
 
     private void flushNextGroup() {
         nextGroup = (nextGroup + 1) % GROUP_COUNT;
-        List<Partition> partitions = context.partitions().getAll();
-        if (nextGroup == 0) {
-            List<AuditTrail> trails =
-                    partitions.stream().map(partition -> partition.auditTrail).toList();
-            new AuditRetention(
-                            context.settings().auditBytes(), context.settings().auditRetention())
-                    .trimTrails(trails, context.getLoop().getWallClockMillis());
-        }
-        for (Partition partition : partitions) {
+        for (Partition partition : context.partitions().getAll()) {
             // Waiting for the previous checkpoint bounds the queues while the disk is slow or full.
             if (partition.index % GROUP_COUNT == nextGroup
                     && partition.flushedPosition == partition.checkpointPosition

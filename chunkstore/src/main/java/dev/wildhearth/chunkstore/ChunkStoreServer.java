@@ -55,6 +55,7 @@ public final class ChunkStoreServer implements Server {
         cache = new ResourceCache(settings.cacheBytes());
         loader = new ResourceLoader(context, cache);
         checkpointer = new Checkpointer(context, cache);
+        new AuditTrimmer(context).start();
         views = new ViewService(context, cache, loader);
         var snapshots = new SnapshotRegistry(context, checkpointer);
         var compactor = new BlockCompactor(context, loader, checkpointer);

@@ -129,6 +129,9 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
+    public void limitAuditFiles(long maxBytes) {}
+
+    @Override
     public Snapshot createSnapshot() {
         return new MemorySnapshot(copy(), damageLog, getRepairCount());
     }

@@ -31,6 +31,7 @@ final class RocksDatabase implements AutoCloseable {
     private static final byte[] ABSENT = new byte[0];
 
     final ContinuityChain chain;
+    final AuditFiles auditFiles;
 
     private final RocksOptions options;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
@@ -49,6 +50,8 @@ final class RocksDatabase implements AutoCloseable {
             options.close();
             throw e;
         }
+        auditFiles = new AuditFiles(
+                database, List.of(getFamily(Table.AUDIT), getFamily(Table.MACHINE_AUDIT)), partitionCount);
         chain = new ContinuityChain(this, partitionCount);
     }
 
@@ -130,8 +133,10 @@ final class RocksDatabase implements AutoCloseable {
                 switch (change) {
                     case RowChange.Put put -> extension.addChange(put.table(), put.partition());
                     case RowChange.Append append -> extension.addChange(append.table(), append.partition());
-                    case RowChange.DeleteBelow(Table table, int partition, long endKey) ->
+                    case RowChange.DeleteBelow(Table table, int partition, long endKey) -> {
                         extension.addDeletion(table, partition, 0, endKey - 1);
+                        auditFiles.recordDeletion(table);
+                    }
                 }
             }
             extension.writeBatch(batch);
@@ -142,6 +147,7 @@ final class RocksDatabase implements AutoCloseable {
     void deleteRange(Table table, int partition, long firstKey, long lastKey, List<RowChange> changes)
             throws RocksDBException {
         try (var batch = new WriteBatch()) {
+            auditFiles.recordDeletion(table);
             // Keys compare as unsigned numbers, so an overflow still yields the next key.
             batch.deleteRange(
                     getFamily(table), encodeKey(table, partition, firstKey), encodeKey(table, partition, lastKey + 1));

@@ -135,6 +135,11 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
+    public void limitAuditFiles(long maxBytes) throws IOException {
+        runCommand(open -> open.auditFiles.limitSize(maxBytes));
+    }
+
+    @Override
     public Snapshot createSnapshot() throws IOException {
         return new RocksSnapshot(runQuery(RocksDatabase::createSnapshot));
     }

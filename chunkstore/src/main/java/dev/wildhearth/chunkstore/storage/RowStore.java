@@ -50,6 +50,9 @@ public interface RowStore extends RowReader, Closeable {
     /** Durably deletes a partition's rows of one table. This is atomic unless the table is generated. */
     void deleteRows(Table table, int partition) throws IOException;
 
+    /** Removes the files of deleted audit rows if the audit tables' files approach {@code maxBytes}. Call it regularly. */
+    void limitAuditFiles(long maxBytes) throws IOException;
+
     Snapshot createSnapshot() throws IOException;
 
     long getFreeDiskBytes() throws IOException;
