@@ -5,6 +5,7 @@ import dev.wildhearth.cli.Logging;
 import dev.wildhearth.launcher.ClassArchive;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -67,11 +68,19 @@ public final class NodeMain {
         runtime.getFileMonitor()
                 .startSyncing(() ->
                         directory.listCopiedFiles(node.id(), settings.tokens().getKeySetFiles()));
+        var replacement = new ProcessReplacement(flags);
         Server server = runtime.submitTask(new ServerFactory(
-                        directory, settings, runtime.getContext(), runtime.getFileMonitor())::createServer)
+                        directory,
+                        settings,
+                        runtime.getContext(),
+                        runtime.getFileMonitor(),
+                        replacement::requestReplacement)::createServer)
                 .join();
         runtime.bindPorts(server);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server), "shutdown"));
+        if (node.id().role() == Role.WORKER) {
+            replacement.startThread(() -> handOverWork(runtime, server));
+        }
         LOGGER.info(
                 "started: id={} pid={} address={}",
                 node.id(),
@@ -92,6 +101,11 @@ public final class NodeMain {
     }
 
     private static void stopServer(NodeRuntime runtime, Server server) {
+        handOverWork(runtime, server);
+        Runtime.getRuntime().halt(0);
+    }
+
+    private static void handOverWork(NodeRuntime runtime, Server server) {
         LOGGER.info("stopping");
         var isHandedOver = new CompletableFuture<Boolean>();
         EventLoop loop = runtime.getContext().loop();
@@ -103,7 +117,6 @@ public final class NodeMain {
                         .completeOnTimeout(false, HANDOVER_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                         .join());
         Logging.stopLogging();
-        Runtime.getRuntime().halt(0);
     }
 
     /** Skips the handover, because the node's state can no longer be trusted. */

@@ -25,7 +25,11 @@ import org.slf4j.LoggerFactory;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
 record ServerFactory(
-        ClusterDirectory directory, ClusterSettings settings, NodeContext context, FileMonitor fileMonitor) {
+        ClusterDirectory directory,
+        ClusterSettings settings,
+        NodeContext context,
+        FileMonitor fileMonitor,
+        Runnable onThreadBlocked) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerFactory.class);
 
     /** Must be called on the node's event loop. */
@@ -66,7 +70,7 @@ record ServerFactory(
                 directory, directory.getTemporaryDirectory(context.nodeId()).resolve("plugins"));
         plugins.startServing(context);
         LOGGER.info("loading plug-ins: jars={}", plugins.getJars());
-        return assembly.createWorker(settings.worker(), PluginLoader.loadRules(plugins.getFiles()));
+        return assembly.createWorker(settings.worker(), PluginLoader.loadRules(plugins.getFiles(), onThreadBlocked));
     }
 
     private Server createChunkStore(ServerAssembly assembly)

@@ -22,13 +22,13 @@ public final class PluginLoader {
     private PluginLoader() {}
 
     /** Registers the rules of all plug-ins. A plug-in that cannot be loaded or registered is an error that names the jars. */
-    public static RuleRegistry loadRules(List<Path> jars) throws IOException {
+    public static RuleRegistry loadRules(List<Path> jars, Runnable onThreadBlocked) throws IOException {
         var urls = new ArrayList<URL>();
         for (Path jar : jars) {
             urls.add(jar.toUri().toURL());
         }
         try {
-            return new RuleRegistry(loadPlugins(urls));
+            return new RuleRegistry(loadPlugins(urls, onThreadBlocked));
         } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
             throw new ConfigurationException(
                     "cannot load the plug-ins: files=%s cause=%s%s"
@@ -40,13 +40,14 @@ public final class PluginLoader {
         }
     }
 
-    /** Returns the plug-ins of the class path and of {@code jars}. Their rules must all run on one thread. */
-    public static List<GamePlugin> loadPlugins(List<URL> jars) {
+    /**
+     * Returns the plug-ins of the class path and of {@code jars}. Their rules must all be called by one thread.
+     *
+     * @param onThreadBlocked called when a rule that has timed out cannot be ended
+     */
+    public static List<GamePlugin> loadPlugins(List<URL> jars, Runnable onThreadBlocked) {
         var classLoader = new InstrumentingClassLoader(jars);
-        var watchdog = new RuleWatchdog();
-        if (!jars.isEmpty()) {
-            watchdog.startThread();
-        }
+        var watchdog = new RuleWatchdog(onThreadBlocked);
         var plugins = new ArrayList<GamePlugin>();
         for (GamePlugin plugin : ServiceLoader.load(GamePlugin.class, classLoader)) {
             boolean isFromJar = classLoader.equals(plugin.getClass().getClassLoader());
@@ -58,12 +59,12 @@ public final class PluginLoader {
     private record TimingRegistry(GameRegistry registry, RuleWatchdog watchdog) implements GameRegistry {
         @Override
         public void addAction(int ruleId, Rule<?, ActionTransaction> rule) {
-            registry.addAction(ruleId, new TimeLimitedRule<>(ruleId, rule, watchdog));
+            registry.addAction(ruleId, new TimeLimitedRule<>(ruleId, rule, ActionTransaction.class, watchdog));
         }
 
         @Override
         public void addMachine(int ruleId, Rule<?, MachineTransaction> rule) {
-            registry.addMachine(ruleId, new TimeLimitedRule<>(ruleId, rule, watchdog));
+            registry.addMachine(ruleId, new TimeLimitedRule<>(ruleId, rule, MachineTransaction.class, watchdog));
         }
 
         @Override

@@ -10,6 +10,7 @@ import dev.wildhearth.world.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +20,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PluginLoaderTest {
     private static final Actor ACTOR = new Actor(1, new BlockPosition(0, 220, 0), List.of());
+
+    /** String literals are interned, so a plug-in can name this object. */
+    private static final Object LOCK = "wildhearth test lock";
+
     private static final int FAULTY_RULE_ID = 1000;
     private static final int CORRECT_RULE_ID = 1001;
 
@@ -38,6 +43,8 @@ class PluginLoaderTest {
                         transaction.declareCreated(item);
                         transaction.getActorInventory().addItems(item);
                         runStatement(isFaulty);
+                        transaction.declareCreated(item);
+                        transaction.getActorInventory().addItems(item);
                     }
                 }
 
@@ -61,6 +68,8 @@ class PluginLoaderTest {
     @TempDir
     private Path directory;
 
+    private final CompletableFuture<Boolean> isThreadBlocked = new CompletableFuture<>();
+
     @ParameterizedTest
     @ValueSource(
             strings = {
@@ -80,7 +89,29 @@ class PluginLoaderTest {
         assertThat(Thread.currentThread().isInterrupted()).isFalse();
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule is suspended");
         assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
-        assertThat(world.countPlayerItems(1, 1)).isEqualTo(1);
+        assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
+    }
+
+    @Test
+    void abandonsUninterruptibleCallAndIgnoresWhatItDoesLater() throws IOException, InterruptedException {
+        TestWorld world = loadPlugin("synchronized (\"wildhearth test lock\") {}");
+        Thread ruleThread;
+        synchronized (LOCK) {
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                    .isEqualTo("rule timed out: ruleId=1000");
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                    .startsWith("rule is suspended");
+            assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
+            assertThat(isThreadBlocked.join()).isTrue();
+            ruleThread = Thread.getAllStackTraces().keySet().stream()
+                    .filter(thread -> thread instanceof RuleThread rule && rule.isAborted)
+                    .findAny()
+                    .orElseThrow();
+        }
+
+        ruleThread.join();
+
+        assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
     }
 
     @Test
@@ -115,6 +146,7 @@ class PluginLoaderTest {
     private TestWorld loadPlugin(String statement) throws IOException {
         Path jar = PluginJars.buildJar(directory, "TestPlugin", SOURCE.replace("STATEMENT", statement));
         return new TestWorld(
-                PluginLoader.loadPlugins(List.of(jar.toUri().toURL())).toArray(GamePlugin[]::new));
+                PluginLoader.loadPlugins(List.of(jar.toUri().toURL()), () -> isThreadBlocked.complete(true))
+                        .toArray(GamePlugin[]::new));
     }
 }

@@ -79,7 +79,7 @@ public class Plugin implements GamePlugin, Rule<String, ActionTransaction> {
         installJar("bank.jar", buildJar("bank", "first"));
         installJar("shop.jar", buildJar("shop", "first"));
 
-        assertThatThrownBy(() -> PluginLoader.loadRules(copyJars().getFiles()))
+        assertThatThrownBy(() -> PluginLoader.loadRules(copyJars().getFiles(), () -> {}))
                 .hasMessageContainingAll("files=[bank.jar, shop.jar]", "ruleId=1000");
     }
 
@@ -114,7 +114,7 @@ public class Plugin implements GamePlugin, Rule<String, ActionTransaction> {
 
     private TestWorld startWorld() throws IOException {
         return new TestWorld(PluginLoader.loadPlugins(
-                        List.of(copyJars().getFiles().getFirst().toUri().toURL()))
+                        List.of(copyJars().getFiles().getFirst().toUri().toURL()), () -> {})
                 .toArray(GamePlugin[]::new));
     }
 

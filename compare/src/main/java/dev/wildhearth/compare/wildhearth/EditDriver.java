@@ -118,7 +118,9 @@ public final class EditDriver implements LoadDriver {
             for (int index = firstIndex; index < playerIndexes.size(); index += CONCURRENT_LOGIN_COUNT) {
                 int playerIndex = playerIndexes.get(index);
                 String token = issuer.issueToken(
-                        playerIndex + 1L, List.of(ComparePlugin.PERMISSION, Actor.TELEPORT_PERMISSION), expiration);
+                        playerIndex + 1L,
+                        List.of(ComparePlugin.PERMISSION, Actor.TELEPORT_PERMISSION, Actor.REMOTE_PERMISSION),
+                        expiration);
                 groups.get(playerIndex % groups.size()).addPlayer(playerIndex, token);
             }
         });

@@ -1,0 +1,149 @@
+package dev.wildhearth.cli.plugin;
+
+import static dev.wildhearth.cli.RunningCluster.awaitResult;
+import static dev.wildhearth.cli.RunningCluster.saveEdit;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import dev.wildhearth.cli.CommandResult;
+import dev.wildhearth.cli.RunningCluster;
+import dev.wildhearth.cli.TestClusters;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.game.InstallContainer;
+import dev.wildhearth.protocol.game.InstallMachine;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.ContainerSpec;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Workers with small heaps survive a rule that cannot be aborted, and a machine across a gigabyte of containers. */
+class RuleFaultsIT {
+    private static final int BLOCKING_ACTION_ID = 1000;
+    private static final Action GRANT = Actions.grantItems(List.of(Actions.createItems(1, 1)), 0, 0);
+    private static final String SOURCE = """
+            import dev.wildhearth.api.*;
+
+            public class BlockingPlugin implements GamePlugin, Rule<byte[], ActionTransaction> {
+                public void registerRules(GameRegistry registry) {
+                    registry.addAction(1000, this);
+                }
+
+                public byte[] decodePayload(byte[] payload) {
+                    return payload;
+                }
+
+                public void apply(byte[] payload, ActionTransaction transaction) {
+                    new java.util.concurrent.Semaphore(0).acquireUninterruptibly();
+                }
+            }
+            """;
+
+    private static RunningCluster cluster;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws IOException {
+        Path root = directory.resolve("cluster");
+        CommandResult.runCommand(
+                        root,
+                        "cluster init --workers 2 --gateways 1 --set jvm.options.worker=[-Xmx200m] "
+                                + String.join(" ", TestClusters.OPTIONS))
+                .assertSuccess();
+        DurableFiles.copyFile(
+                PluginJars.buildJar(directory, "BlockingPlugin", SOURCE), root.resolve("plugins/blocking.jar"));
+        cluster = new RunningCluster(root);
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void rejectsEditThatBlocksItsThreadAndReplacesOnlyThatWorker() {
+        WildhearthClient player = cluster.connectPlayer(cluster.issueToken(1));
+
+        EditResult result = awaitResult(player.submitAsync(new Action(BLOCKING_ACTION_ID, ByteString.EMPTY, null)));
+
+        assertThat(result.reason()).isEqualTo("rule timed out: ruleId=1000");
+        Polling.waitUntil(
+                () -> {
+                    saveEdit(player, Actions.grantItems(List.of(), 0, 0));
+                    return countLogLines("started: id=") == 3;
+                },
+                RunningCluster.TIMEOUT,
+                () -> "no worker was replaced");
+        cluster.getCluster().waitUntilServing(listWorkers(), RunningCluster.TIMEOUT);
+        saveEdit(player, GRANT);
+        assertThat(countLogLines("playerId=1 sequenceNumber=1 actionId=1000")).isOne();
+        assertThat(countLogLines("acquireUninterruptibly")).isEqualTo(2);
+        assertThat(countLogLines("replacing this process")).isOne();
+    }
+
+    @Test
+    void suspendsAndRemovesConveyorThatExceedsTheHeap() {
+        WildhearthClient admin = cluster.connectPlayer(cluster.issueToken(2));
+        List<Position> containers = IntStream.range(0, 256)
+                .mapToObj(index -> Actions.createPosition(index % 16 * 16, 230, index / 16 * 16))
+                .toList();
+        for (Position container : containers) {
+            IntStream.range(0, 15)
+                    .mapToObj(index -> admin.submitAsync(Actions.installContainer(InstallContainer.newBuilder()
+                            .setPosition(container.toBuilder().setY(230 - index))
+                            .setSlotCount(ContainerSpec.MAX_SLOT_COUNT)
+                            .setStackLimit(64)
+                            .build())))
+                    .toList()
+                    .forEach(result -> assertThat(awaitResult(result)).matches(EditResult::isSaved));
+        }
+        Position machine = Actions.createPosition(0, 240, 0);
+
+        saveEdit(
+                admin,
+                Actions.installMachine(InstallMachine.newBuilder()
+                        .setPosition(machine)
+                        .setPeriodTicks(1)
+                        .setConveyor(InstallMachine.Conveyor.newBuilder().addAllContainers(containers))
+                        .build()));
+
+        Polling.waitUntil(
+                () -> countLogLines("suspending a machine that keeps failing: position=(0,240,0)") > 0,
+                RunningCluster.TIMEOUT,
+                () -> "machine was not suspended");
+        saveEdit(admin, Actions.breakBlock(machine));
+        assertThat(cluster.getCluster().findRunningNodes())
+                .containsAll(cluster.getCluster().getLocalNodes());
+    }
+
+    private static List<NodeId> listWorkers() {
+        return cluster.getCluster().getConfig().getNodes(Role.WORKER);
+    }
+
+    private static long countLogLines(String text) {
+        long lineCount = 0;
+        for (NodeId workerId : listWorkers()) {
+            try (Stream<String> lines =
+                    Files.lines(cluster.getCluster().getDirectory().getLogFile(workerId))) {
+                lineCount += lines.filter(line -> line.contains(text)).count();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return lineCount;
+    }
+}
