@@ -51,6 +51,7 @@ public final class CommitLogServer implements Server {
             Replica.Factory replicaFactory,
             PlacementView placement,
             GuardPolicy guardPolicy) {
+        StorePositionGuard.requireNoMarker(context.disk());
         this.placement = placement;
         metrics = new LogMetrics(context.metrics());
         state = new LogStateMachine(world, guardPolicy, new CommandListener());
@@ -61,7 +62,8 @@ public final class CommitLogServer implements Server {
                 leadership, state.getPartitions(), context.topology(), liveness, settings.maxConcurrentMoves());
         feedService = new FeedService(context, replica, state.getPartitions());
         commitService = new CommitService(leadership, state);
-        progressService = new ProgressService(leadership, state, liveness);
+        progressService = new ProgressService(
+                leadership, state, liveness, new StorePositionGuard(context, leadership, state.getPartitions()));
         mapService = new PartitionMapService(leadership, state);
         adminService = new AdminService(leadership, state, context.topology(), liveness);
         leaderServices = List.of(commitService, progressService, mapService, adminService);

@@ -20,13 +20,16 @@ import java.util.TreeMap;
  */
 final class ProgressService extends LeaderService<ProgressReport> {
     private final StoreLiveness liveness;
+    private final StorePositionGuard positionGuard;
     private final Map<NodeId, Connection<LeaderMessage>> connectionsByStore = new HashMap<>();
     private final Set<NodeId> withdrawnStores = new HashSet<>();
     private final Map<NodeId, LogCommand.StoreProgress> unproposedProgress = new TreeMap<>();
 
-    ProgressService(Leadership leadership, LogStateMachine state, StoreLiveness liveness) {
+    ProgressService(
+            Leadership leadership, LogStateMachine state, StoreLiveness liveness, StorePositionGuard positionGuard) {
         super(leadership, state);
         this.liveness = liveness;
+        this.positionGuard = positionGuard;
     }
 
     @Override
@@ -47,7 +50,9 @@ final class ProgressService extends LeaderService<ProgressReport> {
     void handleRequest(Connection<LeaderMessage> connection, ProgressReport report) {
         if (report.entries().size() > state.getPartitions().getPartitionCount()) {
             closeConnection(connection);
-        } else if (leadership.isAccepting() && report.epoch() == state.getEpoch()) {
+        } else if (leadership.isAccepting()
+                && report.epoch() == state.getEpoch()
+                && positionGuard.checkReport(connection.getPeer(), report)) {
             liveness.recordReport(connection.getPeer());
             withdrawnStores.remove(connection.getPeer());
             replaceEntries(connection.getPeer(), report.entries());

@@ -9,9 +9,9 @@ import java.util.List;
 public final class NodeCounts {
     private NodeCounts() {}
 
-    /** Returns false for a consensus group that does not list 3 or 5 replicas. Such a group keeps its current voters. */
+    /** Returns false for a consensus group that has not 3 or 5 replicas beside retiring ones. One of them stands by. */
     public static boolean isEffectiveCount(Topology topology, Role role) {
-        int count = topology.getNodes(role).size();
+        int count = topology.getTargetNodes(role).size();
         return (role != Role.LOCK && role != Role.COMMITLOG) || count == 3 || count == 5;
     }
 
@@ -33,7 +33,7 @@ public final class NodeCounts {
                 case WORKER, GATEWAY -> 1;
                 case ADMIN -> 0;
             };
-            int count = topology.getNodes(role).size();
+            int count = topology.getTargetNodes(role).size();
             if (count < minCount) {
                 throw new ConfigurationException(
                         "too few nodes: role=%s count=%d min_count=%d".formatted(role, count, minCount));

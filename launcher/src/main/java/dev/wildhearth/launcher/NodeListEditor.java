@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.HostConfig;
 import java.nio.file.Files;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.stream.IntStream;
 
 /** Adds nodes to the cluster file and removes them. Running nodes react to the change by themselves. */
@@ -27,24 +28,41 @@ public record NodeListEditor(ClusterDirectory directory) {
         ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
         if (!NodeCounts.isEffectiveCount(config, role) && !NodeCounts.isEffectiveCount(newConfig, role)) {
             throw new ConfigurationException("a group has 3 or 5 replicas; remove one first: role=%s count=%d"
-                    .formatted(role, config.getNodes(role).size()));
+                    .formatted(role, config.getTargetNodes(role).size()));
         }
         new ClusterKeys(directory).issueCredentials(newConfig.getNode(nodeId));
         directory.saveConfig(newConfig);
         return nodeId;
     }
 
-    /** Removes a node from the list. Its process and data remain. */
-    public void removeNode(NodeId nodeId) {
+    /** Marks nodes as retiring. They stay listed, so they restart and stay reachable while the cluster needs them. */
+    public void retireNodes(Collection<NodeId> nodeIds) {
         ClusterConfig config = directory.loadConfig();
-        HostConfig host = config.getNode(nodeId).host();
-        var hostNodes = new ArrayList<>(host.getNodeIds());
-        hostNodes.remove(nodeId);
-        ClusterConfig newConfig = config.withHost(host.withNodes(hostNodes));
+        nodeIds.forEach(config::getNode);
+        if (nodeIds.stream().allMatch(config::isRetiring)) {
+            return;
+        }
+        ClusterConfig newConfig = config.withRetiringNodes(nodeIds);
         NodeCounts.requireMinimumCounts(newConfig);
-        if (!NodeCounts.isEffectiveCount(newConfig, nodeId.role())) {
-            throw new ConfigurationException("a group has 3 or 5 replicas; add a replacement first: id=" + nodeId);
+        for (NodeId nodeId : nodeIds) {
+            if (!NodeCounts.isEffectiveCount(newConfig, nodeId.role())) {
+                throw new ConfigurationException(
+                        "a group has 3 or 5 replicas; add a replacement first, or remove two of five at once: id="
+                                + nodeId);
+            }
         }
         directory.saveConfig(newConfig);
+    }
+
+    /** Drops nodes that the cluster no longer needs from the list. Their processes and data remain. */
+    public void unlistNodes(Collection<NodeId> nodeIds) {
+        ClusterConfig config = directory.loadConfig();
+        for (HostConfig host : config.getHosts()) {
+            var hostNodes = new ArrayList<>(host.getNodeIds());
+            if (hostNodes.removeAll(nodeIds)) {
+                config = config.withHost(host.withNodes(hostNodes));
+            }
+        }
+        directory.saveConfig(config);
     }
 }

@@ -83,12 +83,26 @@ class ClusterDirectoryTest {
     @Test
     void neverReusesIdAndKeepsMinimumCounts() {
         var editor = new NodeListEditor(directory);
-        editor.removeNode(NodeId.parse("worker-1"));
+        editor.unlistNodes(List.of(NodeId.parse("worker-1")));
 
         assertThat(editor.addNode(Role.WORKER, directory.loadConfig().getHost("local-1")))
                 .hasToString("worker-2");
-        assertThatThrownBy(() -> editor.removeNode(REPLICA_ID)).hasMessageContaining("role=lock count=2");
-        assertThat(directory.loadConfig().getNodes(Role.LOCK)).hasSize(3);
+        assertThatThrownBy(() -> editor.retireNodes(List.of(REPLICA_ID))).hasMessageContaining("role=lock count=2");
+        assertThat(directory.loadConfig().getTargetNodes(Role.LOCK)).hasSize(3);
+    }
+
+    @Test
+    void shrinksGroupOnlyByTwoAndKeepsRetiringReplicasListed() {
+        var editor = new NodeListEditor(directory);
+        List<NodeId> addedIds = List.of(
+                editor.addNode(Role.LOCK, directory.loadConfig().getHost("local-0")),
+                editor.addNode(Role.LOCK, directory.loadConfig().getHost("local-1")));
+        assertThatThrownBy(() -> editor.retireNodes(List.of(REPLICA_ID))).hasMessageContaining("3 or 5");
+
+        editor.retireNodes(addedIds);
+
+        assertThat(directory.loadConfig().getNodes(Role.LOCK)).hasSize(5);
+        assertThat(directory.loadConfig().getTargetNodes(Role.LOCK)).hasSize(3).doesNotContainAnyElementsOf(addedIds);
     }
 
     @Test

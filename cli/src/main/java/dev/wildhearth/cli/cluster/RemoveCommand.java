@@ -1,19 +1,16 @@
 package dev.wildhearth.cli.cluster;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.MetricSamples;
 import dev.wildhearth.launcher.NodeListEditor;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -21,13 +18,18 @@ import picocli.CommandLine.Option;
 @Command(
         name = "remove",
         description =
-                "Unlists a node, waits until the cluster no longer needs it, and stops it if it runs on this machine.")
+                "Marks a node as retiring, waits until the cluster no longer needs it, unlists it, and stops it if it runs on this machine.")
 final class RemoveCommand implements Runnable {
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
 
-    @Option(names = "--id", required = true, paramLabel = "ID", description = "The node.")
-    private @Nullable NodeId nodeIdOption;
+    @Option(
+            names = "--id",
+            required = true,
+            paramLabel = "ID",
+            split = ",",
+            description = "The node, or several. Two replicas shrink a group of 5 to 3.")
+    private final List<NodeId> nodeIds = new ArrayList<>();
 
     @Option(
             names = "--timeout",
@@ -38,47 +40,64 @@ final class RemoveCommand implements Runnable {
 
     @Override
     public void run() {
-        NodeId nodeId = requireNonNull(nodeIdOption);
         PrintWriter output = directoryOption.getOutput();
         try (Cluster cluster = directoryOption.openCluster()) {
-            boolean wasUnlisted = cluster.getConfig().findNode(nodeId).isEmpty()
-                    && Files.exists(cluster.getDirectory().getCredentialFile(nodeId));
-            if (!wasUnlisted) {
-                new NodeListEditor(cluster.getDirectory()).removeNode(nodeId);
+            var editor = new NodeListEditor(cluster.getDirectory());
+            List<NodeId> listedIds = nodeIds.stream()
+                    .filter(nodeId -> !wasUnlisted(cluster, nodeId))
+                    .toList();
+            editor.retireNodes(listedIds);
+            for (NodeId nodeId : nodeIds) {
+                output.printf("Retiring %s. Draining starts once every host has the new cluster.yaml.%n", nodeId);
             }
-            output.printf("Unlisted %s. Draining starts once every host has the new cluster.yaml.%n", nodeId);
             Polling.waitUntil(
-                    createDrainCheck(cluster, nodeId),
+                    () -> nodeIds.stream().allMatch(nodeId -> isDrained(cluster, nodeId)),
                     timeout,
-                    () -> "the cluster still needs the node, so keep it running: id=" + nodeId);
-            boolean runsHere = cluster.findPid(nodeId).isPresent();
-            cluster.stopNodes(List.of(nodeId));
-            output.println(
-                    runsHere
-                            ? "Stopped %s.".formatted(nodeId)
-                            : "%s can be stopped with `cluster down --id` on its host.".formatted(nodeId));
+                    () -> "the cluster still needs the node, which stays listed as retiring: id=" + nodeIds);
+            editor.unlistNodes(listedIds);
+            for (NodeId nodeId : nodeIds) {
+                boolean runsHere = cluster.findPid(nodeId).isPresent();
+                cluster.stopNodes(List.of(nodeId));
+                output.printf("Unlisted %s.%n", nodeId);
+                output.println(
+                        runsHere
+                                ? "Stopped %s.".formatted(nodeId)
+                                : "%s can be stopped with `cluster down --id` on its host.".formatted(nodeId));
+            }
         }
     }
 
-    private static BooleanSupplier createDrainCheck(Cluster cluster, NodeId nodeId) {
+    /** Returns whether an earlier run of the command has unlisted the node, and may have ended before stopping it. */
+    private static boolean wasUnlisted(Cluster cluster, NodeId nodeId) {
+        return cluster.getConfig().findNode(nodeId).isEmpty()
+                && Files.exists(cluster.getDirectory().getCredentialFile(nodeId));
+    }
+
+    private static boolean isDrained(Cluster cluster, NodeId nodeId) {
         return switch (nodeId.role()) {
-            case LOCK, COMMITLOG -> () -> hasListedMembers(cluster, nodeId.role());
+            case LOCK, COMMITLOG -> hasReplicaRetired(cluster, nodeId);
             case CHUNKSTORE ->
-                () -> cluster.fetchLogStatus()
+                cluster.fetchLogStatus()
                         .filter(status -> status.isDrained(nodeId))
                         .isPresent();
-            case WORKER, GATEWAY, ADMIN -> () -> true;
+            case WORKER, GATEWAY, ADMIN -> true;
         };
     }
 
-    /** Returns whether every listed replica has read the new list, and has committed it as the group's members. */
-    private static boolean hasListedMembers(Cluster cluster, Role role) {
-        List<NodeId> replicas = cluster.getConfig().getNodes(role);
-        return replicas.stream()
-                .allMatch(replica -> cluster.scrapeMetrics(replica)
-                        .filter(metrics -> metrics.getSum("wildhearth_raft_members") == replicas.size()
-                                && metrics.getSum("wildhearth_raft_membership_mismatch") == 0
-                                && metrics.getSum("wildhearth_raft_recovering") == 0)
-                        .isPresent());
+    /** Returns whether a majority of the remaining replicas answers, and all that do have the new file and members. */
+    private static boolean hasReplicaRetired(Cluster cluster, NodeId nodeId) {
+        List<NodeId> replicas = cluster.getConfig().getTargetNodes(nodeId.role());
+        List<MetricSamples> answers = replicas.stream()
+                .flatMap(replica -> cluster.scrapeMetrics(replica).stream())
+                .filter(metrics -> metrics.getSum("wildhearth_raft_members") > 0
+                        && metrics.getSum("wildhearth_raft_recovering") == 0)
+                .toList();
+        boolean wasUnlisted = wasUnlisted(cluster, nodeId);
+        return answers.size() > replicas.size() / 2
+                && answers.stream()
+                        .allMatch(metrics -> metrics.getSum("wildhearth_raft_membership_mismatch") == 0
+                                && (wasUnlisted
+                                        || metrics.getSum("wildhearth_raft_retired", "replica", nodeId.toString())
+                                                == 1));
     }
 }

@@ -205,7 +205,10 @@ public final class SimulatedCluster {
                 && status.isFullyReplicated()
                 && status.partitionMap().assignments().stream()
                         .allMatch(assignment -> assignment.move().isEmpty()
-                                && getNodeIds(Role.CHUNKSTORE).containsAll(assignment.servingStores()));
+                                && simulation
+                                        .getTopology()
+                                        .getTargetNodes(Role.CHUNKSTORE)
+                                        .containsAll(assignment.servingStores()));
     }
 
     private void bootstrapGroup(Role role) {

@@ -1,7 +1,6 @@
 package dev.wildhearth.simulator.fault;
 
 import dev.wildhearth.checker.Invariant;
-import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.runtime.NodeId;
@@ -26,13 +25,13 @@ final class FaultInjector {
             List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY);
     private static final List<Role> STATEFUL_ROLES = SERVER_ROLES.subList(0, 3);
     private static final List<Role> CONSENSUS_ROLES = SERVER_ROLES.subList(0, 2);
-    private static final int MAX_ADDED_NODES_PER_ROLE = 2;
 
     private final SimulatedCluster cluster;
     private final SimulatedNetwork network;
     private final Choices choices;
     private final LinkFaults links;
     private final DiskDamage disks;
+    private final MembershipFaults membership;
     private final PartitionView partitions;
     private final Set<Invariant> undecidableInvariants = EnumSet.noneOf(Invariant.class);
 
@@ -42,6 +41,7 @@ final class FaultInjector {
         choices = cluster.getChoices();
         links = new LinkFaults(cluster);
         disks = new DiskDamage(cluster);
+        membership = new MembershipFaults(cluster);
         partitions = new PartitionViewClient(cluster.getAdminContext());
     }
 
@@ -86,11 +86,8 @@ final class FaultInjector {
                     case CLOCK_DRIFT -> setClockRate(choices.random().nextDouble(0.95, 1.05));
                     case EXCESSIVE_CLOCK_DRIFT -> setClockRate(choices.drawElement(List.of(0.1, 0.4, 2.5, 10.0)));
                     case WALL_CLOCK_STEP -> stepWallClock();
-                    case STORE_ADDITION -> addNode(Role.CHUNKSTORE);
-                    case STORE_REMOVAL ->
-                        cluster.getNodes(Role.CHUNKSTORE).size() > PartitionMap.COPY_COUNT
-                                ? removeNode(drawNode(List.of(Role.CHUNKSTORE)))
-                                : null;
+                    case STORE_ADDITION -> membership.addNode(Role.CHUNKSTORE);
+                    case STORE_REMOVAL -> membership.removeStore(drawNode(List.of(Role.CHUNKSTORE)));
                     case REPLICA_REPLACEMENT -> replaceReplica();
                 });
     }
@@ -166,19 +163,26 @@ final class FaultInjector {
                 }));
     }
 
-    /** The leader may crash as the node returns, which is when the node's lost data matters most. */
+    /** Damages two disks if the role tolerates it. The leader may crash as they return, when their data matters most. */
     private @Nullable Fault damageDisk(Consumer<ClusterNode> damage) {
         ClusterNode node = drawNode(STATEFUL_ROLES);
         if (!disks.canDamage(node)) {
             return null;
         }
-        Fault outage = interruptNodes(List.of(node), damage);
+        damage.accept(node);
+        ClusterNode secondNode = drawNode(List.of(node.getId().role()));
+        boolean isSecondDamaged = !secondNode.equals(node) && disks.canDamage(secondNode);
+        if (isSecondDamaged) {
+            damage.accept(secondNode);
+        }
+        Fault outage = interruptNodes(isSecondDamaged ? List.of(node, secondNode) : List.of(node), _ -> {});
         if (choices.drawEvent(0.5)) {
             return outage;
         }
         outage.reversal().run();
         Fault leaderCrash = interruptNodes(listLeaders(node.getId().role()), ClusterNode::crashProcess);
-        return new Fault(node + " restarts at once, crashedLeaders=" + leaderCrash.target(), leaderCrash.reversal());
+        return new Fault(
+                outage.target() + " restarts at once, crashedLeaders=" + leaderCrash.target(), leaderCrash.reversal());
     }
 
     private Fault setClockRate(double rate) {
@@ -195,31 +199,13 @@ final class FaultInjector {
         return Fault.ofEvent(node + " step=" + step);
     }
 
-    private @Nullable Fault addNode(Role role) {
-        if (cluster.getCreatedIds(role).size() >= cluster.getSettings().getNodeCount(role) + MAX_ADDED_NODES_PER_ROLE) {
-            return null;
-        }
-        ClusterNode node = cluster.addNode(role);
-        node.ensureRunning();
-        return Fault.ofEvent("added=" + node);
-    }
-
-    /** The node keeps running, and must not disturb the others. */
-    private Fault removeNode(ClusterNode node) {
-        cluster.getSimulation().getTopology().removeNode(node.getId());
-        return Fault.ofEvent("removed=" + node);
-    }
-
     private @Nullable Fault replaceReplica() {
         ClusterNode oldNode = drawNode(CONSENSUS_ROLES);
-        Fault addition = addNode(oldNode.getId().role());
-        if (addition == null) {
-            return null;
-        }
-        if (oldNode.getId().role() == Role.LOCK) {
+        Fault replacement = membership.replaceReplica(oldNode);
+        if (replacement != null && oldNode.getId().role() == Role.LOCK) {
             undecidableInvariants.addAll(List.of(Invariant.LOCK_MAJORITY, Invariant.NO_ISOLATED_SAVES));
         }
-        return Fault.ofEvent(removeNode(oldNode).target() + " " + addition.target());
+        return replacement;
     }
 
     private ClusterNode drawClockNode() {

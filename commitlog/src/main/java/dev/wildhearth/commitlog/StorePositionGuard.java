@@ -1,0 +1,69 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.log.ProgressReport;
+import dev.wildhearth.runtime.Disk;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Stops a leader whose log is behind a store, which happens only after a majority of the log's disks lost data. New
+ * batches would get positions that the store has already applied, and it would skip them. A marker file keeps the
+ * replica stopped, since each restart could accept a few batches until the log has passed the store.
+ */
+final class StorePositionGuard {
+    private static final Logger LOGGER = LoggerFactory.getLogger(StorePositionGuard.class);
+    private static final String MARKER_FILE_NAME = "log-behind-stores";
+    private static final String ERROR =
+            "a chunk store is ahead of the commit log, so most of the log's disks were lost or rolled back; see \"Disks and data\" in the runbook: ";
+
+    private final NodeContext context;
+    private final Leadership leadership;
+    private final PartitionTable partitions;
+
+    StorePositionGuard(NodeContext context, Leadership leadership, PartitionTable partitions) {
+        this.context = context;
+        this.leadership = leadership;
+        this.partitions = partitions;
+    }
+
+    static void requireNoMarker(Disk disk) {
+        try {
+            if (disk.listFiles().contains(MARKER_FILE_NAME)) {
+                throw new IllegalStateException(ERROR + "marker_file=" + MARKER_FILE_NAME);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot list the data directory: error=" + e, e);
+        }
+    }
+
+    /** Returns whether the log has reached every position of {@code report}. If not, only a deposed leader survives. */
+    boolean checkReport(NodeId store, ProgressReport report) {
+        long logPosition = partitions.getPosition();
+        long storePosition = report.entries().stream()
+                .mapToLong(ProgressReport.Entry::position)
+                .max()
+                .orElse(0);
+        if (storePosition > logPosition) {
+            leadership.confirmLeadership(() -> {
+                writeMarker();
+                throw new IllegalStateException(ERROR
+                        + "store=%s store_position=%d log_position=%d".formatted(store, storePosition, logPosition));
+            });
+        }
+        return storePosition <= logPosition;
+    }
+
+    /** Blocks the event loop, which must not accept another batch. */
+    private void writeMarker() {
+        try {
+            context.disk().openFile(MARKER_FILE_NAME).close();
+            context.disk().syncDirectory();
+        } catch (IOException e) {
+            LOGGER.error("cannot write the marker: file={} error={}", MARKER_FILE_NAME, e.toString());
+        }
+    }
+}
