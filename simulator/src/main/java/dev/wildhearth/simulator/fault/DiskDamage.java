@@ -7,15 +7,16 @@ import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulator.cluster.Choices;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
-import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
- * Destroys stored data within the fault model: in each role, one node at a time has lost data. Each operation cuts the
+ * Destroys stored data within the fault model: one store, and a minority of each Raft group, has lost data at a time. Each operation cuts the
  * node's power first. Lease journals stay intact, because they are the checker's evidence and no server reads them.
  */
 public final class DiskDamage {
@@ -26,12 +27,15 @@ public final class DiskDamage {
     private final Choices choices;
     private final Map<NodeId, Backup> backups = new HashMap<>();
 
-    /** The node of each role that has lost data, until it is seen serving. */
-    private final Map<Role, ClusterNode> damagedNodes = new EnumMap<>(Role.class);
+    /** The nodes that have lost data, until they are seen serving. */
+    private final Set<ClusterNode> damagedNodes = new LinkedHashSet<>();
+
+    private final int maxDamagedReplicaCount;
 
     /** Takes a first backup of every node. */
     public DiskDamage(SimulatedCluster cluster) {
         choices = cluster.getChoices();
+        maxDamagedReplicaCount = cluster.getSettings().replicaCount() / 2;
         cluster.getNodes().forEach(this::takeBackup);
     }
 
@@ -51,7 +55,7 @@ public final class DiskDamage {
 
     /** Flips one bit of a replica's files, or makes a chunk store's database fail its checksums. */
     void corruptDisk(ClusterNode node) {
-        damagedNodes.put(node.getId().role(), node);
+        damagedNodes.add(node);
         node.losePower();
         node.getRows().corrupt();
         List<Map.Entry<String, byte[]>> files = copyReplicaFiles(node).entrySet().stream()
@@ -66,12 +70,16 @@ public final class DiskDamage {
     }
 
     boolean canDamage(ClusterNode node) {
-        damagedNodes.values().removeIf(ClusterNode::isServing);
-        return damagedNodes.getOrDefault(node.getId().role(), node).equals(node);
+        damagedNodes.removeIf(ClusterNode::isServing);
+        Role role = node.getId().role();
+        long otherCount = damagedNodes.stream()
+                .filter(other -> other.getId().role() == role && !other.equals(node))
+                .count();
+        return otherCount < (role == Role.CHUNKSTORE ? 1 : maxDamagedReplicaCount);
     }
 
     private void restoreBackup(ClusterNode node, Backup backup) {
-        damagedNodes.put(node.getId().role(), node);
+        damagedNodes.add(node);
         node.losePower();
         SimulatedDisk.Image image = node.getMachine().getDisk().copyImage();
         image.files().keySet().removeIf(name -> name.startsWith(REPLICA_FILE_PREFIX));
