@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.storage.ClosedDatabase;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.RowStore;
@@ -10,10 +11,11 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 
 /** Binds a database to one storage format and one world. */
-final class StoreIdentity {
+public final class StoreIdentity {
     private static final int FORMAT_VERSION = 2;
 
     /** The rows of this format are valid in the current one, whose chain starts with the next write. */
@@ -25,7 +27,16 @@ final class StoreIdentity {
 
     /** Throws {@link IllegalStateException} unless the database is new or holds {@code world} in a known format. */
     static void verifyIdentity(RowReader rows, WorldSettings world) throws IOException {
-        var reader = new ByteReader(rows.readValue(Table.IDENTITY, 0, 0));
+        verifyRow(rows.readValue(Table.IDENTITY, 0, 0), world);
+    }
+
+    /** Is {@link #verifyIdentity} for a database that is not open, and changes no file of {@code dataDirectory}. */
+    public static void verifyClosedDatabase(Path dataDirectory, Path libraryDirectory, WorldSettings world) {
+        ClosedDatabase.readIdentityRow(dataDirectory, libraryDirectory).ifPresent(row -> verifyRow(row, world));
+    }
+
+    private static void verifyRow(byte[] row, WorldSettings world) {
+        var reader = new ByteReader(row);
         if (!reader.hasRemaining()) {
             return;
         }

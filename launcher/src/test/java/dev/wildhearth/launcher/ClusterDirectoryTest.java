@@ -170,7 +170,7 @@ class ClusterDirectoryTest {
         Path file = directory.getConfigFile();
         Files.writeString(file, Files.readString(file).replace("worker-1,", "worker-1, # Spare\n    "));
 
-        new NodeListEditor(directory).removeNode(NodeId.parse("worker-1"));
+        new NodeListEditor(directory).unlistNodes(List.of(NodeId.parse("worker-1")));
 
         assertThat(directory.loadConfig().getNodes(Role.WORKER)).hasSize(1);
         assertThat(Files.readString(file)).containsOnlyOnce("# Spare");

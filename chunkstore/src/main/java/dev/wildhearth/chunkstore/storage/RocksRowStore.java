@@ -69,7 +69,7 @@ public final class RocksRowStore implements RowStore {
         NativeLibraryLoader.getInstance().loadLibrary(directory.toAbsolutePath().toString());
         RocksDB.loadLibrary();
         dataDirectory = NativeDirectory.openDirectory(directory.toAbsolutePath());
-        databaseDirectory = dataDirectory.path().resolve("rocksdb");
+        databaseDirectory = dataDirectory.path().resolve(ClosedDatabase.DIRECTORY_NAME);
         ingestionDirectory = dataDirectory.path().resolve("ingestion");
         manifest = new Manifest(databaseDirectory);
         quarantine = new Quarantine(databaseDirectory);

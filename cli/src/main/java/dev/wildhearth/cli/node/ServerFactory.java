@@ -35,11 +35,17 @@ record ServerFactory(
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException, ExecutionException, InterruptedException {
         requireHeap();
+        var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
+        directoryCheck.requireOwnDirectory();
         var assembly = new ServerAssembly(context, settings.world());
         return switch (context.nodeId().role()) {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
             case COMMITLOG -> assembly.createCommitLog(settings.commitlog(), settings.consensus());
-            case CHUNKSTORE -> createChunkStore(assembly);
+            case CHUNKSTORE -> {
+                Server store = createChunkStore(assembly);
+                directoryCheck.markStoreDirectory();
+                yield store;
+            }
             case WORKER -> createWorker(assembly);
             case GATEWAY -> createGateway(assembly);
             case ADMIN -> throw new IllegalArgumentException("role has no server: id=" + context.nodeId());

@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.compatibility;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.wildhearth.cli.CommandResult;
@@ -8,7 +9,10 @@ import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.game.Materials;
+import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.protocol.game.TradeOffer;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.NaturalBlocks;
 import java.nio.file.FileSystems;
@@ -17,6 +21,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -60,6 +66,31 @@ class ReleasedWorldIT {
         }
     }
 
+    /** The archive is the foreign world. Its replicas' logs are longer than those of the new one. */
+    @Test
+    void refusesReleasedDirectoriesOfAnotherWorld() throws Exception {
+        Path archive = root.resolve("archive");
+        extractArchive(archive);
+        var directory = new ClusterDirectory(root.resolve("cluster"));
+        CommandResult.runCommand(
+                        directory.root(),
+                        "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
+                                + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+
+        try (var cluster = new RunningCluster(directory.root())) {
+            assertRefused(cluster, "commitlog-2", archive.resolve("data/commitlog-2"), "another world");
+            assertRefused(cluster, "commitlog-2", archive.resolve("data/lock-2"), "another group");
+            assertRefused(cluster, "commitlog-2", archive.resolve("data/chunkstore-2"), "another world or role");
+            assertRefused(cluster, "lock-2", archive.resolve("data/lock-2"), "another world");
+            assertRefused(cluster, "chunkstore-2", archive.resolve("data/chunkstore-2"), "another world");
+            assertRefused(cluster, "chunkstore-2", archive.resolve("data/lock-2"), "another world or role");
+            RunningCluster.saveEdit(
+                    cluster.connectPlayer(cluster.issueToken(1)),
+                    Actions.grantItems(List.of(Actions.createItems(1, 1)), 36, 10_000));
+        }
+    }
+
     @Test
     void restoresReleasedBackup() throws Exception {
         extractArchive(root.resolve("archive"));
@@ -99,6 +130,35 @@ class ReleasedWorldIT {
                 cluster.connectPlayer(cluster.issueToken(2)),
                 Actions.exchangeItems(
                         Actions.createPosition(8, 220, 8), Actions.createItems(8, 5), Actions.createItems(1, 1)));
+    }
+
+    /** Starts node {@code id} on {@code foreignData}, and checks that it exits without changing a file. */
+    private static void assertRefused(RunningCluster running, String id, Path foreignData, String expectedError)
+            throws Exception {
+        Cluster cluster = running.getCluster();
+        List<NodeId> nodeIds = List.of(NodeId.parse(id));
+        Path dataDirectory = cluster.getDirectory().getDataDirectory(nodeIds.getFirst());
+        Map<Path, byte[]> expectedFiles = readFiles(foreignData);
+        cluster.killNodes(nodeIds);
+        DurableFiles.deleteRecursively(dataDirectory);
+        Files.move(foreignData, dataDirectory);
+
+        cluster.startNodes(nodeIds);
+
+        assertThatThrownBy(() -> cluster.waitUntilServing(nodeIds, RunningCluster.TIMEOUT))
+                .hasMessageContaining(expectedError);
+        Files.move(dataDirectory, foreignData);
+        assertThat(readFiles(foreignData)).containsExactlyEntriesOf(expectedFiles);
+    }
+
+    private static Map<Path, byte[]> readFiles(Path directory) throws Exception {
+        Map<Path, byte[]> files = new TreeMap<>();
+        try (Stream<Path> entries = Files.walk(directory)) {
+            for (Path file : entries.filter(Files::isRegularFile).toList()) {
+                files.put(file, Files.readAllBytes(file));
+            }
+        }
+        return files;
     }
 
     private static int readBlock(RunningCluster cluster, String coordinates) {

@@ -1,0 +1,63 @@
+package dev.wildhearth.cli.node;
+
+import dev.wildhearth.chunkstore.StoreIdentity;
+import dev.wildhearth.chunkstore.storage.ClosedDatabase;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.WorldSettings;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Refuses the data directory of another role, and a store's of another world, before anything in it changes. A store
+ * names its world in the name of an empty file, which no damage to contents can alter. Replicas check their own files.
+ */
+record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettings world) {
+    private static final String MARKER_PREFIX = "chunkstore-of-world-";
+
+    void requireOwnDirectory() {
+        Path dataDirectory = directory.getDataDirectory(nodeId);
+        List<String> names = DurableFiles.listDirectory(dataDirectory).stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
+        names.stream().filter(this::isForeignFile).findFirst().ifPresent(name -> {
+            throw new ConfigurationException(
+                    "the data directory belongs to another world or role: id=%s instance_id=%d file=%s"
+                            .formatted(nodeId, world.instanceId(), dataDirectory.resolve(name)));
+        });
+        if (nodeId.role() == Role.CHUNKSTORE && !names.contains(getMarkerName())) {
+            StoreIdentity.verifyClosedDatabase(dataDirectory, directory.getTemporaryDirectory(nodeId), world);
+        }
+    }
+
+    /** Is called once the store has verified its database. A full disk only postpones the marker to the next start. */
+    void markStoreDirectory() {
+        Path marker = directory.getDataDirectory(nodeId).resolve(getMarkerName());
+        try {
+            if (Files.notExists(marker)) {
+                DurableFiles.replaceFile(marker, "");
+            }
+        } catch (UncheckedIOException e) {
+            LoggerFactory.getLogger(DataDirectoryCheck.class).warn("{}", e.getMessage());
+        }
+    }
+
+    private boolean isForeignFile(String name) {
+        boolean isMarker = name.matches(MARKER_PREFIX + "-?\\d+");
+        return switch (nodeId.role()) {
+            case CHUNKSTORE -> name.startsWith("raft-") || (isMarker && !name.equals(getMarkerName()));
+            case LOCK, COMMITLOG -> isMarker || name.equals(ClosedDatabase.DIRECTORY_NAME);
+            case WORKER, GATEWAY, ADMIN -> false;
+        };
+    }
+
+    private String getMarkerName() {
+        return MARKER_PREFIX + world.instanceId();
+    }
+}
