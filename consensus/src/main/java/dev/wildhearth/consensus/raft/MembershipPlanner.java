@@ -37,11 +37,10 @@ final class MembershipPlanner {
 
     /** Returns whether fewer target nodes vote than the largest odd number of them. */
     static boolean needsPromotion(Membership membership) {
-        int goalCount = (membership.targetVoters().size() - 1) | 1;
         return membership.targetVoters().stream()
                         .filter(membership.voters()::contains)
                         .count()
-                < goalCount;
+                < countGoalVoters(membership);
     }
 
     /** Returns whether {@code membership} is the last one of the change that {@code listing} describes. */
@@ -49,6 +48,10 @@ final class MembershipPlanner {
         return membership.targetVoters().equals(listing.targetNodes())
                 && membership.targetVoters().containsAll(membership.voters())
                 && !needsPromotion(membership);
+    }
+
+    private static int countGoalVoters(Membership membership) {
+        return (membership.targetVoters().size() - 1) | 1;
     }
 
     private static boolean canReplaceTarget(Membership current, Listing listing) {
@@ -74,7 +77,14 @@ final class MembershipPlanner {
                 current.voters(), listing.targetNodes(), uniteNodes(current.retiredVoters(), leavingNodes));
     }
 
+    /** A group grows only with all staying voters. One left at the old membership could elect two rolled-back peers. */
     private static Optional<Membership> planPromotion(Membership current, Predicate<NodeId> isKeepingUp) {
+        if (countGoalVoters(current) > current.voters().size()
+                && !current.voters().stream()
+                        .filter(current.targetVoters()::contains)
+                        .allMatch(isKeepingUp)) {
+            return Optional.empty();
+        }
         return subtractNodes(current.targetVoters(), current.voters()).stream()
                 .filter(isKeepingUp)
                 .findFirst()

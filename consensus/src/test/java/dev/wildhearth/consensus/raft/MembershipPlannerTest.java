@@ -38,6 +38,7 @@ class MembershipPlannerTest {
     @CsvSource({
         "remaining majority lags, 0123/013/, 0123/013, 02",
         "remaining majority lags in a shrink, 01234/012/, 01234/012, 034",
+        "voter lags in a growth, 012/01234/, 01234/01234, 0134",
         "file predates the learner, 012/013/, 012/012, 012",
         "file predates the second learner, 012/014/, 0123/013, 0123",
         "file predates the voter, 014/014/2, 0123/013, 01234",
