@@ -120,7 +120,7 @@ final class StatusCommand implements Runnable {
             output.printf(
                     ROW_FORMAT,
                     node.id(),
-                    status.state(),
+                    config.isRetiring(node.id()) ? status.state() + ",retiring" : status.state(),
                     status.leader() ? "yes" : "-",
                     pid,
                     node.host().zone(),
