@@ -5,16 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
-import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -81,22 +78,13 @@ class WriteCostTest {
     }
 
     private void commitChests() {
-        var mutations = new ArrayList<Mutation>();
-        for (int key = 0; key < 400; key++) {
-            mutations.add(new Mutation.SetContainer(key, Optional.of(new ContainerSpec(27, 64, 1))));
-            for (int slot = 0; slot < 27; slot++) {
-                mutations.add(new Mutation.SetSlot(key, slot, new ItemStack(1 + slot, 1 + key % 64, 0)));
-            }
-        }
         restartStore();
-        flushEdit(mutations.toArray(Mutation[]::new));
+        flushEdit(LargeChunks.createChests(cluster.simulation.getRandom()));
     }
 
     private void commitLargeValue() {
-        var value = new byte[50_000];
-        cluster.simulation.getRandom().nextBytes(value);
         restartStore();
-        flushEdit(new Mutation.SetCustomData("large", value));
+        flushEdit(LargeChunks.createCustomData(cluster.simulation.getRandom()));
     }
 
     /** Each edit gets its own flush, which is the worst case. */
