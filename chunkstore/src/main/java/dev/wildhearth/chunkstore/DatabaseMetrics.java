@@ -12,8 +12,7 @@ final class DatabaseMetrics {
 
     private final StoreContext context;
     private final BlockingExecutor executor;
-    private long stallCount;
-    private long stallMillis;
+    private DatabaseStatistics previous = new DatabaseStatistics(0, 0, 0, 0, 0);
 
     DatabaseMetrics(StoreContext context) {
         this.context = context;
@@ -38,11 +37,11 @@ final class DatabaseMetrics {
         metrics.getGauge("store_compaction_debt_bytes", "Estimate of what compaction still has to rewrite")
                 .set(statistics.compactionDebtBytes());
         metrics.getCounter("store_write_stalls_total", "Times that the database delayed or stopped writes")
-                .add(computeIncrease(stallCount, statistics.stallCount()));
+                .add(computeIncrease(previous.stallCount(), statistics.stallCount()));
         metrics.getCounter("store_write_stall_milliseconds_total", "Time that writes waited for a flush or compaction")
-                .add(computeIncrease(stallMillis, statistics.stallMicros() / 1000));
-        stallCount = statistics.stallCount();
-        stallMillis = statistics.stallMicros() / 1000;
+                .add(computeIncrease(previous.stallMicros() / 1000, statistics.stallMicros() / 1000));
+        metrics.getDiskWriteCounter().add(computeIncrease(previous.writtenBytes(), statistics.writtenBytes()));
+        previous = statistics;
     }
 
     /** A lower value means that the database was reopened. */

@@ -3,6 +3,7 @@ package dev.wildhearth.chunkstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.world.ItemStack;
@@ -74,6 +75,23 @@ class WriteCostTest {
             flushEdit(new Mutation.SetSlot(7, 1, ItemStack.EMPTY));
 
             restartAndCheck();
+        }
+    }
+
+    @Test
+    void publishesDatabaseSizeAndWrittenBytes(@TempDir Path directory) throws IOException {
+        try (var rows = new RocksRowStore(directory, StoreCluster.WORLD.partitionCount(), 32 << 20)) {
+            store.restartOn(rows);
+            var value = new byte[1_000_000];
+            cluster.simulation.getRandom().nextBytes(value);
+
+            commitLargeValue();
+            rows.ingestRows(Table.PADDING, 0, List.of(new Row(1, value)));
+            cluster.simulation.runFor(Duration.ofSeconds(5));
+
+            assertThat(store.getMetric("store_database_bytes")).isBetween(1_000_000L, 1_300_000L);
+            // The large value is in the write-ahead log twice: as a row, and in the audit trail.
+            assertThat(store.getMetric("disk_written_bytes_total")).isBetween(1_100_000L, 1_400_000L);
         }
     }
 

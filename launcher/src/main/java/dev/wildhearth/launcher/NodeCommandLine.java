@@ -28,8 +28,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
 
     private static final long MIN_HEAP_MIB = 128;
 
-    /** The smallest heap, and what an idle JVM needs beside it. */
-    private static final long MIN_MIB_PER_NODE = MIN_HEAP_MIB + 64;
+    /** The smallest heap, and what a loaded JVM was measured to need beside it. */
+    private static final long MIN_MIB_PER_NODE = MIN_HEAP_MIB + 128;
 
     private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
     private static final long MAX_INITIAL_HEAP_MIB = 512;
@@ -104,17 +104,15 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     }
 
     private long computeHeapMib(NodeId nodeId) {
-        double budgetMib = settings.memoryLimitBytes() > 0
-                ? (double) (settings.memoryLimitBytes() >> 20)
-                : DEFAULT_MEMORY_FRACTION
-                        * (ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)
-                                        .getTotalMemorySize()
-                                >> 20);
-        if (budgetMib < MIN_MIB_PER_NODE * machineNodes.size()) {
+        long machineBytes =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        long limitMib = (settings.memoryLimitBytes() > 0 ? settings.memoryLimitBytes() : machineBytes) >> 20;
+        if (limitMib < MIN_MIB_PER_NODE * machineNodes.size()) {
             throw new ConfigurationException(
-                    "jvm.memory_limit_bytes is too small for this machine's nodes: budget_mib=%d node_count=%d min_mib_per_node=%d"
-                            .formatted((long) budgetMib, machineNodes.size(), MIN_MIB_PER_NODE));
+                    "too little memory for this machine's nodes; see jvm.memory_limit_bytes: limit_mib=%d node_count=%d min_mib_per_node=%d"
+                            .formatted(limitMib, machineNodes.size(), MIN_MIB_PER_NODE));
         }
+        double budgetMib = (settings.memoryLimitBytes() > 0 ? 1 : DEFAULT_MEMORY_FRACTION) * limitMib;
         double totalHeapMib = Math.max(
                 MIN_HEAP_FRACTION * budgetMib, HEAP_FRACTION * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
         int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();

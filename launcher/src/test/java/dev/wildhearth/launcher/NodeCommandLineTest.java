@@ -55,14 +55,14 @@ class NodeCommandLineTest {
 
     @Test
     void givesEachNodeAtLeast128Mib() {
-        // 55% of 1,040 is 22 per unit of weight.
-        assertThat(computeHeapsMib(1040, ONE_NODE_PER_ROLE)).containsExactly(128, 128, 176, 176, 128);
+        // 55% of 1,560 is 33 per unit of weight.
+        assertThat(computeHeapsMib(1560, ONE_NODE_PER_ROLE)).containsExactly(128, 132, 264, 264, 132);
     }
 
     @Test
-    void refusesBudgetBelow192MibPerNode() {
-        assertThatThrownBy(() -> computeHeapsMib(959, ONE_NODE_PER_ROLE))
-                .hasMessageContaining("budget_mib=959 node_count=5 min_mib_per_node=192");
+    void refusesBudgetBelow256MibPerNode() {
+        assertThatThrownBy(() -> computeHeapsMib(1279, ONE_NODE_PER_ROLE))
+                .hasMessageContaining("limit_mib=1279 node_count=5 min_mib_per_node=256");
     }
 
     @Test

@@ -26,6 +26,14 @@ public interface Metrics {
 
     Counter getCounter(String name, String help, String... labels);
 
+    /**
+     * Returns the bytes written to the data directory. The kernel's count is not used, because it adds a whole page cache
+     * folio, of up to 2 MiB, for each small write to one.
+     */
+    default Counter getDiskWriteCounter() {
+        return getCounter("disk_written_bytes_total", "Bytes written to the files of the data directory");
+    }
+
     Gauge getGauge(String name, String help, String... labels);
 
     Histogram getHistogram(String name, String help, String... labels);

@@ -109,7 +109,7 @@ public final class MemoryRowStore implements RowStore {
 
     @Override
     public DatabaseStatistics readStatistics() {
-        return new DatabaseStatistics(0, 0, 0, 0);
+        return new DatabaseStatistics(0, 0, 0, 0, 0);
     }
 
     @Override

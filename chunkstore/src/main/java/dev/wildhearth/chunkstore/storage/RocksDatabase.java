@@ -11,6 +11,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
@@ -35,6 +36,7 @@ final class RocksDatabase implements AutoCloseable {
 
     private final RocksOptions options;
     private final List<ColumnFamilyHandle> families = new ArrayList<>();
+    private final LongAdder ingestedBytes = new LongAdder();
     private final Set<Snapshot> snapshots = ConcurrentHashMap.newKeySet();
     private final RocksDB database;
 
@@ -176,6 +178,7 @@ final class RocksDatabase implements AutoCloseable {
                 var batch = new WriteBatch()) {
             database.ingestExternalFile(getFamily(file.table), List.of(link.toString()), ingestionOptions);
             ContinuityChain.Extension extension = chain.new Extension();
+            ingestedBytes.add(Files.size(file.path));
             extension.addMarker(file.partition, file.getMarker());
             extension.writeBatch(batch);
         }
@@ -266,7 +269,7 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     DatabaseStatistics readStatistics() throws RocksDBException {
-        return DatabaseStatistics.readFrom(database, families);
+        return DatabaseStatistics.readFrom(database, families, ingestedBytes.sum());
     }
 
     Snapshot createSnapshot() {

@@ -33,8 +33,9 @@ final class FillBenchmark {
                     var value = new byte[VALUE_BYTES];
                     random.nextBytes(value);
                     int partition = random.nextInt(PARTITION_COUNT);
-changes.add(new RowChange.Put(Table.CUSTOM_DATA, partition, random.nextInt(1 << 30), value));
-changes.add(new RowChange.Put(Table.AUDIT, partition, (long) index * valuesPerWrite + valueIndex, value));
+                    changes.add(new RowChange.Put(Table.CUSTOM_DATA, partition, random.nextInt(1 << 30), value));
+                    changes.add(new RowChange.Put(
+                            Table.AUDIT, partition, (long) index * valuesPerWrite + valueIndex, value));
                 }
                 rows.writeChanges(changes);
                 maxLagNanos = Math.max(maxLagNanos, System.nanoTime() - dueNanos);

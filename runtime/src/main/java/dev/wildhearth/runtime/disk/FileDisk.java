@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime.disk;
 
 import dev.wildhearth.runtime.Disk;
+import dev.wildhearth.runtime.Metrics;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -18,8 +19,14 @@ public final class FileDisk implements Disk {
     private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
     private final Path directory;
+    private final Metrics.Counter writtenBytes;
 
     public FileDisk(Path directory) {
+        this(directory, _ -> {});
+    }
+
+    public FileDisk(Path directory, Metrics.Counter writtenBytes) {
+        this.writtenBytes = writtenBytes;
         this.directory = directory;
     }
 
@@ -28,7 +35,8 @@ public final class FileDisk implements Disk {
         Path path = directory.resolve(name);
         return new ChannelFile(
                 path,
-                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE));
+                FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE),
+                writtenBytes);
     }
 
     @Override
@@ -56,7 +64,7 @@ public final class FileDisk implements Disk {
         DurableFiles.syncPath(directory);
     }
 
-    private record ChannelFile(Path path, FileChannel channel) implements File {
+    private record ChannelFile(Path path, FileChannel channel, Metrics.Counter writtenBytes) implements File {
         @Override
         public long getSize() throws IOException {
             return channel.size();
@@ -87,6 +95,7 @@ public final class FileDisk implements Disk {
                         data.slice(data.position(), Math.min(data.remaining(), MAX_TRANSFER_BYTES)), nextOffset);
                 data.position(data.position() + byteCount);
                 nextOffset += byteCount;
+                writtenBytes.add(byteCount);
             }
         }
 

@@ -84,7 +84,7 @@ public final class NodeRuntime implements Closeable {
                 topology::findNode,
                 metrics,
                 partition == null ? (_, _) -> {} : partition);
-        var disk = new FileDisk(directory.getDataDirectory(nodeId));
+        var disk = new FileDisk(directory.getDataDirectory(nodeId), metrics.getDiskWriteCounter());
         var random = new SplittableRandom(new SecureRandom().nextLong());
         var realContext = new NodeContext(nodeId, loop, network, topology, disk, random, metrics);
         context = partition == null ? realContext : FaultInjector.decorateContext(realContext, partition);

@@ -1,7 +1,6 @@
 package dev.wildhearth.runtime.operations;
 
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.runtime.disk.DurableFiles;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
@@ -11,8 +10,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +19,6 @@ import java.util.stream.IntStream;
 public final class PrometheusMetrics implements Metrics {
     static final String CONTENT_TYPE = PrometheusTextFormatWriter.CONTENT_TYPE;
     private static final String PREFIX = "wildhearth_";
-    private static final Path IO_COUNTERS_FILE = Path.of("/proc/self/io");
     /** Bounds from 0.1 ms to 10 s that are at most 25% apart, so a bucket's midpoint is within 13% of its samples. */
     private static final double[] BUCKET_BOUNDS_SECONDS = IntStream.of(10, 100, 1000, 10_000, 100_000, 1_000_000)
             .flatMap(scale -> IntStream.of(10, 12, 14, 17, 20, 25, 30, 35, 42, 50, 60, 70, 85)
@@ -35,7 +31,19 @@ public final class PrometheusMetrics implements Metrics {
     private final Map<String, io.prometheus.metrics.core.metrics.Counter> counters = new ConcurrentHashMap<>();
     private final Map<String, io.prometheus.metrics.core.metrics.Gauge> gauges = new ConcurrentHashMap<>();
     private final Map<String, io.prometheus.metrics.core.metrics.Histogram> histograms = new ConcurrentHashMap<>();
+    private final io.prometheus.metrics.core.metrics.Counter diskWrites =
+            io.prometheus.metrics.core.metrics.Counter.builder()
+                    .name("process_disk_written_bytes_total")
+                    .help("Bytes written to the files of the data directory")
+                    .withoutExemplars()
+                    .register(registry);
     private boolean hasJvmMetrics;
+
+    /** This series belongs to the process, so it has no prefix. */
+    @Override
+    public Counter getDiskWriteCounter() {
+        return diskWrites::inc;
+    }
 
     @Override
     public Counter getCounter(String name, String help, String... labels) {
@@ -93,13 +101,6 @@ public final class PrometheusMetrics implements Metrics {
                     .help("Processor time that the hypervisor took from this machine since the first scrape")
                     .callback(callback -> callback.call(Math.max(0, StealTime.readSeconds() - initialStealSeconds)))
                     .register(registry);
-            if (Files.isReadable(IO_COUNTERS_FILE)) {
-                CounterWithCallback.builder()
-                        .name("process_disk_written_bytes_total")
-                        .help("Bytes that the process sent to block devices")
-                        .callback(callback -> callback.call(readWrittenBytes()))
-                        .register(registry);
-            }
         }
         var output = new ByteArrayOutputStream();
         try {
@@ -108,14 +109,6 @@ public final class PrometheusMetrics implements Metrics {
             throw new UncheckedIOException(e);
         }
         return output.toByteArray();
-    }
-
-    private static double readWrittenBytes() {
-        return DurableFiles.readText(IO_COUNTERS_FILE)
-                .lines()
-                .filter(line -> line.startsWith("write_bytes:"))
-                .mapToDouble(line -> Double.parseDouble(line.substring(line.indexOf(':') + 1)))
-                .sum();
     }
 
     /** Returns the label names for {@code firstIndex == 0}, and the values for {@code firstIndex == 1}. */
