@@ -70,7 +70,7 @@ final class Scrubber {
         passes = context.getMetrics().getCounter("store_scrub_passes_total", "Completed passes of the scrub");
     }
 
-    static long computeBytesPerSecond(long passBytes) {
+    private static long computeBytesPerSecond(long passBytes) {
         return Math.max(MIN_BYTES_PER_SECOND, Math.ceilDiv(passBytes, MAX_PASS_DURATION.toSeconds()));
     }
 

@@ -31,6 +31,10 @@ import org.junit.jupiter.params.provider.EnumSource;
 class FileDamageTest {
     private static final int CASE_COUNT = Integer.getInteger("damage.caseCount", 2);
     private static final int SECTOR_BYTES = 4096;
+
+    /** Few random offsets would hit the checksum type, format version and magic number of a table file. */
+    private static final int FOOTER_BYTES = 53;
+
     private static final DatabaseHistory HISTORY = new DatabaseHistory();
 
     /** The database's files at several times. The last element is what the cases damage. */
@@ -114,7 +118,8 @@ class FileDamageTest {
     private static String injectFault(Map<String, byte[]> image, FileKind kind, Fault fault, SplittableRandom random) {
         String name = selectElement(kind.listNames(image), random);
         byte[] contents = image.get(name).clone();
-        int offset = random.nextInt(contents.length);
+        int regionBytes = random.nextInt(4) == 0 ? Math.min(FOOTER_BYTES, contents.length) : contents.length;
+        int offset = contents.length - 1 - random.nextInt(regionBytes);
         int sectorOffset = offset / SECTOR_BYTES * SECTOR_BYTES;
         image.put(name, contents);
         switch (fault) {
