@@ -3,6 +3,7 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.chunkstore.storage.CorruptionException;
 import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -33,7 +34,12 @@ record StoredState(List<Partition> partitions, List<Damage> damage) {
             List<Damage> damage = Damage.readAll(rows, index);
             state.damage.addAll(damage);
             if (damage.stream().noneMatch(Damage::invalidatesCopy)) {
-                Partition.readFrom(rows, index).ifPresent(state.partitions::add);
+                try {
+                    Partition.readFrom(rows, index).ifPresent(state.partitions::add);
+                } catch (DecodingException e) {
+                    // Every start finds this again, so it needs no row.
+                    state.damage.add(new Damage.Copy(index, "a row cannot be decoded: cause=" + e.getMessage()));
+                }
             }
         }
         return state;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.world.Mutation;
@@ -12,6 +13,7 @@ import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -162,6 +164,19 @@ class RecoveryTest {
         cluster.flushAndTruncateLog();
 
         assertThat(store.getMetric("store_written_bytes_total") - writtenBytes).isBetween(1L, 200L);
+    }
+
+    @Test
+    void replacesACopyWhoseHeaderCannotBeDecoded() throws IOException {
+        cluster.commitRandomEdits(300);
+        cluster.flushAndTruncateLog();
+        store.node.crash();
+        store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, 0, new byte[] {-1})));
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric("store_damaged_copies_total")).isEqualTo(1);
     }
 
     @Test

@@ -1,7 +1,6 @@
 package dev.wildhearth.chunkstore.storage;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,26 +107,36 @@ final class DatabaseOpener {
         if (corruption != null) {
             removeDamagedFiles(hasChain, corruption);
         }
-        while (true) {
+        // A pass that removes no file still replaces the manifest and the logs, which can end a failure to read them.
+        for (boolean hasProgress = true; ; ) {
             try {
                 return openAndVerify(hasChain, minWriteNumbers);
             } catch (RocksDBException e) {
-                if (!RocksErrors.isCorruption(e, directory) || !removeDamagedFiles(hasChain, e)) {
+                if (!RocksErrors.isCorruption(e, directory) || !hasProgress) {
                     throw e;
                 }
+                hasProgress = removeDamagedFiles(hasChain, e);
             }
         }
     }
 
-    private RocksDatabase openAndVerify(boolean hasChain, long[] minWriteNumbers) throws RocksDBException {
+    private RocksDatabase openAndVerify(boolean hasChain, long[] minWriteNumbers) throws RocksDBException, IOException {
         var database = new RocksDatabase(directory, partitionCount, createOptions(hasChain));
         try {
+            // RocksDB opens most table files only when a read needs them.
+            for (TableFile file : database.listTableFiles()) {
+                if (!file.hasRecordedSize()) {
+                    throw new RocksDBException(
+                            "a table file is missing or has the wrong size: file=" + file.path(),
+                            new Status(Status.Code.Corruption, Status.SubCode.None, null));
+                }
+            }
             List<Damage> damage = database.chain.verifyLinks(minWriteNumbers);
             if (!damage.isEmpty()) {
                 reportRepair("the chain of writes is broken: firstLoss=" + damage.getFirst(), damage);
             }
             return database;
-        } catch (RocksDBException | RuntimeException e) {
+        } catch (RocksDBException | IOException | RuntimeException e) {
             database.close();
             throw e;
         }
@@ -154,8 +164,7 @@ final class DatabaseOpener {
         var damagedFiles = new ArrayList<TableFile>();
         for (TableFile file : files) {
             if (suspectNames.contains(file.getName())
-                    || Files.notExists(file.path())
-                    || Files.size(file.path()) != file.byteCount()
+                    || !file.hasRecordedSize()
                     || (suspectNames.isEmpty() && !hasValidChecksums(file))) {
                 damagedFiles.add(file);
             }

@@ -1,5 +1,7 @@
 package dev.wildhearth.chunkstore.storage;
 
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.rocksdb.Options;
@@ -25,6 +27,10 @@ record TableFile(
 
     static Path getPath(Path directory, long number) {
         return directory.resolve(String.format(Locale.ROOT, "%06d.sst", number));
+    }
+
+    boolean hasRecordedSize() throws IOException {
+        return !Files.notExists(path) && Files.size(path) == byteCount;
     }
 
     String getName() {

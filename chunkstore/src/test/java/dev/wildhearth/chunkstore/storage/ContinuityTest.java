@@ -151,8 +151,10 @@ class ContinuityTest {
     void opensDespiteARecordOfARecyclableType(String namePattern) throws IOException {
         writeCheckpoints(20);
         DatabaseFiles.modifyFile(files.findNewestFile(namePattern), bytes -> {
-            assertThat(bytes[6]).isEqualTo((byte) 1);
-            bytes[6] = 5;
+            // RocksDB takes the type of the first record for that of the file, and loops on a later one.
+            int secondTypeOffset = 7 + Byte.toUnsignedInt(bytes[4]) + 256 * bytes[5] + 6;
+            assertThat(bytes[secondTypeOffset]).isEqualTo((byte) 1);
+            bytes[secondTypeOffset] = 5;
         });
 
         try (var rows = openStore()) {

@@ -50,6 +50,21 @@ class TableSalvageTest {
         }
     }
 
+    @Test
+    void findsATruncatedFileWhenOpeningAmongMoreFilesThanRocksDbLoads() throws IOException {
+        try (var rows = openStore()) {
+            for (int key = 0; key < 40; key++) {
+                rows.ingestRows(Table.STATE, key == 38 ? DAMAGED_PARTITION : 6, List.of(new Row(key, new byte[1])));
+            }
+        }
+        DatabaseFiles.truncateFile(
+                new DatabaseFiles(directory).listFiles(".*\\.sst").get(38), 100);
+
+        try (var rows = openStore()) {
+            assertThat(rows.drainDamage()).extracting(Damage::partition).containsOnly(DAMAGED_PARTITION);
+        }
+    }
+
     private void writeDamagedFile() throws IOException {
         for (boolean isOlderFile : new boolean[] {true, false}) {
             var changes = new ArrayList<RowChange>();

@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,8 +29,8 @@ class StoreDamageIT {
     private static final int BLOCK_COUNT = 16;
     private static final int LOG_HEADER_BYTES = 7;
 
- /** The records before it only name column families and counters. */
- private static final int MIN_TABLE_RECORD_BYTES = 80;
+    /** The records before it only name column families and counters. */
+    private static final int MIN_TABLE_RECORD_BYTES = 80;
 
     @TempDir
     private Path root;
@@ -48,7 +47,8 @@ class StoreDamageIT {
             List<NodeId> stores = cluster.getConfig().getNodes(Role.CHUNKSTORE);
             WildhearthClient client = running.connectPlayer(running.issueToken(1));
             RunningCluster.saveEdit(
-                    client, Actions.grantItems(List.of(Actions.createItems(Materials.BRICKS, 4 * BLOCK_COUNT)), 36, 64));
+                    client,
+                    Actions.grantItems(List.of(Actions.createItems(Materials.BRICKS, 4 * BLOCK_COUNT)), 36, 64));
             placeBlocks(running, client, 200);
             restartStores(cluster, stores);
             placeBlocks(running, client, 201);
@@ -74,7 +74,8 @@ class StoreDamageIT {
                         () -> getMetric(cluster, store, "store_partial_losses_total") > 0,
                         RunningCluster.TIMEOUT,
                         () -> "the damage was not found: store=" + store);
-                assertThat(getMetric(cluster, store, "store_damaged_copies_total")).isZero();
+                assertThat(getMetric(cluster, store, "store_damaged_copies_total"))
+                        .isZero();
             }
             placeBlocks(running, client, 203);
             assertBlocks(running, 200, 203);
@@ -95,7 +96,9 @@ class StoreDamageIT {
         for (int y = firstY; y <= lastY; y++) {
             for (int index = 0; index < BLOCK_COUNT; index += 3) {
                 String coordinates = "%d,%d,%d".formatted(getX(index), y, getZ(y));
-                assertThat(running.queryJson("inspect block " + coordinates).path("block_type").asInt())
+                assertThat(running.queryJson("inspect block " + coordinates)
+                                .path("block_type")
+                                .asInt())
                         .as(coordinates)
                         .isEqualTo(Materials.BRICKS);
             }
@@ -131,7 +134,7 @@ class StoreDamageIT {
                 .orElseThrow();
         byte[] contents = Files.readAllBytes(file);
         int offset = contents.length * (storeIndex + 1) / 4;
- contents[offset] = (byte) (contents[offset] ^ 1);
+        contents[offset] = (byte) (contents[offset] ^ 1);
         Files.write(file, contents);
     }
 
@@ -146,7 +149,9 @@ class StoreDamageIT {
     }
 
     private static List<Path> listFiles(Cluster cluster, NodeId store, String namePattern) {
-        return DurableFiles.listDirectory(cluster.getDirectory().getDataDirectory(store).resolve("rocksdb")).stream()
+        return DurableFiles.listDirectory(
+                        cluster.getDirectory().getDataDirectory(store).resolve("rocksdb"))
+                .stream()
                 .filter(file -> file.getFileName().toString().matches(namePattern))
                 .toList();
     }
