@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.Chunk;
@@ -62,7 +63,11 @@ final class BlockCompactor {
         }
         loader.loadForViewer(partition, chunkId, true, (entry, _) -> {
             if (!partition.isClosed() && entry.resource instanceof Chunk chunk && needsCompaction(chunk)) {
-                compactChunk(entry, chunk);
+                try {
+                    compactChunk(entry, chunk);
+                } catch (DecodingException e) {
+                    context.partitions().reportUndecodableRow(partition, e);
+                }
             }
             finishChunk();
         });

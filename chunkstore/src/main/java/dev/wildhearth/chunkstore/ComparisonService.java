@@ -53,7 +53,7 @@ final class ComparisonService implements PartitionTable.Listener {
     /** Asks for a comparison after {@code position} of this store's copy of {@code index}, and returns its progress. */
     CopyProgress requestComparison(int index, long position) {
         CopyComparer comparer = comparers.get(index);
-        CopyState state = CopyState.PENDING;
+        CopyState state = comparer == null ? CopyState.MISSING : CopyState.PENDING;
         if (context.partitionView().getHistory(index).isStopped()) {
             state = CopyState.STOPPED;
         } else if (comparer != null) {

@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.Terrain;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,6 +34,11 @@ final class ResourceLoad {
 
     private byte[] terrain = ABSENT;
     byte[] padding = ABSENT;
+
+    /** Present if a row has valid checksums but is malformed. The other results are then meaningless. */
+    @Nullable
+    RuntimeException decodingFailure;
+
     boolean hasStoredRow;
     boolean isTerrainComputed;
 
@@ -90,13 +96,25 @@ final class ResourceLoad {
         return changes.length > 0 && AppendedChanges.hasGap(new ResourceImage(id, state, ABSENT, ABSENT), changes);
     }
 
-    private void computeResults(ChunkGenerator generator) {
+    private void decodeRows() {
+        if (terrain.length > 0) {
+            Terrain.wrap(terrain).validateSectionLengths();
+        }
         if (needsState) {
             resource = new ResourceImage(id, state, ABSENT, customData).toResource();
             appendedChanges = AppendedChanges.createIfLarge(state.length, customData.length);
             if (appendedChanges != null) {
                 appendedChanges.applyRow(resource, changes);
             }
+        }
+    }
+
+    private void computeResults(ChunkGenerator generator) {
+        try {
+            decodeRows();
+        } catch (RuntimeException e) {
+            decodingFailure = e;
+            return;
         }
         if (lacksTerrain()) {
             terrain = generator.generateTerrain(id);

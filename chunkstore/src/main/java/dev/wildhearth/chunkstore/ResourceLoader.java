@@ -84,6 +84,10 @@ final class ResourceLoader {
     }
 
     private void installResult(CacheEntry entry, ResourceLoad load) {
+        if (load.decodingFailure != null) {
+            context.partitions().reportUndecodableRow(entry.partition, load.decodingFailure);
+            return;
+        }
         load.fillEntry(entry);
         entry.isRetained |= load.isTerrainComputed || entry.getResource().getVersion() > 0;
         if (load.isTerrainComputed) {

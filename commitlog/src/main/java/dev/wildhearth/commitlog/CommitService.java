@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
-import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.DecodingException;
@@ -15,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +25,8 @@ final class CommitService extends LeaderService<CommitRequest> {
     private final Map<SessionId, List<Connection<LeaderMessage>>> connectionsBySession = new HashMap<>();
 
     private final Map<Connection<LeaderMessage>, SessionId> sessionsByConnection = new HashMap<>();
-    private List<Integer> blockedPartitions = List.of();
+    private LeaderMessage.BlockedPartitions blockedPartitions =
+            new LeaderMessage.BlockedPartitions(List.of(), List.of());
 
     CommitService(Leadership leadership, LogStateMachine state) {
         super(leadership, state);
@@ -46,7 +45,7 @@ final class CommitService extends LeaderService<CommitRequest> {
 
     @Override
     Optional<LeaderMessage> getInitialMessage() {
-        return Optional.of(new LeaderMessage.BlockedPartitions(blockedPartitions));
+        return Optional.of(blockedPartitions);
     }
 
     @Override
@@ -59,16 +58,15 @@ final class CommitService extends LeaderService<CommitRequest> {
     }
 
     void publishBlockedPartitions() {
-        List<Integer> partitions = Stream.concat(
-                        state.getPartitions().listBlockedPartitions().stream(),
-                        state.getHistories().listStoppedPartitions().stream().map(PartitionHistory.Entry::partition))
-                .toList();
-        if (!partitions.equals(blockedPartitions)) {
-            if (blockedPartitions.isEmpty()) {
-                LOGGER.warn("blocking edits of partitions that are stopped or not flushed: partitions={}", partitions);
+        List<Integer> partitions = state.getPartitions().listBlockedPartitions();
+        var message = new LeaderMessage.BlockedPartitions(
+                partitions, state.getHistories().listStoppedPartitions());
+        if (!message.equals(blockedPartitions)) {
+            if (blockedPartitions.partitions().isEmpty() && !partitions.isEmpty()) {
+                LOGGER.warn("blocking edits until chunk stores flush: partitions={}", partitions);
             }
-            blockedPartitions = partitions;
-            broadcastMessage(new LeaderMessage.BlockedPartitions(partitions));
+            blockedPartitions = message;
+            broadcastMessage(message);
         }
     }
 

@@ -117,13 +117,34 @@ public final class AdminSession {
                 .join();
     }
 
+    /** Returns the client for requests to single stores. Any thread may use it. */
+    public StoreAdminClient getStoreClient() {
+        return stores;
+    }
+
+    /** Appends a marker to one partition, and returns its position. */
+    public long appendPartitionMarker(int partition) {
+        return this.<Long>awaitResponse(
+                "the commit log", response -> log.appendPartitionMarker(partition, false, response::complete));
+    }
+
+    /** Makes the copy on {@code store} the content of {@code partition}, and returns the position of that choice. */
+    public long chooseBranch(int partition, NodeId store) {
+        return this.<Long>awaitResponse(
+                "the commit log", response -> log.chooseBranch(partition, store, response::complete));
+    }
+
     public LeaseDetails inspectLease(ResourceId resourceId) {
         return joinWithTimeout("the lock service", locks.inspectLease(resourceId));
     }
 
     /** Returns a resource, including its terrain, with every edit that was saved before this call. */
     public Resource readResource(ResourceId resourceId) {
-        long position = fetchLogStatus().position();
+        LogStatus status = fetchLogStatus();
+        status.describeStop(world.getPartition(resourceId)).ifPresent(stop -> {
+            throw new ClusterException(stop);
+        });
+        long position = status.position();
         ResourceImage image = awaitResponse(
                 "the chunk stores",
                 response -> reader.readResource(

@@ -3,9 +3,11 @@ package dev.wildhearth.simulator;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -33,6 +36,9 @@ public final class SeedRun {
             "raft_corrupt_disks_total",
             "raft_write_failures_total",
             "store_write_failures_total",
+            "store_comparisons_total",
+            "store_delta_conflicts_total",
+            "store_outvoted_copies_total",
             "worker_stale_reads_total",
             "worker_refused_batches_total",
             "worker_redirects_total",
@@ -88,7 +94,24 @@ public final class SeedRun {
         cluster.waitUntilReplicated();
         workload.recordFinalViews();
         cluster.waitUntilReplicated();
+        checkCopies(faults.hasDamagedRows());
         checkVerdict(evidence.verifyRun(), faults.getUndecidableInvariants());
+    }
+
+    /** Stores repair a copy that differs, so without damaged rows any difference is a defect that would stay unseen. */
+    private void checkCopies(boolean hasDamagedRows) {
+        CompletableFuture<ComparisonProgress> comparison = new ComparisonOperator(cluster).compareCopies();
+        cluster.waitUntil(comparison::isDone, () -> "the comparison of copies did not finish");
+        cluster.waitUntilReplicated();
+        ComparisonProgress progress = comparison.join();
+        long differenceCount =
+                cluster.sumMetric("store_delta_conflicts_total") + cluster.sumMetric("store_outvoted_copies_total");
+        if (progress.countPartitions(ComparisonProgress.Result.MATCHED)
+                        < progress.partitions().size()
+                || (differenceCount > 0 && !hasDamagedRows)) {
+            throw new AssertionError(
+                    "copies differ: differenceCount=%d progress=%s".formatted(differenceCount, progress));
+        }
     }
 
     private void checkVerdict(Verdict verdict, Set<Invariant> undecidableInvariants) {

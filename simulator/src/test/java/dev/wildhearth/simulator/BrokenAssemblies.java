@@ -1,6 +1,9 @@
 package dev.wildhearth.simulator;
 
 import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.chunkstore.ChunkStoreSettings;
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.placement.PlacementClient;
@@ -105,6 +108,21 @@ final class BrokenAssemblies {
             @Override
             protected ViewSource createViewSource(ViewSource.Listener listener) {
                 return new CursorIgnoringViewSource(super.createViewSource(listener));
+            }
+        };
+    }
+
+    /** A store serves a copy from before the upgrade without comparing it. */
+    static ServerAssembly breakUpgradeComparison(NodeContext node, WorldSettings worldSettings) {
+        return new ServerAssembly(node, worldSettings) {
+            @Override
+            public Server createChunkStore(ChunkStoreSettings settings, RowStore rows) throws IOException {
+                for (int partition = 0; partition < world.partitionCount(); partition++) {
+                    if (CopyStatus.readFrom(rows, partition).isMigrated()) {
+                        rows.writeChanges(List.of(CopyStatus.INITIAL.toChange(partition)));
+                    }
+                }
+                return super.createChunkStore(settings, rows);
             }
         };
     }

@@ -18,6 +18,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.fault.Fault;
+import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.WorkerSettings;
@@ -144,6 +145,23 @@ class BrokenRuleTest {
             player.getSdk().reconnect();
             cluster.saveEdit(player, Town.changeAllChunks());
             lag.reversal().run();
+        });
+    }
+
+    @Test
+    void detectsMigratedCopyThatIsServedWithoutComparison() {
+        assertViolation(BrokenAssemblies::breakUpgradeComparison, Invariant.SINGLE_HISTORY, cluster -> {
+            cluster.saveEdit(cluster.logIn(1), Town.installChest(CHEST, 1, 0));
+            cluster.runMillis(5000);
+            ResourceId chunkId = new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId();
+            WorldSettings world = cluster.servers.getSettings().world();
+            ClusterNode store =
+                    cluster.servers.getNode(listStores(cluster, chunkId).getFirst());
+            store.losePower();
+            var damage = new RowDamage(store, world);
+            damage.markMigrated(world.getPartition(chunkId));
+            damage.forgeContainers(world.getPartition(chunkId), () -> true);
+            store.ensureRunning();
         });
     }
 

@@ -7,6 +7,7 @@ import dev.wildhearth.world.Outcome;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedSet;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -116,6 +117,9 @@ final class EditScheduler implements LeaseTable.Listener {
             edit.onFirstDispatch();
         }
         Outcome refusal = edit.pendingRefusal != null ? edit.pendingRefusal : memory.findRefusal(edit.getResources());
+        if (refusal == null && services.commitStream().hasStoppedPartition()) {
+            refusal = findStoppedPartition(edit.getResources());
+        }
         if (refusal != null) {
             edit.pendingRefusal = null;
             chargeLoads(edit);
@@ -161,6 +165,18 @@ final class EditScheduler implements LeaseTable.Listener {
             }
         }
         return true;
+    }
+
+    /** No store answers a read of a stopped partition, so an edit that uses one does not wait for its deadline. */
+    private @Nullable Outcome findStoppedPartition(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Optional<String> reason =
+                    services.commitStream().describeStop(services.world().getPartition(resources.getResourceId(index)));
+            if (reason.isPresent()) {
+                return Refusals.createStopped(reason.get());
+            }
+        }
+        return null;
     }
 
     private boolean usesBlockedPartition(ResourceSet resources) {

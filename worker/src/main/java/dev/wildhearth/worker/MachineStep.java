@@ -73,7 +73,7 @@ final class MachineStep extends PendingEdit {
     @Override
     boolean tryRefuse(Outcome outcome) {
         // Resources that are unavailable are no fault of the machine.
-        if (!outcome.equals(Refusals.UNAVAILABLE)) {
+        if (!Refusals.isUnavailability(outcome)) {
             context.suspensions()
                     .recordFault(
                             scheduled, preparedMachine, outcome.reason(), outcome.status() == Outcome.Status.REJECTED);

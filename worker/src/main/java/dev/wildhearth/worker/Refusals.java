@@ -9,6 +9,15 @@ final class Refusals {
 
     private Refusals() {}
 
+    /** {@code reason} says which partition is stopped, and why. */
+    static Outcome createStopped(String reason) {
+        return new Outcome(Outcome.Status.EXPIRED, UNAVAILABLE.reason() + ": " + reason);
+    }
+
+    static boolean isUnavailability(Outcome outcome) {
+        return outcome.status() == UNAVAILABLE.status() && outcome.reason().startsWith(UNAVAILABLE.reason());
+    }
+
     static Outcome createTooLarge(long maxEditBytes) {
         return new Outcome(Outcome.Status.REJECTED, "edit loads too much: maxEditBytes=" + maxEditBytes);
     }

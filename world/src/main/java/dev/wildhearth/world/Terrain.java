@@ -2,6 +2,7 @@ package dev.wildhearth.world;
 
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Mutation.SetBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.function.IntFunction;
@@ -38,6 +39,18 @@ public final class Terrain {
     /** Returns the encoding, which callers must not modify. */
     public byte[] getEncoding() {
         return encoding;
+    }
+
+    /** Throws {@code DecodingException} unless the encoding consists of 16 sections. It decompresses none of them. */
+    public void validateSectionLengths() {
+        var reader = new ByteReader(encoding);
+        for (int index = 0; index < SECTION_COUNT; index++) {
+            reader.skipBytes(reader.readLength());
+        }
+        if (reader.hasRemaining()) {
+            throw new DecodingException("terrain continues after its last section: offset=%d length=%d"
+                    .formatted(reader.getOffset(), encoding.length));
+        }
     }
 
     public int getBlock(int blockIndex) {

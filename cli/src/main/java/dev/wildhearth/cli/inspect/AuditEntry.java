@@ -9,7 +9,7 @@ import java.time.Instant;
 import java.util.List;
 
 /** One edit's changes to one resource, as {@code audit} prints them. Each change has a kind and the new values. */
-record AuditEntry(
+public record AuditEntry(
         String time,
         long position,
         long playerId,
@@ -18,7 +18,7 @@ record AuditEntry(
         String resource,
         long version,
         List<ObjectNode> changes) {
-    static AuditEntry of(long position, long wallClockMillis, ResourceDelta delta) {
+    public static AuditEntry of(long position, long wallClockMillis, ResourceDelta delta) {
         ResourceDelta.Cause cause = delta.cause();
         return new AuditEntry(
                 Instant.ofEpochMilli(wallClockMillis).toString(),
@@ -33,7 +33,7 @@ record AuditEntry(
                         .toList());
     }
 
-    String formatText() {
+    public String formatText() {
         var text = new StringBuilder("%s %s changed %s: rule_id=%d version=%d position=%d"
                 .formatted(
                         time, playerId == 0 ? "a machine" : "player " + playerId, resource, ruleId, version, position));

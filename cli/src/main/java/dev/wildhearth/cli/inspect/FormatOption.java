@@ -8,12 +8,12 @@ import java.io.IOException;
 import picocli.CommandLine.Option;
 
 /** The {@code --json} option. */
-final class FormatOption {
+public final class FormatOption {
     @Option(names = "--json", description = "Prints JSON.")
-    boolean printsJson;
+    public boolean printsJson;
 
     /** Returns the record {@code report} as JSON or YAML. */
-    String formatReport(Record report) throws IOException {
+    public String formatReport(Record report) throws IOException {
         ObjectMapper mapper = printsJson
                 ? new ObjectMapper()
                 : YAMLMapper.builder()

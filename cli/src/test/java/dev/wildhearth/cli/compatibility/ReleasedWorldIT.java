@@ -15,10 +15,8 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.NaturalBlocks;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
@@ -43,18 +41,7 @@ class ReleasedWorldIT {
 
     @Test
     void opensReleasedDataDirectories() throws Exception {
-        CommandResult.runCommand(
-                        root,
-                        "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
-                                + "--set chunkstore.audit_retention=36500d " + TestClusters.LAYOUT_OPTIONS)
-                .assertSuccess();
-        // Only the keys and ports are new, because certificates expire.
-        DurableFiles.deleteRecursively(root.resolve("bootstrap"));
-        Path clusterFile = root.resolve("cluster.yaml");
-        Files.writeString(
-                clusterFile,
-                Files.readString(clusterFile).replaceFirst("instance_id: \\d+", "instance_id: " + INSTANCE_ID));
-        extractArchive(root);
+        ReleasedArchive.initializeCluster(ARCHIVE, INSTANCE_ID, root);
 
         try (var cluster = new RunningCluster(root)) {
             assertThat(cluster.queryJson("audit --player 2")
@@ -70,7 +57,7 @@ class ReleasedWorldIT {
     @Test
     void refusesReleasedDirectoriesOfAnotherWorld() throws Exception {
         Path archive = root.resolve("archive");
-        extractArchive(archive);
+        ReleasedArchive.extractArchive(ARCHIVE, archive);
         var directory = new ClusterDirectory(root.resolve("cluster"));
         CommandResult.runCommand(
                         directory.root(),
@@ -93,7 +80,7 @@ class ReleasedWorldIT {
 
     @Test
     void restoresReleasedBackup() throws Exception {
-        extractArchive(root.resolve("archive"));
+        ReleasedArchive.extractArchive(ARCHIVE, root.resolve("archive"));
         Path target = root.resolve("restored");
         CommandResult.runCommand(
                         target, "backup restore " + TestClusters.LAYOUT_OPTIONS, root.resolve("archive/backup"))
@@ -165,17 +152,5 @@ class ReleasedWorldIT {
         return cluster.queryJson("inspect block " + coordinates)
                 .path("block_type")
                 .asInt();
-    }
-
-    private static void extractArchive(Path directory) throws Exception {
-        try (var archive = FileSystems.newFileSystem(
-                        Path.of(ReleasedWorldIT.class.getResource(ARCHIVE).toURI()));
-                Stream<Path> entries = Files.walk(archive.getPath(""))) {
-            for (Path entry : entries.filter(Files::isRegularFile).toList()) {
-                Path target = directory.resolve(entry.toString());
-                Files.createDirectories(target.getParent());
-                Files.copy(entry, target, StandardCopyOption.REPLACE_EXISTING);
-            }
-        }
     }
 }

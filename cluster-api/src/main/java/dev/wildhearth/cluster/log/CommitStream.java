@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.log;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
 
 /**
  * A worker's connection to the commit log. It resends across leader changes until it has an answer, because a timeout
@@ -42,6 +43,16 @@ public interface CommitStream {
 
     /** Returns whether the log retains so much for {@code partition} that new edits to it must wait. */
     boolean isPartitionBlocked(int partition);
+
+    /** Returns whether {@link #describeStop} is present for any partition. */
+    default boolean hasStoppedPartition() {
+        return false;
+    }
+
+    /** Returns why no store serves {@code partition} and the log refuses its edits, if it is stopped. */
+    default Optional<String> describeStop(int partition) {
+        return Optional.empty();
+    }
 
     /** Returns whether a connection to the latest known leader is open. */
     boolean isConnected();

@@ -18,6 +18,7 @@ import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +39,7 @@ public final class CommitStreamClient implements CommitStream {
     private final Pacer fencePacer;
     private final EventLoop.Timer retirementTimer;
     private final BitSet blockedPartitions = new BitSet();
+    private final Map<Integer, PartitionHistory> stoppedPartitions = new HashMap<>();
     private final List<Fence> unsentFences = new ArrayList<>();
     private final List<Fence> unsentRetirements = new ArrayList<>();
 
@@ -94,6 +96,18 @@ public final class CommitStreamClient implements CommitStream {
     @Override
     public boolean isPartitionBlocked(int partition) {
         return blockedPartitions.get(partition);
+    }
+
+    @Override
+    public boolean hasStoppedPartition() {
+        return !stoppedPartitions.isEmpty();
+    }
+
+    @Override
+    public Optional<String> describeStop(int partition) {
+        return stoppedPartitions
+                .getOrDefault(partition, PartitionHistory.INITIAL)
+                .describeStop(partition);
     }
 
     @Override
@@ -157,6 +171,11 @@ public final class CommitStreamClient implements CommitStream {
         } else if (message instanceof LeaderMessage.BlockedPartitions blocked) {
             blockedPartitions.clear();
             blocked.partitions().forEach(blockedPartitions::set);
+            stoppedPartitions.clear();
+            for (PartitionHistory.Entry entry : blocked.stoppedPartitions()) {
+                blockedPartitions.set(entry.partition());
+                stoppedPartitions.put(entry.partition(), entry.history());
+            }
         }
     }
 

@@ -43,9 +43,10 @@ public sealed interface LeaderMessage extends Idempotent {
         public static final long REFUSED = -1;
     }
 
-    /** Replaces the set of partitions whose new edits must wait. */
+    /** Replaces the set of partitions whose new edits must wait, and of those that are stopped. */
     @Tag(4)
-    record BlockedPartitions(List<Integer> partitions) implements LeaderMessage {}
+    record BlockedPartitions(List<Integer> partitions, List<PartitionHistory.Entry> stoppedPartitions)
+            implements LeaderMessage {}
 
     /** Replaces the partition map and the histories. */
     @Tag(5)

@@ -2,6 +2,7 @@ package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.runtime.NodeId;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The leader's view of the storage tier.
@@ -32,6 +33,14 @@ public record LogStatus(
     public boolean isDrained(NodeId storeId) {
         return isFullyReplicated()
                 && stores.stream().noneMatch(store -> store.nodeId().equals(storeId) && store.copyCount() > 0);
+    }
+
+    /** Returns the sentence that says why {@code partition} is stopped, if it is. */
+    public Optional<String> describeStop(int partition) {
+        return stoppedPartitions.stream()
+                .filter(entry -> entry.partition() == partition)
+                .findFirst()
+                .flatMap(entry -> entry.history().describeStop(partition));
     }
 
     /** Returns one sentence for each stopped partition. */

@@ -15,11 +15,6 @@ public interface PartitionView {
         return PartitionHistory.INITIAL;
     }
 
-    /** Returns whether {@link #getHistory} reports any partition as stopped. */
-    default boolean hasStoppedPartition() {
-        return false;
-    }
-
     /** Registers {@code listener} to run after each change. */
     void addListener(Runnable listener);
 }

@@ -13,7 +13,6 @@ public final class PartitionViewClient implements PartitionView {
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
     private List<PartitionHistory.Entry> histories = List.of();
-    private boolean hasStoppedPartition;
 
     public PartitionViewClient(NodeContext context) {
         leader =
@@ -41,11 +40,6 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     @Override
-    public boolean hasStoppedPartition() {
-        return hasStoppedPartition;
-    }
-
-    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -63,8 +57,6 @@ public final class PartitionViewClient implements PartitionView {
                 && !(map.assignments().equals(assignments) && newHistories.equals(histories))) {
             assignments = map.assignments();
             histories = newHistories;
-            hasStoppedPartition =
-                    histories.stream().anyMatch(entry -> entry.history().isStopped());
             List.copyOf(listeners).forEach(Runnable::run);
         }
     }

@@ -98,8 +98,10 @@ public final class StoreAdminProtocol {
 
     /** The result of a requested comparison for one copy. */
     public enum CopyState {
-        /** The copy is waiting, or is being compared or replaced. */
+        /** The copy is waiting, or is being compared. */
         PENDING,
+        /** The copy is damaged or absent, and is to be fetched from a peer. */
+        MISSING,
         MATCHED,
         /** The copy differed, and its replacement has matched. */
         REPLACED,

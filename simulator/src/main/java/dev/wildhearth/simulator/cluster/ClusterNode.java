@@ -86,6 +86,10 @@ public final class ClusterNode {
                 .execute(() -> stoppingServer.stop(() -> cluster.getSimulation().schedule(Duration.ofMillis(1), exit)));
     }
 
+    public boolean isDiskFull() {
+        return isDiskFull;
+    }
+
     public void setDiskFull(boolean isFull) {
         isDiskFull = isFull;
         rows.setFull(isFull);

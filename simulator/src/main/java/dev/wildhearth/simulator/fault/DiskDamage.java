@@ -1,11 +1,13 @@
 package dev.wildhearth.simulator.fault;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulator.cluster.Choices;
 import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -14,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Destroys stored data within the fault model: one store, and a minority of each Raft group, has lost data at a time. Each operation cuts the
@@ -24,6 +27,7 @@ public final class DiskDamage {
 
     private record Backup(SortedMap<String, byte[]> replicaFiles, MemoryRowStore rows) {}
 
+    private final SimulatedCluster cluster;
     private final Choices choices;
     private final Map<NodeId, Backup> backups = new HashMap<>();
 
@@ -32,14 +36,23 @@ public final class DiskDamage {
 
     private final int maxDamagedReplicaCount;
 
+    /** Whether a store may have wrong rows. That ends when a comparison has matched all copies. */
+    private boolean hasUnrepairedRows;
+
+    private @Nullable ComparisonOperator operator;
+
     /** Takes a first backup of every node. */
     public DiskDamage(SimulatedCluster cluster) {
+        this.cluster = cluster;
         choices = cluster.getChoices();
         maxDamagedReplicaCount = cluster.getSettings().replicaCount() / 2;
         cluster.getNodes().forEach(this::takeBackup);
     }
 
     public void takeBackup(ClusterNode node) {
+        if (hasUnrepairedRows && node.getId().role() == Role.CHUNKSTORE) {
+            return;
+        }
         backups.put(
                 node.getId(), new Backup(copyReplicaFiles(node), node.getRows().copy()));
     }
@@ -69,13 +82,82 @@ public final class DiskDamage {
         }
     }
 
+    /** Loses and alters some rows of every copy on {@code store}, as a release without comparisons could. */
+    void createSilentGap(ClusterNode store) {
+        RowDamage damage = startRowDamage(store);
+        MemoryRowStore olderRows =
+                backups.getOrDefault(store.getId(), createEmptyBackup()).rows();
+        for (int partition : damage.listPartitions()) {
+            damage.markMigrated(partition);
+            damage.forgeContainers(partition, () -> choices.drawEvent(0.05));
+            double lossProbability = choices.drawElement(List.of(0.0, 0.2, 1.0));
+            damage.revertRows(partition, olderRows, () -> choices.drawEvent(lossProbability));
+        }
+    }
+
+    /** No player reads the row, because a store cannot know that it is wrong before the next comparison. */
+    void insertWrongRow(ClusterNode store) {
+        RowDamage damage = startRowDamage(store);
+        if (!damage.listPartitions().isEmpty()) {
+            damage.forgePlayer(choices.drawElement(damage.listPartitions()));
+        }
+    }
+
+    boolean hasDamagedRows() {
+        return operator != null;
+    }
+
+    /** Wrong rows can be outvoted only by independent copies, so every copy must be verified. */
+    boolean canDamageSilently() {
+        return cluster.getNodes(Role.CHUNKSTORE).stream().allMatch(store -> {
+            var rows = new RowDamage(store, cluster.getSettings().world());
+            return canDamage(store)
+                    && !store.isDiskFull()
+                    && rows.listPartitions().stream().allMatch(rows::isVerified);
+        });
+    }
+
     boolean canDamage(ClusterNode node) {
+        if (hasUnrepairedRows && node.getId().role() == Role.CHUNKSTORE) {
+            return false;
+        }
         damagedNodes.removeIf(ClusterNode::isServing);
         Role role = node.getId().role();
         long otherCount = damagedNodes.stream()
                 .filter(other -> other.getId().role() == role && !other.equals(node))
                 .count();
         return otherCount < (role == Role.CHUNKSTORE ? 1 : maxDamagedReplicaCount);
+    }
+
+    private RowDamage startRowDamage(ClusterNode store) {
+        store.losePower();
+        hasUnrepairedRows = true;
+        if (operator == null) {
+            operator = new ComparisonOperator(cluster);
+        }
+        compareUntilMatched(operator);
+        return new RowDamage(store, cluster.getSettings().world());
+    }
+
+    private void compareUntilMatched(ComparisonOperator comparer) {
+        cluster.getSimulation().schedule(choices.drawDuration(100, 3000), () -> {
+            var _ = comparer.compareCopies().thenAccept(progress -> {
+                hasUnrepairedRows = progress.countPartitions(ComparisonProgress.Result.MATCHED)
+                                < progress.partitions().size()
+                        || hasForgedPlayer();
+                if (hasUnrepairedRows) {
+                    compareUntilMatched(comparer);
+                }
+            });
+        });
+    }
+
+    /** A copy that was unassigned during the comparison may be assigned again. */
+    private boolean hasForgedPlayer() {
+        return cluster.getCreatedIds(Role.CHUNKSTORE).stream()
+                .anyMatch(store -> new RowDamage(
+                                cluster.getNode(store), cluster.getSettings().world())
+                        .hasForgedPlayer());
     }
 
     private void restoreBackup(ClusterNode node, Backup backup) {

@@ -50,6 +50,10 @@ final class FaultInjector {
         return undecidableInvariants;
     }
 
+    boolean hasDamagedRows() {
+        return disks.hasDamagedRows();
+    }
+
     /** Returns empty if the fault would exceed the fault model or the cluster's size limits. */
     Optional<Fault> injectFault(FaultKind kind) {
         return Optional.ofNullable(
@@ -83,6 +87,8 @@ final class FaultInjector {
                     case EMPTY_DISK -> damageDisk(disks::wipeDisk);
                     case CORRUPT_DISK -> damageDisk(disks::corruptDisk);
                     case DISK_ROLLBACK -> damageDisk(disks::rollBackDisk);
+                    case SILENT_GAP -> damageRows(disks::createSilentGap);
+                    case WRONG_ROW -> damageRows(disks::insertWrongRow);
                     case CLOCK_DRIFT -> setClockRate(choices.random().nextDouble(0.95, 1.05));
                     case EXCESSIVE_CLOCK_DRIFT -> setClockRate(choices.drawElement(List.of(0.1, 0.4, 2.5, 10.0)));
                     case WALL_CLOCK_STEP -> stepWallClock();
@@ -183,6 +189,10 @@ final class FaultInjector {
         Fault leaderCrash = interruptNodes(listLeaders(node.getId().role()), ClusterNode::crashProcess);
         return new Fault(
                 outage.target() + " restarts at once, crashedLeaders=" + leaderCrash.target(), leaderCrash.reversal());
+    }
+
+    private @Nullable Fault damageRows(Consumer<ClusterNode> damage) {
+        return disks.canDamageSilently() ? interruptNodes(List.of(drawNode(List.of(Role.CHUNKSTORE))), damage) : null;
     }
 
     private Fault setClockRate(double rate) {

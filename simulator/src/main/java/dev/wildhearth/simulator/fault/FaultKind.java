@@ -28,6 +28,10 @@ enum FaultKind {
     EMPTY_DISK,
     CORRUPT_DISK,
     DISK_ROLLBACK,
+    /** A chunk store has lost or altered rows with valid checksums, and starts as it does after an upgrade. */
+    SILENT_GAP,
+    /** A chunk store that counts as intact has a wrong row, until an operator's comparison finds it. */
+    WRONG_ROW,
     /** The clock's rate stays within the bound that leases assume. */
     CLOCK_DRIFT,
     /** The clock runs up to 10 times too fast or too slowly. */

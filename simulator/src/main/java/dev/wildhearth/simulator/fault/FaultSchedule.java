@@ -50,6 +50,11 @@ public final class FaultSchedule {
         return injector.getUndecidableInvariants();
     }
 
+    /** Returns whether any fault so far has made a copy differ from the others without failing a checksum. */
+    public boolean hasDamagedRows() {
+        return injector.hasDamagedRows();
+    }
+
     private void scheduleNextFault() {
         cluster.getSimulation().schedule(choices.drawDuration(10, maxIntervalMillis), () -> {
             if (!isStopped) {

@@ -1,0 +1,178 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.log.LogStatus;
+import dev.wildhearth.cluster.log.PartitionHistory.StopReason;
+import dev.wildhearth.cluster.store.ComparisonProgress;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.ComparisonOperator;
+import dev.wildhearth.simulator.fault.RowDamage;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** One store loses a chunk's rows silently, and a worker builds on that store's copy. */
+class ForkTest {
+    private static final Position CHEST = Town.CHESTS.getFirst();
+    private static final ResourceId CHUNK_ID = new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId();
+    private static final Action WITHDRAWAL = Actions.exchangeItems(CHEST, null, TestCluster.createStone(1));
+
+    private final TestCluster cluster = new TestCluster(
+            TestCluster.createSettings(Duration.ofSeconds(1), WorkerSettings.DEFAULTS.maxQueuedRequests()));
+    private final WorldSettings world = cluster.servers.getSettings().world();
+    private final int partition = world.getPartition(CHUNK_ID);
+    private final ComparisonOperator operator = new ComparisonOperator(cluster.servers);
+    private final List<ClusterNode> stores =
+            fetchStatus().partitionMap().assignments().get(partition).servingStores().stream()
+                    .map(cluster.servers::getNode)
+                    .toList();
+    private final ClusterNode damagedStore = stores.getFirst();
+    private final List<ClusterNode> intactStores = stores.subList(1, stores.size());
+    private final PlayerClient player = cluster.logIn(LongStream.range(1, 100)
+            .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition)
+            .findFirst()
+            .orElseThrow());
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void stopsOnlyForkedPartitionAlsoAfterRestarts() {
+        forkChunk();
+        cluster.servers.getNodes(Role.CHUNKSTORE).forEach(ClusterNode::losePower);
+        cluster.servers.getNodes(Role.CHUNKSTORE).forEach(ClusterNode::ensureRunning);
+        cluster.servers.waitUntilServing();
+
+        // Enough edits that each log replica writes a snapshot.
+        long snapshotCount = cluster.servers.sumMetric("raft_snapshots_total");
+        while (cluster.servers.sumMetric("raft_snapshots_total") < snapshotCount + 10) {
+            cluster.saveEdit(player, Actions.grantItems(List.of(), 36, 64));
+        }
+        cluster.restartAfterPowerLoss();
+
+        assertThat(fetchStatus().describeStops())
+                .containsExactly("partition is stopped because the history has forked: partition=" + partition);
+        EditResult refusedEdit = cluster.waitForResult(cluster.startEdit(player, WITHDRAWAL));
+        assertThat(refusedEdit.isSaved()).isFalse();
+        assertThat(refusedEdit.reason()).endsWith("the history has forked: partition=" + partition);
+        cluster.saveEdit(player, Actions.grantItems(List.of(), 36, 64));
+        cluster.servers.waitUntil(() -> fetchStatus().retainedBytes() == 0, () -> "the log retains records");
+        assertThat(cluster.servers.sumMetric("store_damaged_copies_total")).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 28", "1, 5"})
+    void resumesWithChosenBranch(int storeIndex, int expectedStoneCount) {
+        forkChunk();
+
+        chooseBranch(stores.get(storeIndex));
+
+        cluster.servers.waitUntilReplicated();
+        cluster.saveEdit(player, WITHDRAWAL);
+        assertThat(cluster.countItems(player, CHEST)).isEqualTo(expectedStoneCount - 1);
+        assertAllCopiesMatch();
+    }
+
+    @Test
+    void servesNoOtherBranchFromStoreThatMissedTheChoice() {
+        forkChunk();
+        damagedStore.crashProcess();
+        chooseBranch(intactStores.getFirst());
+        cluster.runMillis(2000);
+        intactStores.forEach(ClusterNode::crashProcess);
+        damagedStore.ensureRunning();
+
+        CompletableFuture<EditResult> withdrawal =
+                cluster.startEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(20)));
+        cluster.runMillis(3000);
+        intactStores.forEach(ClusterNode::ensureRunning);
+
+        assertThat(cluster.waitForResult(withdrawal).isSaved()).isFalse();
+        assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+        assertAllCopiesMatch();
+    }
+
+    @Test
+    void resumesWithoutOperatorWhenThirdCopyReturns() {
+        cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+        cluster.runMillis(5000);
+        intactStores.getLast().crashProcess();
+        damagedStore.losePower();
+        new RowDamage(damagedStore, world).forgePlayer(partition);
+        damagedStore.ensureRunning();
+        var _ = operator.compareCopies();
+        waitUntilStopped(StopReason.NO_AGREEMENT);
+
+        intactStores.getLast().ensureRunning();
+
+        cluster.servers.waitUntilReplicated();
+        cluster.saveEdit(player, WITHDRAWAL);
+        cluster.assertInvariantsHold();
+    }
+
+    /** Leaves 5 stone in the intact stores' branch, and 28 in the other, whose version 2 would fit the first. */
+    private void forkChunk() {
+        cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+        cluster.runMillis(5000);
+        cluster.servers.waitUntil(() -> fetchStatus().fenceEntryCount() == 0, () -> "fence entries are not evicted");
+        stores.forEach(ClusterNode::losePower);
+        new RowDamage(damagedStore, world).revertRows(partition, new MemoryRowStore(), () -> true);
+        damagedStore.ensureRunning();
+        cluster.saveEdit(player, Town.installChest(CHEST, 30, 0));
+        cluster.saveEdit(player, WITHDRAWAL);
+        cluster.saveEdit(player, WITHDRAWAL);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        waitUntilStopped(StopReason.FORKED);
+    }
+
+    private void chooseBranch(ClusterNode store) {
+        var choice = new CompletableFuture<Long>();
+        operator.getLog().chooseBranch(partition, store.getId(), choice::complete);
+        cluster.waitUntil(choice::isDone);
+        cluster.servers.waitUntil(
+                () -> fetchStatus().stoppedPartitions().isEmpty(), () -> "the partition is not resumed");
+    }
+
+    private void waitUntilStopped(StopReason reason) {
+        cluster.servers.waitUntil(
+                () -> fetchStatus().stoppedPartitions().stream()
+                        .anyMatch(entry -> entry.history().stopReason().equals(Optional.of(reason))),
+                () -> "the partition is not stopped: reason=" + reason);
+    }
+
+    private void assertAllCopiesMatch() {
+        cluster.servers.waitUntilReplicated();
+        CompletableFuture<ComparisonProgress> comparison = operator.compareCopies();
+        cluster.waitUntil(comparison::isDone);
+        assertThat(comparison.join().countPartitions(ComparisonProgress.Result.MATCHED))
+                .isEqualTo(world.partitionCount());
+    }
+
+    private LogStatus fetchStatus() {
+        var status = new CompletableFuture<LogStatus>();
+        operator.getLog().fetchStatus(status::complete);
+        cluster.waitUntil(status::isDone);
+        return status.join();
+    }
+}
