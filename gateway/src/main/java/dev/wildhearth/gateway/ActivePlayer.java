@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
+import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
@@ -33,6 +34,7 @@ final class ActivePlayer {
     private final RequestQueue requests;
     private final FrameSender sender;
     private final long epoch;
+    private final @Nullable PlayerLimits limits;
     private final Movement movement;
     private final EditWindow edits;
     private final @Nullable Viewer viewer;
@@ -57,7 +59,8 @@ final class ActivePlayer {
         Hello hello = login.hello();
         epoch = playerRecord.getEpoch();
         movement = login.movement();
-        edits = new EditWindow(services, playerRecord, requests, sender, onRefused);
+        limits = login.limits();
+        edits = new EditWindow(services, playerRecord, limits, requests, sender, onRefused);
         Actor actor = movement.getActor();
         savedPosition = actor.position();
 
@@ -72,6 +75,10 @@ final class ActivePlayer {
                         .setWorldSideChunks(services.world().sideChunks())
                         .setViewRadiusChunks(radius)
                         .setMaxOutstandingEdits(EditWindow.SIZE));
+        movement.addSpeedLimit(firstFrame.getWelcomeBuilder());
+        if (limits != null) {
+            limits.addLimits(firstFrame.getWelcomeBuilder(), services.loop().getMonotonicNanos());
+        }
         if (hello.getOmitViews()) {
             viewer = null;
         } else {
@@ -81,6 +88,7 @@ final class ActivePlayer {
                     actor,
                     radius,
                     login.minViewPosition(),
+                    new ViewAllowance(limits == null ? null : limits.getViewBucket(), actor, services.loop()),
                     sender::requestDelayedFlush,
                     sender::requestLoadFlush);
             viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
@@ -94,17 +102,19 @@ final class ActivePlayer {
         return movement.getActor().playerId();
     }
 
-    boolean isAdministrator() {
-        return movement.getActor().hasPermission(Actor.ADMIN_PERMISSION);
-    }
-
-    void handleFrame(ClientFrame frame, long nowNanos) throws RefusalException {
+    void handleFrame(FrameParser.ParsedFrame parsedFrame) throws RefusalException {
+        long nowNanos = services.loop().getMonotonicNanos();
+        if (limits != null) {
+            limits.chargeRequests(parsedFrame.requestCount(), nowNanos);
+        }
+        ClientFrame frame = parsedFrame.frame();
         if (frame.hasMove()) {
-            handleMove(services.parsePosition(frame.getMove()));
+            handleMove(frame.getMove());
         }
         for (Position position : frame.getCloseContainersList()) {
-            if (viewer != null) {
-                viewer.closeContainer(services.parsePosition(position));
+            BlockPosition container = services.findPosition(position);
+            if (viewer != null && container != null) {
+                viewer.closeContainer(container);
             }
         }
         for (Position position : frame.getOpenContainersList()) {
@@ -128,10 +138,10 @@ final class ActivePlayer {
         savePosition(onLoggedOut);
     }
 
-    private void handleMove(BlockPosition target) {
-        movement.moveToward(target);
+    private void handleMove(Position target) {
+        movement.moveToward(services.clampPosition(target));
         Actor actor = movement.getActor();
-        if (!actor.position().equals(target)) {
+        if (!actor.position().equals(services.findPosition(target))) {
             sender.startReply().setCorrectedPosition(WireValues.toPosition(actor.position()));
         }
         presence.setPosition(actor.position());
@@ -146,14 +156,20 @@ final class ActivePlayer {
         }
     }
 
-    private void openContainer(Position position) throws RefusalException {
-        if (viewer != null && viewer.tryOpenContainer(services.parsePosition(position))) {
+    private void openContainer(Position position) {
+        BlockPosition container = services.findPosition(position);
+        if (viewer == null) {
+            refuseContainer(position, "the connection has omit_views set");
+        } else if (container == null) {
+            refuseContainer(position, "the position is outside the world");
+        } else if (viewer.tryOpenContainer(container, sender.getReplyPosition())) {
             sender.requestImmediateFlush();
-            return;
+        } else {
+            refuseContainer(position, "too many open containers: limit=" + Viewer.MAX_OPEN_CONTAINERS);
         }
-        String reason = viewer == null
-                ? "the connection has omit_views set"
-                : "too many open containers: limit=" + Viewer.MAX_OPEN_CONTAINERS;
+    }
+
+    private void refuseContainer(Position position, String reason) {
         sender.startReply()
                 .addContainerUpdates(
                         ContainerUpdate.newBuilder().setPosition(position).setCloseReason(reason));

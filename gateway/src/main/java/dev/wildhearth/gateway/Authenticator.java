@@ -1,51 +1,155 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.runtime.EventLoop;
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.runtime.BlockingExecutor;
-import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.world.WorldSettings;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
 import java.util.function.Consumer;
 
-/** Verifies tokens outside the event loop, with a bounded queue. */
+/**
+ * Parses the first frame of each connection and verifies its token, outside the event loop. Source addresses take
+ * turns, so that one with many connections does not delay the others. Each open connection has at most one request.
+ */
 final class Authenticator {
+    /** {@code cursorPosition} is the log position in the hello's cursor, if it has one. */
+    record Result(FrameParser.ParsedFrame firstFrame, PlayerIdentity identity, OptionalLong cursorPosition) {}
+
+    private static final int PROTOCOL_VERSION = 1;
     private static final int THREAD_COUNT = 2;
-    private static final int MAX_PENDING_TOKENS = 8192;
+
+    /** Keeps the threads busy while results wait for the event loop. */
+    static final int MAX_SUBMITTED_REQUESTS = 32;
+
     private static final int MAX_TOKEN_CHARS = 8192;
 
-    private final TokenVerifier verifier;
-    private final BlockingExecutor executor;
-    private int pendingCount;
+    /** A first frame that waits for verification. */
+    final class Request {
+        private final String sourceAddress;
+        private final byte[] message;
+        private final Consumer<Result> onVerified;
+        private final Consumer<RefusalException> onRefused;
 
-    Authenticator(EventLoop loop, TokenVerifier verifier) {
+        private Request(
+                String sourceAddress,
+                byte[] message,
+                Consumer<Result> onVerified,
+                Consumer<RefusalException> onRefused) {
+            this.sourceAddress = sourceAddress;
+            this.message = message;
+            this.onVerified = onVerified;
+            this.onRefused = onRefused;
+        }
+
+        /** Drops this request, unless its verification has started. */
+        void cancel() {
+            SequencedSet<Request> requests = requestsBySource.get(sourceAddress);
+            if (requests != null && requests.remove(this) && requests.isEmpty()) {
+                requestsBySource.remove(sourceAddress);
+            }
+        }
+    }
+
+    private final TokenVerifier verifier;
+    private final WorldSettings world;
+    private final BlockingExecutor executor;
+
+    /** The first source has the next turn. No set is empty. */
+    private final SequencedMap<String, SequencedSet<Request>> requestsBySource = new LinkedHashMap<>();
+
+    private int submittedCount;
+
+    Authenticator(EventLoop loop, WorldSettings world, TokenVerifier verifier) {
         this.verifier = verifier;
+        this.world = world;
         executor = loop.createBlockingExecutor("token-verifier", THREAD_COUNT);
     }
 
-    /** Calls one of the callbacks later, on the event loop, unless it throws. */
-    void verifyToken(String token, Consumer<PlayerIdentity> onVerified, Consumer<RefusalException> onRefused)
-            throws RefusalException {
-        if (token.length() > MAX_TOKEN_CHARS) {
-            throw RefusalException.createLimitExceeded(
-                    "token is too long: length=%d limit=%d".formatted(token.length(), MAX_TOKEN_CHARS));
+    /** Calls one of the callbacks later, on the event loop. */
+    Request startVerification(
+            String sourceAddress, byte[] message, Consumer<Result> onVerified, Consumer<RefusalException> onRefused) {
+        var request = new Request(sourceAddress, message, onVerified, onRefused);
+        requestsBySource
+                .computeIfAbsent(sourceAddress, _ -> new LinkedHashSet<>())
+                .add(request);
+        submitRequests();
+        return request;
+    }
+
+    private void submitRequests() {
+        while (submittedCount < MAX_SUBMITTED_REQUESTS && !requestsBySource.isEmpty()) {
+            SequencedSet<Request> requests =
+                    requireNonNull(requestsBySource.pollFirstEntry()).getValue();
+            Request request = requests.removeFirst();
+            if (!requests.isEmpty()) {
+                requestsBySource.putLast(request.sourceAddress, requests);
+            }
+            submittedCount++;
+            executor.submit(
+                    () -> verifyFirstFrame(request.message),
+                    result -> {
+                        finishRequest();
+                        request.onVerified.accept(result);
+                    },
+                    failure -> {
+                        finishRequest();
+                        request.onRefused.accept(toRefusal(failure));
+                    });
         }
-        if (pendingCount >= MAX_PENDING_TOKENS) {
-            throw RefusalException.createUnavailable("too many logins are in progress: limit=" + MAX_PENDING_TOKENS);
+    }
+
+    private void finishRequest() {
+        submittedCount--;
+        submitRequests();
+    }
+
+    private Result verifyFirstFrame(byte[] message) throws RefusalException, InvalidTokenException {
+        FrameParser.ParsedFrame firstFrame = FrameParser.parseFrame(message, true);
+        Hello hello = firstFrame.frame().getHello();
+        validateHello(hello);
+        // A restore also invalidates tokens, and the client must learn of the restore.
+        OptionalLong cursorPosition = ViewCursor.decodePosition(hello.getCursor(), world);
+        return new Result(firstFrame, verifier.verifyToken(hello.getToken()), cursorPosition);
+    }
+
+    private static void validateHello(Hello hello) throws RefusalException {
+        if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
+            throw new RefusalException(
+                    Disconnect.Code.UNSUPPORTED_VERSION,
+                    "protocol_version must be %d: protocol_version=%d"
+                            .formatted(PROTOCOL_VERSION, hello.getProtocolVersion()));
         }
-        pendingCount++;
-        executor.submit(
-                () -> verifier.verifyToken(token),
-                identity -> {
-                    pendingCount--;
-                    onVerified.accept(identity);
-                },
-                failure -> {
-                    pendingCount--;
-                    String message = failure instanceof InvalidTokenException
-                            ? String.valueOf(failure.getMessage())
-                            : "invalid token";
-                    onRefused.accept(new RefusalException(Disconnect.Code.UNAUTHENTICATED, message));
-                });
+        if (hello.getClientId() == 0) {
+            throw RefusalException.createMalformed("client_id must not be 0");
+        }
+        if (hello.getMaxFrameBytes() > 0 && hello.getMaxFrameBytes() < RequestLimits.MIN_SERVER_FRAME_LIMIT_BYTES) {
+            throw RefusalException.createMalformed("max_frame_bytes must be 0 or at least %d: max_frame_bytes=%d"
+                    .formatted(RequestLimits.MIN_SERVER_FRAME_LIMIT_BYTES, hello.getMaxFrameBytes()));
+        }
+        if (hello.getToken().length() > MAX_TOKEN_CHARS) {
+            throw RefusalException.createLimitExceeded("token is too long: length=%d limit=%d"
+                    .formatted(hello.getToken().length(), MAX_TOKEN_CHARS));
+        }
+    }
+
+    private static RefusalException toRefusal(Exception failure) {
+        return failure instanceof RefusalException refusal
+                ? refusal
+                : new RefusalException(
+                        Disconnect.Code.UNAUTHENTICATED,
+                        failure instanceof InvalidTokenException
+                                ? String.valueOf(failure.getMessage())
+                                : "invalid token");
     }
 }

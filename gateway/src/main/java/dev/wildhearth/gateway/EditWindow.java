@@ -7,17 +7,18 @@ import static dev.wildhearth.protocol.Outcome.SAVED;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
-import dev.wildhearth.gateway.limit.TokenBucket;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Admits one connection's edits in sequence order, and answers them. Only this connection's epoch can add outcomes to
@@ -25,7 +26,6 @@ import java.util.function.Consumer;
  */
 final class EditWindow {
     static final int SIZE = PlayerRecord.OUTCOME_WINDOW;
-    static final int MAX_PAYLOAD_BYTES = 8 << 10;
 
     private final GatewayServices services;
     private final RequestQueue requests;
@@ -33,7 +33,8 @@ final class EditWindow {
     private final Consumer<RefusalException> onSuperseded;
     private final long epoch;
     private final long clientId;
-    private final TokenBucket rateLimit;
+    private final @Nullable PlayerLimits limits;
+    private final RetriedEdits retriedEdits = new RetriedEdits();
 
     /** The last {@code SIZE} outcomes up to {@code lastCompleted}, by sequence number modulo {@code SIZE}. */
     private final Outcome[] outcomes = new Outcome[SIZE];
@@ -46,6 +47,7 @@ final class EditWindow {
     EditWindow(
             GatewayServices services,
             PlayerRecord player,
+            @Nullable PlayerLimits limits,
             RequestQueue requests,
             FrameSender sender,
             Consumer<RefusalException> onSuperseded) {
@@ -55,8 +57,7 @@ final class EditWindow {
         this.onSuperseded = onSuperseded;
         epoch = player.getEpoch();
         clientId = player.getClientId();
-        int editsPerSecond = services.settings().maxEditsPerSecond();
-        rateLimit = new TokenBucket(editsPerSecond, Math.max(2 * SIZE, editsPerSecond));
+        this.limits = limits;
         lastCompleted = player.getLastSequenceNumber();
         lastAdmitted = lastCompleted;
         for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
@@ -70,6 +71,7 @@ final class EditWindow {
         if (sequenceNumber <= lastCompleted) {
             sender.startReply().addEditReplies(createReply(sequenceNumber, outcomes[(int) (sequenceNumber % SIZE)]));
         } else if (sequenceNumber > lastAdmitted + 1) {
+            retriedEdits.recordArrival(sequenceNumber, actor, nowNanos);
             requestResend(sequenceNumber, "an earlier edit is missing: expected_sequence_number=" + (lastAdmitted + 1));
         } else if (sequenceNumber == lastAdmitted + 1) {
             admitEdit(edit, actor, nowNanos);
@@ -87,20 +89,23 @@ final class EditWindow {
                     "edit is outside the window: sequence_number=%d last_sequence_number=%d max_outstanding_edits=%d"
                             .formatted(sequenceNumber, lastCompleted, SIZE));
         }
-        if (edit.getPayload().size() > MAX_PAYLOAD_BYTES) {
+        if (edit.getPayload().size() > RequestLimits.MAX_PAYLOAD_BYTES) {
             throw RefusalException.createLimitExceeded("payload is too large: size_bytes=%d limit=%d"
-                    .formatted(edit.getPayload().size(), MAX_PAYLOAD_BYTES));
+                    .formatted(edit.getPayload().size(), RequestLimits.MAX_PAYLOAD_BYTES));
         }
     }
 
-    private void admitEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
-        BlockPosition anchor = edit.hasAnchor() ? services.parsePosition(edit.getAnchor()) : actor.position();
-        if (rateLimit.tryConsume(1, nowNanos) || actor.hasPermission(Actor.ADMIN_PERMISSION)) {
+    private void admitEdit(Edit edit, Actor currentActor, long nowNanos) {
+        long sequenceNumber = edit.getSequenceNumber();
+        if (limits == null || limits.tryChargeEdit(sequenceNumber, nowNanos)) {
+            Actor actor = retriedEdits.takeActor(sequenceNumber, currentActor, nowNanos);
+            BlockPosition anchor = edit.hasAnchor() ? services.clampPosition(edit.getAnchor()) : actor.position();
             lastAdmitted++;
             requests.addRequest(new EditRequest(edit, actor, anchor.getChunkId(), nowNanos));
         } else {
+            retriedEdits.recordArrival(sequenceNumber, currentActor, nowNanos);
             requestResend(
-                    edit.getSequenceNumber(),
+                    sequenceNumber,
                     "too many edits: max_edits_per_second="
                             + services.settings().maxEditsPerSecond());
         }

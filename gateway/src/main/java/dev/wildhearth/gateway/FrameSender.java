@@ -27,11 +27,31 @@ final class FrameSender {
     /** The position in the last cursor sent. It covers everything that the client has been told. */
     private long cursorPosition;
 
+    private FrameSplitter splitter = FrameSplitter.DEFAULT;
+
+    /** An upper bound on the bytes of views in the connection's queue. Congestion control bounds those. */
+    private long queuedViewBytes;
+
     private boolean isClosed;
 
     FrameSender(GatewayServices services, PlayerConnection connection) {
         this.services = services;
         this.connection = connection;
+    }
+
+    /** {@code requestedBytes} is {@code Hello.max_frame_bytes}. */
+    void setFrameLimit(int requestedBytes) {
+        splitter = FrameSplitter.forRequestedLimit(requestedBytes);
+    }
+
+    /** Returns a log position that includes the login and every outcome that has been sent. */
+    long getReplyPosition() {
+        return replyPosition;
+    }
+
+    /** Returns a lower bound on the queued bytes that are not views. */
+    long estimateUnreadReplyBytes() {
+        return connection.getQueuedBytes() - queuedViewBytes;
     }
 
     void attachViews(@Nullable Viewer newViewer, PlayerPresence newPresence) {
@@ -85,12 +105,15 @@ final class FrameSender {
             sendFrame(frame, hasReplies);
             return;
         }
+        int replyBytes = frame.getSizeBytes();
         viewer.writeChanges(frame, queuedBytes);
         if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) {
             presence.writeUpdate(frame);
         }
+        queuedViewBytes = Math.min(queuedViewBytes, queuedBytes) + frame.getSizeBytes() - replyBytes;
         sendFrame(frame, hasReplies);
         viewer.writeSnapshots(frame, queuedBytes, nowNanos);
+        queuedViewBytes += frame.getSizeBytes();
         sendFrame(frame, false);
     }
 
@@ -119,17 +142,30 @@ final class FrameSender {
         if (frame.getPosition() > cursorPosition) {
             cursorPosition = frame.getPosition();
             byte[] cursor = ViewCursor.encodePosition(cursorPosition, services.world());
+            int cursorOffset = frame.getSizeBytes();
             frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, 0, cursor.length);
-        }
-        if (frame.getSizeBytes() > 0) {
-            services.metrics().egressBytes.add(frame.getSizeBytes());
-            services.metrics().egressFrames.increment();
-            if (hasReplies) {
-                connection.sendReply(frame.getBuffer(), frame.getSizeBytes());
-            } else {
-                connection.send(frame.getBuffer(), frame.getSizeBytes());
+            if (frame.getSizeBytes() > splitter.maxFrameBytes()) {
+                // The connection can end after any part, and the client's cursor must cover that part.
+                frame.moveSuffixToStart(cursorOffset);
             }
-            frame.clear();
+        }
+        if (frame.getSizeBytes() > splitter.maxFrameBytes()) {
+            for (byte[] part : splitter.splitFrame(frame.getBuffer(), frame.getSizeBytes())) {
+                sendMessage(part, part.length, hasReplies);
+            }
+        } else if (frame.getSizeBytes() > 0) {
+            sendMessage(frame.getBuffer(), frame.getSizeBytes(), hasReplies);
+        }
+        frame.clear();
+    }
+
+    private void sendMessage(byte[] message, int length, boolean hasReplies) {
+        services.metrics().egressBytes.add(length);
+        services.metrics().egressFrames.increment();
+        if (hasReplies) {
+            connection.sendReply(message, length);
+        } else {
+            connection.send(message, length);
         }
     }
 }

@@ -57,7 +57,8 @@ public final class Gateway implements Server {
                 loop,
                 settings,
                 world,
-                new Authenticator(loop, tokenVerifier),
+                new Authenticator(loop, world, tokenVerifier),
+                new PlayerRegistry(loop, settings),
                 new RecentPlayers(loop),
                 new RequestRouter(
                         context,
@@ -87,9 +88,8 @@ public final class Gateway implements Server {
             session.disconnect(STOPPING);
         } else if (services.router().isIsolated()) {
             disconnectForIsolation(session);
-        } else if (sessions.size() > services.settings().maxConnections()) {
-            session.disconnect(RefusalException.createUnavailable("the gateway is full: max_connections="
-                    + services.settings().maxConnections()));
+        } else {
+            session.checkCapacity();
         }
         return session;
     }
@@ -123,7 +123,7 @@ public final class Gateway implements Server {
     private LoadExchange.Report createLoadReport(FlushDelay flushDelay) {
         boolean hasCapacity = getState() == State.SERVING
                 && !flushDelay.isCongested()
-                && sessions.size() < services.settings().maxConnections();
+                && !services.players().isFull();
         return new LoadExchange.Report(listActiveSessions().size(), hasCapacity);
     }
 

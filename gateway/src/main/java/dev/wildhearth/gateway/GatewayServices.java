@@ -8,6 +8,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
+import org.jspecify.annotations.Nullable;
 
 /** What all connections of one gateway share. */
 record GatewayServices(
@@ -15,6 +16,7 @@ record GatewayServices(
         GatewaySettings settings,
         WorldSettings world,
         Authenticator authenticator,
+        PlayerRegistry players,
         RecentPlayers recentLogins,
         RequestRouter router,
         ViewService views,
@@ -22,16 +24,21 @@ record GatewayServices(
         FlushScheduler flushScheduler,
         FrameBuilder frameBuilder,
         GatewayMetrics metrics) {
-    /** Converts a position from a client, which must be inside the world. */
-    BlockPosition parsePosition(Position position) throws RefusalException {
-        long sideBlocks = (long) world.sideChunks() * BlockPosition.CHUNK_SIDE;
-        long x = Integer.toUnsignedLong(position.getX());
-        long y = Integer.toUnsignedLong(position.getY());
-        long z = Integer.toUnsignedLong(position.getZ());
-        if (x >= sideBlocks || y >= BlockPosition.WORLD_HEIGHT || z >= sideBlocks) {
-            throw RefusalException.createMalformed(
-                    "position is outside the world: x=%d y=%d z=%d side_blocks=%d".formatted(x, y, z, sideBlocks));
-        }
-        return new BlockPosition(position.getX(), position.getY(), position.getZ());
+    /** Returns the nearest position inside the world. A coordinate from 2^31 is a negative number that has wrapped. */
+    BlockPosition clampPosition(Position position) {
+        int maxCoordinate = world.sideChunks() * BlockPosition.CHUNK_SIDE - 1;
+        return new BlockPosition(
+                Math.clamp(position.getX(), 0, maxCoordinate),
+                Math.clamp(position.getY(), 0, BlockPosition.WORLD_HEIGHT - 1),
+                Math.clamp(position.getZ(), 0, maxCoordinate));
+    }
+
+    /** Converts {@code position}, or returns null if it is outside the world. */
+    @Nullable
+    BlockPosition findPosition(Position position) {
+        BlockPosition clamped = clampPosition(position);
+        return clamped.x() == position.getX() && clamped.y() == position.getY() && clamped.z() == position.getZ()
+                ? clamped
+                : null;
     }
 }

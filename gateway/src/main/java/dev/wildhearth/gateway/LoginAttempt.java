@@ -7,7 +7,6 @@ import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.gateway.view.PlayerEntry;
-import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.world.Actor;
@@ -20,92 +19,86 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Logs one connection in, and then watches for a later login. The steps are:
+ * Logs one authenticated connection in, and then watches for a later login. The steps are:
  *
  * <ol>
- *   <li>verify the token, outside the event loop;
- *   <li>read the epoch from the player record, and have a worker raise it by compare-and-set;
+ *   <li>read the player record, and check the player's limits;
+ *   <li>have a worker raise the record's epoch by compare-and-set;
  *   <li>wait until the subscribed record has the new epoch. It then holds all that earlier connections ever did.
  * </ol>
  */
 final class LoginAttempt {
-    private static final int PROTOCOL_VERSION = 1;
-
-    /** Concurrent logins of one player fail each other's compare-and-set, so their number is bounded. */
-    private static final int MAX_CONNECTIONS_PER_PLAYER = 8;
-
     /**
      * A completed login.
      *
+     * @param limits null if the token exempts the connection from rate limits
      * @param position a log position that includes the login
      * @param minViewPosition the log position before which nothing may be shown
      */
-    record Result(Hello hello, Movement movement, PlayerEntry player, long position, long minViewPosition) {}
+    record Result(
+            Hello hello,
+            Movement movement,
+            PlayerEntry player,
+            @Nullable PlayerLimits limits,
+            long position,
+            long minViewPosition) {}
 
     private final GatewayServices services;
     private final RequestQueue requests;
     private final Consumer<Result> onLoggedIn;
     private final Consumer<RefusalException> onRefused;
+    private final PlayerIdentity identity;
     private final OptionalLong cursorPosition;
-    private final @Nullable BlockPosition requestedPosition;
     private final Runnable recordListener = this::advanceLogin;
     private Hello hello;
-    private @Nullable PlayerIdentity identity;
+    private @Nullable PlayerLimits limits;
     private @Nullable PlayerEntry player;
     private PlayerReply.@Nullable LoggedIn loggedIn;
     private boolean isRequested;
     private boolean isComplete;
-    private boolean isClosed;
+    private boolean isRegistered;
 
     LoginAttempt(
             GatewayServices services,
-            Hello hello,
+            Authenticator.Result authentication,
             RequestQueue requests,
             Consumer<Result> onLoggedIn,
-            Consumer<RefusalException> onRefused)
-            throws RefusalException {
-        if (hello.getProtocolVersion() != PROTOCOL_VERSION) {
-            throw new RefusalException(
-                    Disconnect.Code.UNSUPPORTED_VERSION,
-                    "protocol_version must be %d: protocol_version=%d"
-                            .formatted(PROTOCOL_VERSION, hello.getProtocolVersion()));
-        }
-        if (hello.getClientId() == 0) {
-            throw RefusalException.createMalformed("client_id must not be 0");
-        }
+            Consumer<RefusalException> onRefused) {
         this.services = services;
-        this.hello = hello;
         this.requests = requests;
         this.onLoggedIn = onLoggedIn;
         this.onRefused = onRefused;
-        cursorPosition = ViewCursor.decodePosition(hello.getCursor(), services.world());
-        requestedPosition = hello.hasPosition() ? services.parsePosition(hello.getPosition()) : null;
+        hello = authentication.firstFrame().frame().getHello();
+        identity = authentication.identity();
+        cursorPosition = authentication.cursorPosition();
     }
 
+    /** {@link #close} must follow, also if this throws. */
     void start() throws RefusalException {
-        services.authenticator().verifyToken(hello.getToken(), this::subscribeToRecord, onRefused);
+        PlayerLimits playerLimits = services.players().addConnection(identity.playerId(), this);
+        isRegistered = true;
+        if (!identity.permissions().contains(Actor.ADMIN_PERMISSION)) {
+            limits = playerLimits;
+            playerLimits.chargeLoginAttempt(services.loop().getMonotonicNanos());
+        }
+        player = services.views().subscribePlayer(identity.playerId(), recordListener);
+        advanceLogin();
     }
 
-    /** Ends the subscription to the player record, and any login in progress. */
-    void close() {
-        isClosed = true;
+    /** After this, only a later login at this gateway is detected. */
+    void unsubscribeFromRecord() {
         if (player != null) {
             services.views().unsubscribePlayer(player, recordListener);
             player = null;
         }
     }
 
-    private void subscribeToRecord(PlayerIdentity verifiedIdentity) {
-        if (isClosed) {
-            return;
-        }
-        identity = verifiedIdentity;
-        player = services.views().subscribePlayer(verifiedIdentity.playerId(), recordListener);
-        if (player.getSubscriberCount() > MAX_CONNECTIONS_PER_PLAYER) {
-            onRefused.accept(RefusalException.createUnavailable(
-                    "too many concurrent logins of this player: limit=" + MAX_CONNECTIONS_PER_PLAYER));
-        } else {
-            advanceLogin();
+    /** Ends the subscription to the player record, and any login in progress. */
+    void close() {
+        unsubscribeFromRecord();
+        if (isRegistered) {
+            isRegistered = false;
+            services.players().removeConnection(identity.playerId(), this);
         }
     }
 
@@ -116,13 +109,32 @@ final class LoginAttempt {
         }
         if (!isRequested) {
             isRequested = true;
+            requestLogin(playerRecord);
+        } else if (loggedIn != null && playerRecord.getEpoch() == loggedIn.epoch() && !isComplete) {
+            completeLogin(playerRecord, loggedIn.position());
+        } else {
+            refuseIfSuperseded(playerRecord);
+        }
+    }
+
+    private void requestLogin(PlayerRecord playerRecord) {
+        try {
+            if (limits != null) {
+                long nowNanos = services.loop().getMonotonicNanos();
+                limits.chargeRecord(playerRecord, nowNanos);
+                limits.checkLogin(nowNanos);
+            }
             ResourceId startChunk =
                     createMovement(playerRecord).getActor().position().getChunkId();
             requests.addRequest(new LoginRequest(startChunk, playerRecord.getEpoch()));
-        } else if (loggedIn != null && playerRecord.getEpoch() > loggedIn.epoch()) {
+        } catch (RefusalException refusal) {
+            onRefused.accept(refusal);
+        }
+    }
+
+    private void refuseIfSuperseded(PlayerRecord playerRecord) {
+        if (loggedIn != null && playerRecord.getEpoch() > loggedIn.epoch()) {
             onRefused.accept(RefusalException.createSuperseded(hello.getClientId(), playerRecord.getClientId()));
-        } else if (loggedIn != null && playerRecord.getEpoch() == loggedIn.epoch() && !isComplete) {
-            completeLogin(playerRecord, loggedIn.position());
         }
     }
 
@@ -132,14 +144,20 @@ final class LoginAttempt {
      */
     private void completeLogin(PlayerRecord playerRecord, long loginPosition) {
         isComplete = true;
+        if (limits != null) {
+            limits.chargeRecord(playerRecord, services.loop().getMonotonicNanos());
+        }
+        services.players()
+                .listConnections(identity.playerId())
+                .forEach(other -> other.refuseIfSuperseded(playerRecord));
         long minViewPosition = cursorPosition.orElse(loginPosition);
         if (minViewPosition < 0 || minViewPosition > loginPosition) {
             onRefused.accept(RefusalException.createMalformed(
                     "cursor was not issued by this world: position=" + minViewPosition));
             return;
         }
-        var result =
-                new Result(hello, createMovement(playerRecord), requireNonNull(player), loginPosition, minViewPosition);
+        var result = new Result(
+                hello, createMovement(playerRecord), requireNonNull(player), limits, loginPosition, minViewPosition);
         // The token and the known chunks would otherwise stay in memory for the whole connection.
         hello = Hello.newBuilder().setClientId(hello.getClientId()).build();
         // Otherwise a player could outrun the speed limit by reconnecting.
@@ -147,7 +165,7 @@ final class LoginAttempt {
                 services.recentLogins().recordPlayer(playerRecord.getId().getPlayerId());
         Duration travelTime = isRepeatedLogin ? result.movement().revokeInitialAllowance() : Duration.ZERO;
         services.loop().schedule(travelTime, () -> {
-            if (!isClosed) {
+            if (isRegistered) {
                 onLoggedIn.accept(result);
             }
         });
@@ -156,10 +174,9 @@ final class LoginAttempt {
     private Movement createMovement(PlayerRecord playerRecord) {
         BlockPosition savedPosition =
                 playerRecord.getPosition().orElseGet(() -> Movement.computeSpawnPosition(services.world()));
-        PlayerIdentity claims = requireNonNull(identity);
-        var movement = new Movement(services, new Actor(claims.playerId(), savedPosition, claims.permissions()));
-        if (requestedPosition != null) {
-            movement.moveToward(requestedPosition);
+        var movement = new Movement(services, new Actor(identity.playerId(), savedPosition, identity.permissions()));
+        if (hello.hasPosition()) {
+            movement.moveToward(services.clampPosition(hello.getPosition()));
         }
         return movement;
     }
@@ -177,11 +194,7 @@ final class LoginAttempt {
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
             return new PlayerRequest.Login(
-                    requestId,
-                    requireNonNull(identity).playerId(),
-                    expectedEpoch,
-                    hello.getClientId(),
-                    hello.getResume());
+                    requestId, identity.playerId(), expectedEpoch, hello.getClientId(), hello.getResume());
         }
 
         @Override

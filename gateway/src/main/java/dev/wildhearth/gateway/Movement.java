@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.gateway.limit.TokenBucket;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.TokenBucket;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
@@ -34,6 +35,12 @@ final class Movement {
 
     Actor getActor() {
         return actor;
+    }
+
+    void addSpeedLimit(Welcome.Builder welcome) {
+        if (!actor.hasPermission(Actor.TELEPORT_PERMISSION)) {
+            welcome.setSpeedLimit(distanceAllowance.toMessage(loop.getMonotonicNanos()));
+        }
     }
 
     /** Moves in a straight line toward {@code target}, as far as the speed limit allows. */

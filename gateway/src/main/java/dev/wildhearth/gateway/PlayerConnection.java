@@ -18,6 +18,19 @@ public interface PlayerConnection {
         return false;
     }
 
+    /** Identifies the client's network. Work without a token is shared fairly among these values. */
+    default String getSourceAddress() {
+        return "";
+    }
+
+    /** Reports that a player's limits now cover this connection, so those of unauthenticated connections end. */
+    default void markAuthenticated() {}
+
+    /** Returns whether a keepalive of the transport has arrived since the last call. */
+    default boolean takeKeepalive() {
+        return false;
+    }
+
     /** Returns how many bytes of the sent frames the network has not accepted yet. */
     long getQueuedBytes();
 

@@ -2,10 +2,7 @@ package dev.wildhearth.gateway;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import dev.wildhearth.gateway.limit.TokenBucket;
 import dev.wildhearth.gateway.routing.RequestQueue;
-import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.config.Durations;
@@ -22,28 +19,24 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
 
     private static final int LOGOUT_TIMEOUT_MILLIS = 3000;
 
-    /** A frame counts as one request, plus one per this many bytes, per opened container and per this many edits. */
-    private static final int BYTES_PER_REQUEST = 1024;
+    private static final int MAX_EARLY_FRAME_COUNT = 1024;
 
-    private static final int EDITS_PER_REQUEST = 16;
-    private static final int REQUEST_BURST_SECONDS = 4;
-    private static final int MIN_REQUEST_BURST = 1024;
-
-    /** Replies are never dropped, so a client that keeps sending while this much is unread is disconnected. */
-    private static final int MAX_QUEUED_BYTES = 8 << 20;
+    /** Replies are never dropped, so a client that keeps sending while this much of them is unread is disconnected. */
+    private static final int MAX_UNREAD_REPLY_BYTES = 1 << 20;
 
     private final GatewayServices services;
     private final PlayerConnection connection;
     private final Consumer<PlayerSession> onFinished;
     private final FrameSender sender;
     private final RequestQueue requests;
-    private final TokenBucket requestLimit;
     private final long openNanos;
 
-    /** The frames that arrived before the login completed. */
-    private final List<ClientFrame> earlyFrames = new ArrayList<>();
+    /** The frames between the first one and the completion of the login. They are parsed after it. */
+    private final List<byte[]> earlyFrames = new ArrayList<>();
 
     private int earlyFrameBytes;
+    private Authenticator.@Nullable Request authenticationRequest;
+    private FrameParser.@Nullable ParsedFrame firstFrame;
     private @Nullable LoginAttempt login;
     private @Nullable ActivePlayer player;
     private boolean isClosed;
@@ -58,9 +51,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         openNanos = services.loop().getMonotonicNanos();
         sender = new FrameSender(services, connection);
         requests = services.router().createQueue();
-        double rate = (double) services.settings().maxRequestsPerSecond()
-                + services.settings().maxEditsPerSecond();
-        requestLimit = new TokenBucket(rate, Math.max(MIN_REQUEST_BURST, rate * REQUEST_BURST_SECONDS));
     }
 
     @Override
@@ -69,14 +59,12 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             return;
         }
         try {
-            long nowNanos = services.loop().getMonotonicNanos();
-            ClientFrame frame = parseFrame(message);
-            checkLimits(frame, message.length, nowNanos);
             if (player == null) {
-                handleEarlyFrame(frame, message.length);
+                handleEarlyFrame(message);
             } else {
                 elapsedMillis = 0;
-                player.handleFrame(frame, nowNanos);
+                checkUnreadReplies();
+                player.handleFrame(FrameParser.parseFrame(message, false));
             }
         } catch (RefusalException refusal) {
             disconnect(refusal);
@@ -91,6 +79,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         isClosed = true;
         elapsedMillis = 0;
         sender.close();
+        if (authenticationRequest != null) {
+            authenticationRequest.cancel();
+        }
         if (login != null) {
             login.close();
         }
@@ -127,8 +118,20 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
     }
 
+    /** Spares a full gateway the verification of the token. */
+    void checkCapacity() {
+        try {
+            services.players().checkCapacity();
+        } catch (RefusalException refusal) {
+            disconnect(refusal);
+        }
+    }
+
     void checkTimeouts() {
         GatewaySettings settings = services.settings();
+        if (isActive() && connection.takeKeepalive()) {
+            elapsedMillis = 0;
+        }
         if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
             finishSession();
         } else if (player == null && elapsedMillis >= settings.loginTimeout().toMillis()) {
@@ -141,67 +144,64 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         elapsedMillis += CHECK_PERIOD.toMillis();
     }
 
-    private ClientFrame parseFrame(byte[] message) throws RefusalException {
-        if (message.length > PlayerConnection.MAX_CLIENT_FRAME_BYTES) {
-            throw RefusalException.createLimitExceeded("frame is too large: size_bytes=%d limit=%d"
-                    .formatted(message.length, PlayerConnection.MAX_CLIENT_FRAME_BYTES));
-        }
-        ClientFrame frame;
-        try {
-            frame = ClientFrame.parseFrom(message);
-        } catch (InvalidProtocolBufferException e) {
-            throw RefusalException.createMalformed("invalid ClientFrame: " + e.getMessage());
-        }
-        if (frame.hasHello() != (login == null)) {
-            throw RefusalException.createMalformed("hello must be set in the first frame, and in no other");
-        }
-        return frame;
-    }
-
-    private void checkLimits(ClientFrame frame, int sizeBytes, long nowNanos) throws RefusalException {
-        int requestCount = 1
-                + sizeBytes / BYTES_PER_REQUEST
-                + frame.getOpenContainersCount()
-                + frame.getEditsCount() / EDITS_PER_REQUEST;
-        if (!requestLimit.tryConsume(requestCount, nowNanos) && (player == null || !player.isAdministrator())) {
-            throw RefusalException.createLimitExceeded("too many requests: max_requests_per_second="
-                    + services.settings().maxRequestsPerSecond());
-        }
-        if (connection.getQueuedBytes() > MAX_QUEUED_BYTES) {
-            throw RefusalException.createUnavailable(
-                    "the client does not read: queued_bytes=" + connection.getQueuedBytes());
+    private void checkUnreadReplies() throws RefusalException {
+        long unreadBytes = sender.estimateUnreadReplyBytes();
+        if (unreadBytes > MAX_UNREAD_REPLY_BYTES) {
+            throw RefusalException.createUnavailable("the client does not read: unread_reply_bytes=%d limit=%d"
+                    .formatted(unreadBytes, MAX_UNREAD_REPLY_BYTES));
         }
     }
 
-    private void handleEarlyFrame(ClientFrame frame, int sizeBytes) throws RefusalException {
-        earlyFrameBytes += sizeBytes;
+    private void handleEarlyFrame(byte[] message) throws RefusalException {
+        earlyFrameBytes += message.length;
         if (earlyFrameBytes > PlayerConnection.MAX_CLIENT_FRAME_BYTES) {
             throw RefusalException.createLimitExceeded("too much data before the welcome: size_bytes=%d limit=%d"
                     .formatted(earlyFrameBytes, PlayerConnection.MAX_CLIENT_FRAME_BYTES));
         }
-        earlyFrames.add(frame);
-        if (login == null) {
-            login = new LoginAttempt(services, frame.getHello(), requests, this::activatePlayer, this::disconnect);
+        if (earlyFrames.size() == MAX_EARLY_FRAME_COUNT) {
+            throw RefusalException.createLimitExceeded(
+                    "too many frames before the welcome: limit=" + MAX_EARLY_FRAME_COUNT);
+        }
+        if (authenticationRequest == null && login == null) {
+            authenticationRequest = services.authenticator()
+                    .startVerification(connection.getSourceAddress(), message, this::startLogin, this::disconnect);
+        } else {
+            earlyFrames.add(message);
+        }
+    }
+
+    private void startLogin(Authenticator.Result authentication) {
+        if (isClosed) {
+            return;
+        }
+        authenticationRequest = null;
+        firstFrame = authentication.firstFrame();
+        login = new LoginAttempt(services, authentication, requests, this::activatePlayer, this::disconnect);
+        try {
             login.start();
+            connection.markAuthenticated();
+        } catch (RefusalException refusal) {
+            disconnect(refusal);
         }
     }
 
     private void activatePlayer(LoginAttempt.Result result) {
+        sender.setFrameLimit(result.hello().getMaxFrameBytes());
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
         player = activePlayer;
         elapsedMillis = 0;
         services.metrics().logins.increment();
         if (result.hello().getOmitViews()) {
             // The subscription would cost a delta per edit. A worker reports a later login instead.
-            requireNonNull(login).close();
+            requireNonNull(login).unsubscribeFromRecord();
         }
         try {
-            for (ClientFrame frame : earlyFrames) {
-                activePlayer.handleFrame(frame, services.loop().getMonotonicNanos());
-            }
+            activePlayer.handleFrame(requireNonNull(firstFrame));
         } catch (RefusalException refusal) {
             disconnect(refusal);
         }
+        firstFrame = null;
+        earlyFrames.forEach(this::onMessage);
         earlyFrames.clear();
     }
 

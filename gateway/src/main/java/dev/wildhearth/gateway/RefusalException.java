@@ -7,10 +7,23 @@ final class RefusalException extends Exception {
     private static final long serialVersionUID = 1;
 
     private final Disconnect.Code code;
+    private final int retryAfterMillis;
 
     RefusalException(Disconnect.Code code, String message) {
+        this(code, message, 0);
+    }
+
+    private RefusalException(Disconnect.Code code, String message, int retryAfterMillis) {
         super(message, null, false, false);
         this.code = code;
+        this.retryAfterMillis = retryAfterMillis;
+    }
+
+    /** Refuses a login that would be admitted after {@code waitNanos}. */
+    static RefusalException createRateLimited(String message, long waitNanos) {
+        int waitMillis = Math.toIntExact(Math.ceilDiv(waitNanos, 1_000_000));
+        return new RefusalException(
+                Disconnect.Code.UNAVAILABLE, message + " retry_after_millis=" + waitMillis, waitMillis);
     }
 
     static RefusalException createUnavailable(String message) {
@@ -35,6 +48,7 @@ final class RefusalException extends Exception {
     Disconnect toDisconnect() {
         return Disconnect.newBuilder()
                 .setCode(code)
+                .setRetryAfterMillis(retryAfterMillis)
                 .setMessage(String.valueOf(getMessage()))
                 .build();
     }

@@ -102,9 +102,9 @@ final class ChunkCache {
     }
 
     /** Requests the contents of {@code entry}, unless they are cached or already requested. */
-    void fetchContents(ChunkEntry entry) {
+    private void fetchContents(ChunkEntry entry, ViewAllowance allowance) {
         if (entry.fetchPeriod == ChunkEntry.NOT_FETCHING && findContents(entry) == null) {
-            startFetch(entry);
+            startFetch(entry, allowance);
         }
     }
 
@@ -112,25 +112,25 @@ final class ChunkCache {
      * Like {@link #fetchContents}, for a client that has {@code clientVersion}. Most chunks of a reconnecting client were
      * never edited, and a store confirms that without reading their terrain.
      */
-    void fetchUnlessCurrent(ChunkEntry entry, long clientVersion) {
+    void fetchUnlessCurrent(ChunkEntry entry, long clientVersion, ViewAllowance allowance) {
         if (clientVersion == 0 && !entry.isSubscribed) {
             source.subscribeToEditedBlocks(entry.chunkId, registerFetch(entry), position -> {
                 finishFetch(entry);
                 entry.confirmUnedited(position);
             });
         } else if (clientVersion != entry.getBlockVersion()) {
-            fetchContents(entry);
+            fetchContents(entry, allowance);
         }
     }
 
     /** Like {@link #fetchContents}, for contents that include the containers. */
-    void fetchContainers(ChunkEntry entry) {
+    void fetchContainers(ChunkEntry entry, ViewAllowance allowance) {
         if (entry.needsContainers) {
-            fetchContents(entry);
+            fetchContents(entry, allowance);
         } else {
             entry.needsContainers = true;
             finishFetch(entry);
-            startFetch(entry);
+            startFetch(entry, allowance);
         }
     }
 
@@ -144,7 +144,8 @@ final class ChunkCache {
         return Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]);
     }
 
-    private void startFetch(ChunkEntry entry) {
+    private void startFetch(ChunkEntry entry, ViewAllowance allowance) {
+        allowance.chargeFetch();
         long minPosition = registerFetch(entry);
         if (entry.needsContainers) {
             source.subscribe(entry.chunkId, minPosition);

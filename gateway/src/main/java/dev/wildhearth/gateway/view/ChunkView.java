@@ -28,6 +28,7 @@ final class ChunkView {
     private final ViewService service;
     private final ChunkCache cache;
     private final long minPosition;
+    private final ViewAllowance allowance;
     private final List<ChunkSquare.Offset> loadOrder;
     private final ChangeReader<ChunkEntry> reader;
     private final int side;
@@ -39,7 +40,9 @@ final class ChunkView {
     private final BitSet synchronizedCells = new BitSet();
     private ChunkSquare view;
 
-    ChunkView(ViewService service, ChunkSquare view, long minPosition, Runnable flushRequester) {
+    ChunkView(
+            ViewService service, ChunkSquare view, long minPosition, ViewAllowance allowance, Runnable flushRequester) {
+        this.allowance = allowance;
         this.service = service;
         this.cache = service.getChunkCache();
         this.view = view;
@@ -118,7 +121,7 @@ final class ChunkView {
                 if (isBulkLoad && !cache.hasFetchCapacity() && entry.fetchPeriod == ChunkEntry.NOT_FETCHING) {
                     return;
                 }
-                cache.fetchUnlessCurrent(entry, clientVersions[getCell(chunkX, chunkZ)]);
+                cache.fetchUnlessCurrent(entry, clientVersions[getCell(chunkX, chunkZ)], allowance);
             }
         }
     }
@@ -148,7 +151,9 @@ final class ChunkView {
             if (contents == null || !budget.hasRemaining()) {
                 return false;
             }
-            budget.consume(contents.writeSnapshot(frame));
+            int snapshotBytes = contents.writeSnapshot(frame);
+            budget.consume(snapshotBytes);
+            allowance.chargeBytes(snapshotBytes);
             service.getMetrics().snapshots().increment();
         }
         frame.includePosition(entry.getPosition());
@@ -163,6 +168,7 @@ final class ChunkView {
         if (entry == null) {
             entry = cache.retainEntry(ResourceId.ofChunk(chunkX, chunkZ));
             entries[cell] = entry;
+            allowance.chargeSubscription();
         }
         return entry;
     }

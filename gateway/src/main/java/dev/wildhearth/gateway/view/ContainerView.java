@@ -20,7 +20,7 @@ final class ContainerView {
     private static final int SNAPSHOT_BYTES_PER_FLUSH = 32 << 10;
 
     private final ChunkCache cache;
-    private final long minPosition;
+    private final ViewAllowance allowance;
     private final ChangeReader<BlockPosition> reader;
 
     /** The chunk of every open container. Each key is either in {@code pendingPositions} or in {@code logs}. */
@@ -29,11 +29,17 @@ final class ContainerView {
     /** The containers that need a snapshot or a refusal. */
     private final Set<BlockPosition> pendingPositions = new LinkedHashSet<>();
 
+    /**
+     * For each open container, the log position that its contents must include. It is fixed when the container is
+     * opened, so that a player who keeps editing does not postpone the snapshot.
+     */
+    private final Map<BlockPosition, Long> minLogPositions = new HashMap<>();
+
     private final Map<BlockPosition, ChangeLog<BlockPosition>> logs = new HashMap<>();
 
-    ContainerView(ChunkCache cache, long minPosition, Runnable flushRequester) {
+    ContainerView(ChunkCache cache, ViewAllowance allowance, Runnable flushRequester) {
         this.cache = cache;
-        this.minPosition = minPosition;
+        this.allowance = allowance;
         reader = new ChangeReader<>(ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER, flushRequester, position -> {
             logs.remove(position);
             pendingPositions.add(position);
@@ -41,7 +47,7 @@ final class ContainerView {
     }
 
     /** Schedules a snapshot, also of a container that is already open. Returns false if too many are open. */
-    boolean tryOpenContainer(BlockPosition position) {
+    boolean tryOpenContainer(BlockPosition position, long minLogPosition) {
         if (!entries.containsKey(position)) {
             if (entries.size() >= Viewer.MAX_OPEN_CONTAINERS) {
                 return false;
@@ -50,6 +56,7 @@ final class ContainerView {
         }
         stopChanges(position);
         pendingPositions.add(position);
+        minLogPositions.put(position, minLogPosition);
         return true;
     }
 
@@ -58,6 +65,7 @@ final class ContainerView {
         if (entry != null) {
             stopChanges(position);
             pendingPositions.remove(position);
+            minLogPositions.remove(position);
             cache.releaseEntry(entry);
         }
     }
@@ -105,10 +113,15 @@ final class ContainerView {
             writeRefusal(position, "the container is out of reach", frame);
             return;
         }
+        if (!allowance.hasRemaining()) {
+            return;
+        }
         ChunkEntry entry = requireNonNull(entries.get(position));
         ChunkContents contents = cache.findContents(entry);
-        if (contents == null || !contents.hasContainers() || !cache.hasReached(entry, minPosition)) {
-            cache.fetchContainers(entry);
+        if (contents == null
+                || !contents.hasContainers()
+                || !cache.hasReached(entry, requireNonNull(minLogPositions.get(position)))) {
+            cache.fetchContainers(entry, allowance);
             return;
         }
         frame.includePosition(entry.getPosition());
@@ -123,7 +136,10 @@ final class ContainerView {
                     .setIsSnapshot(true)
                     .setSlotCount(container.getSpec().slotCount())
                     .addAllSlots(WireValues.toOccupiedSlots(container));
-            frame.append(ServerFrame.newBuilder().addContainerUpdates(snapshot).build());
+            ServerFrame fields =
+                    ServerFrame.newBuilder().addContainerUpdates(snapshot).build();
+            frame.append(fields);
+            allowance.chargeBytes(fields.getSerializedSize());
             ChangeLog<BlockPosition> log = entry.getContainerLog(position);
             pendingPositions.remove(position);
             logs.put(position, log);

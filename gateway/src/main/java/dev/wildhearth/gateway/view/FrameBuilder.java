@@ -43,6 +43,14 @@ public final class FrameBuilder {
         position = 0;
     }
 
+    /** Moves the fields from {@code offset} on in front of all others. */
+    public void moveSuffixToStart(int offset) {
+        byte[] buffer = writer.getBuffer();
+        byte[] suffix = Arrays.copyOfRange(buffer, offset, writer.size());
+        System.arraycopy(buffer, 0, buffer, suffix.length, offset);
+        System.arraycopy(suffix, 0, buffer, 0, suffix.length);
+    }
+
     /** Appends a length-delimited field whose content is a range of {@code content}. */
     public void appendField(int fieldNumber, byte[] content, int offset, int length) {
         writeFieldPrefix(writer, fieldNumber, length);

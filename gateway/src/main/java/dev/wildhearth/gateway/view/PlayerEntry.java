@@ -33,10 +33,6 @@ public final class PlayerEntry {
         return playerRecord;
     }
 
-    public int getSubscriberCount() {
-        return listeners.size();
-    }
-
     void applySnapshot(PlayerRecord snapshot, long logPosition) {
         if (playerRecord != null && playerRecord.getVersion() != snapshot.getVersion()) {
             log.invalidate();
@@ -59,13 +55,16 @@ public final class PlayerEntry {
         }
     }
 
-    void writeSnapshot(FrameBuilder frame) {
+    /** Appends the snapshot, and returns its size in bytes. */
+    int writeSnapshot(FrameBuilder frame) {
         PlayerRecord player = requireNonNull(playerRecord);
         PlayerUpdate.Builder snapshot =
                 createHeader().setIsSnapshot(true).addAllSlots(WireValues.toOccupiedSlots(player.getInventory()));
         player.getCustomData().forEach((key, value) -> addClientData(snapshot, key, value));
-        frame.append(ServerFrame.newBuilder().addPlayerUpdates(snapshot).build());
+        ServerFrame fields = ServerFrame.newBuilder().addPlayerUpdates(snapshot).build();
+        frame.append(fields);
         frame.includePosition(position);
+        return fields.getSerializedSize();
     }
 
     private void publishChanges(ResourceDelta delta) {

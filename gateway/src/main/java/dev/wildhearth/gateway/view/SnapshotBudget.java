@@ -1,6 +1,6 @@
 package dev.wildhearth.gateway.view;
 
-import dev.wildhearth.gateway.limit.TokenBucket;
+import dev.wildhearth.protocol.limit.TokenBucket;
 import org.jspecify.annotations.Nullable;
 
 /**

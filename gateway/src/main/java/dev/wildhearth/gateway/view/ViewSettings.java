@@ -10,6 +10,7 @@ import java.time.Duration;
  * @param maxFlushDelay how far that delay grows while the gateway or its network is saturated
  * @param cacheBytes bound on cached chunk contents
  * @param playerSnapshotBytesPerSecond bound on one connection's snapshots
+ * @param sustainedSnapshotBytesPerSecond bound on one player's long-term average; see {@link ViewAllowance}
  * @param totalSnapshotBytesPerSecond snapshot rate above which loads of whole views wait
  */
 public record ViewSettings(
@@ -18,6 +19,7 @@ public record ViewSettings(
         Duration maxFlushDelay,
         long cacheBytes,
         long playerSnapshotBytesPerSecond,
+        long sustainedSnapshotBytesPerSecond,
         long totalSnapshotBytesPerSecond) {
     public static final ViewSettings DEFAULTS = new ViewSettings(
             16,
@@ -25,6 +27,7 @@ public record ViewSettings(
             Duration.ofMillis(140),
             Runtime.getRuntime().maxMemory() / 3,
             32 << 20,
+            768 << 10,
             256 << 20);
 
     public ViewSettings {
@@ -33,6 +36,7 @@ public record ViewSettings(
         Ranges.requireRange("max_flush_delay", maxFlushDelay, Duration.ofMillis(1), Duration.ofSeconds(1));
         Ranges.requireRange("cache_bytes", cacheBytes, 16 << 20, 1L << 40);
         Ranges.requireRange("player_snapshot_bytes_per_second", playerSnapshotBytesPerSecond, 128 << 10, 64 << 20);
+        Ranges.requireRange("sustained_snapshot_bytes_per_second", sustainedSnapshotBytesPerSecond, 64 << 10, 64 << 20);
         Ranges.requireRange("total_snapshot_bytes_per_second", totalSnapshotBytesPerSecond, 1 << 20, 64L << 30);
     }
 }

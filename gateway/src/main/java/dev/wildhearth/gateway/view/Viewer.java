@@ -19,6 +19,7 @@ public final class Viewer {
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
     private final SnapshotBudget budget;
+    private final ViewAllowance allowance;
     private final LoadScheduler loadScheduler;
     private final Runnable flushRequester;
     private final Runnable loadFlushRequester;
@@ -43,19 +44,22 @@ public final class Viewer {
             Actor actor,
             int radiusChunks,
             long minPosition,
+            ViewAllowance allowance,
             Runnable flushRequester,
             Runnable loadFlushRequester) {
         this.loadFlushRequester = loadFlushRequester;
         loadScheduler = service.getLoadScheduler();
         this.player = player;
+        this.allowance = allowance;
         this.actor = actor;
         this.flushRequester = flushRequester;
         chunks = new ChunkView(
                 service,
                 service.createSquare(actor.position().getChunkId(), radiusChunks),
                 minPosition,
+                allowance,
                 flushRequester);
-        containers = new ContainerView(service.getChunkCache(), minPosition, flushRequester);
+        containers = new ContainerView(service.getChunkCache(), allowance, flushRequester);
         playerReader = new ChangeReader<>(
                 ServerFrame.PLAYER_UPDATES_FIELD_NUMBER, flushRequester, _ -> needsPlayerSnapshot = true);
         budget = service.createBudget();
@@ -78,10 +82,13 @@ public final class Viewer {
         return isInOtherChunk;
     }
 
-    /** Makes the next flush answer with a snapshot or a refusal. Returns false if too many containers are open. */
-    public boolean tryOpenContainer(BlockPosition position) {
+    /**
+     * Makes a flush answer with a refusal, or with a snapshot that includes {@code minLogPosition}. Returns false if too
+     * many containers are open.
+     */
+    public boolean tryOpenContainer(BlockPosition position, long minLogPosition) {
         hasOpenContainers = true;
-        return containers.tryOpenContainer(position);
+        return containers.tryOpenContainer(position, minLogPosition);
     }
 
     public void closeContainer(BlockPosition position) {
@@ -97,9 +104,9 @@ public final class Viewer {
             hasOpenContainers = !containers.isEmpty();
         }
         playerReader.drainChanges(frame, isCongested);
-        if (needsPlayerSnapshot && !isCongested) {
+        if (needsPlayerSnapshot && !isCongested && allowance.hasRemaining()) {
             needsPlayerSnapshot = false;
-            player.writeSnapshot(frame);
+            allowance.chargeBytes(player.writeSnapshot(frame));
             playerReader.subscribe(player.log);
         }
     }
@@ -112,15 +119,18 @@ public final class Viewer {
                 chunks.moveCenter(center, frame);
             }
             budget.refill(queuedBytes, nowNanos);
-            chunks.loadChunks(frame, budget, nowNanos);
+            if (allowance.hasRemaining()) {
+                chunks.loadChunks(frame, budget, nowNanos);
+            }
             needsChunks = chunks.getMissingCount() > 0;
             if (!needsChunks) {
                 budget.finishLoad();
-            } else if (!isLoadScheduled && !budget.isLinkSlow()) {
-                isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
             }
         }
-        if (needsChunks || needsPlayerSnapshot || (hasOpenContainers && containers.hasPendingContainers())) {
+        if (isLoading() && !isLoadScheduled && !budget.isLinkSlow() && allowance.hasRemaining()) {
+            isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
+        }
+        if (isLoading() || needsPlayerSnapshot) {
             flushRequester.run();
         }
     }
@@ -131,9 +141,13 @@ public final class Viewer {
         playerReader.unsubscribe(player.log);
     }
 
+    private boolean isLoading() {
+        return needsChunks || (hasOpenContainers && containers.hasPendingContainers());
+    }
+
     private void continueLoad() {
         isLoadScheduled = false;
-        if (needsChunks) {
+        if (isLoading()) {
             loadFlushRequester.run();
         }
     }

@@ -35,6 +35,8 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     private static final int FRAME_OVERHEAD_BYTES = 128;
 
     private final Channel channel;
+    private final String sourceAddress;
+    private final InputMeter meter;
     private final WebSocketGuard guard;
     private final ThreadBridge bridge;
     private final Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor;
@@ -59,12 +61,16 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
 
     WebSocketConnection(
             Channel channel,
+            String sourceAddress,
+            InputMeter meter,
             TlsWriter writer,
             WebSocketGuard guard,
             ThreadBridge bridge,
             Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor) {
         super(Object.class);
         this.channel = channel;
+        this.sourceAddress = sourceAddress;
+        this.meter = meter;
         this.writer = writer;
         this.guard = guard;
         this.bridge = bridge;
@@ -89,6 +95,21 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     @Override
     public boolean isWriterSaturated() {
         return bridge.isSaturated();
+    }
+
+    @Override
+    public String getSourceAddress() {
+        return sourceAddress;
+    }
+
+    @Override
+    public void markAuthenticated() {
+        meter.markAuthenticated();
+    }
+
+    @Override
+    public boolean takeKeepalive() {
+        return guard.takeKeepalive();
     }
 
     @Override

@@ -1,9 +1,9 @@
 package dev.wildhearth.gateway.websocket;
 
 import dev.wildhearth.gateway.PlayerConnection;
-import dev.wildhearth.gateway.limit.TokenBucket;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.limit.TokenBucket;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelDuplexHandler;
@@ -13,10 +13,12 @@ import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
 import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,7 +33,14 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     /** Control frames and fragments do not reach the gateway's request limit. */
     private static final int MAX_AUXILIARY_FRAMES_PER_SECOND = 1000;
 
+    /** Each ping costs a socket write. */
+    private static final int MAX_PINGS_PER_SECOND = 20;
+
+    private static final int PING_BURST = 256;
+
     private final Channel channel;
+    private final TokenBucket pingLimit = new TokenBucket(MAX_PINGS_PER_SECOND, PING_BURST);
+    private final AtomicBoolean hasKeepalive = new AtomicBoolean();
     private final TokenBucket auxiliaryFrameLimit =
             new TokenBucket(MAX_AUXILIARY_FRAMES_PER_SECOND, MAX_AUXILIARY_FRAMES_PER_SECOND);
     private final long startNanos = System.nanoTime();
@@ -43,6 +52,11 @@ final class WebSocketGuard extends ChannelDuplexHandler {
 
     boolean isClosing() {
         return isClosing;
+    }
+
+    /** Returns whether a ping or pong has arrived since the last call. May be called on any thread. */
+    boolean takeKeepalive() {
+        return hasKeepalive.get() && hasKeepalive.getAndSet(false);
     }
 
     /** Sends a close frame after everything that is queued, and discards further input. */
@@ -103,8 +117,15 @@ final class WebSocketGuard extends ChannelDuplexHandler {
         } else if (isClosing && frame instanceof CloseWebSocketFrame) {
             channel.close();
         }
-        // Pongs for a client that does not read would be queued without bound.
-        return !isClosing && (!(frame instanceof PingWebSocketFrame) || channel.isWritable());
+        if (frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame) {
+            hasKeepalive.set(true);
+        }
+        return !isClosing && (!(frame instanceof PingWebSocketFrame) || shouldAnswerPing());
+    }
+
+    /** Pongs for a client that does not read would be queued without bound. */
+    private boolean shouldAnswerPing() {
+        return channel.isWritable() && pingLimit.tryConsume(1, System.nanoTime() - startNanos);
     }
 
     private void refuseInput(Disconnect.Code code, String message) {

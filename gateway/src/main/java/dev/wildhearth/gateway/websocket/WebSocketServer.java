@@ -10,6 +10,7 @@ import dev.wildhearth.runtime.transport.PacedIoHandler;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
@@ -31,6 +32,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
@@ -53,6 +55,15 @@ public final class WebSocketServer implements Closeable {
     /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
 
+    /** At least 2,048 concurrent handshakes, which is more than a second of a mass reconnect. */
+    private static final long UNAUTHENTICATED_BUDGET_BYTES =
+            Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+
+    /** One IPv6 customer usually has a whole /64 network. */
+    private static final int IPV6_PREFIX_BYTES = 8;
+
+    private final UnauthenticatedConnections unauthenticatedConnections =
+            new UnauthenticatedConnections(UNAUTHENTICATED_BUDGET_BYTES, System::nanoTime);
     private final GatewaySettings settings;
     private final Supplier<SslContext> sslContexts;
     private final Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor;
@@ -155,19 +166,41 @@ public final class WebSocketServer implements Closeable {
                 "cannot listen for players: address=%s cause=%s".formatted(address, cause.getMessage()), cause);
     }
 
+    private static String formatSourceAddress(Channel channel) {
+        byte[] address =
+                ((InetSocketAddress) channel.remoteAddress()).getAddress().getAddress();
+        return HexFormat.of().formatHex(address, 0, Math.min(address.length, IPV6_PREFIX_BYTES));
+    }
+
+    /** Closes from the start of the pipeline, which skips the close frame and the TLS shutdown. Those could wait. */
+    private static void closeImmediately(Channel channel) {
+        ChannelHandlerContext firstContext = channel.pipeline().context(InputMeter.class);
+        var _ = firstContext == null ? channel.close() : firstContext.close();
+    }
+
     private void initializeChannel(Channel channel) {
-        var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
+        String sourceAddress = formatSourceAddress(channel);
+        UnauthenticatedConnections.Reservation reservation =
+                unauthenticatedConnections.addConnection(sourceAddress, () -> closeImmediately(channel));
+        var _ = channel.closeFuture().addListener(_ -> {
+            socketCount.decrementAndGet();
+            reservation.release();
+        });
         if (socketCount.incrementAndGet() > settings.maxConnections() + EXTRA_SOCKET_COUNT) {
-            var _ = channel.close();
+            unauthenticatedConnections.evictConnection();
+        }
+        if (!channel.isOpen()) {
             return;
         }
         var guard = new WebSocketGuard(channel);
+        var meter = new InputMeter(guard, reservation);
         SslHandler tlsHandler = sslContexts.get().newHandler(channel.alloc());
         var writer = new TlsWriter(tlsHandler.engine());
         ThreadBridge bridge = bridges.get(Math.floorMod(nextBridgeIndex.getAndIncrement(), bridges.size()));
-        var connection = new WebSocketConnection(channel, writer, guard, bridge, acceptor);
+        var connection = new WebSocketConnection(channel, sourceAddress, meter, writer, guard, bridge, acceptor);
         channel.pipeline()
                 .addLast(
+                        meter,
                         writer,
                         tlsHandler,
                         new HttpServerCodec(),

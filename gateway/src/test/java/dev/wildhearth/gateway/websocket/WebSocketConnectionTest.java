@@ -21,10 +21,14 @@ class WebSocketConnectionTest {
         engine.closeOutbound();
         NodeContext context =
                 new Simulation(1).addNode(new NodeId(Role.GATEWAY, 0)).start();
+        var guard = new WebSocketGuard(channel);
+        var reservation = new UnauthenticatedConnections(1 << 20, () -> 0).addConnection("", () -> {});
         var connection = new WebSocketConnection(
                 channel,
+                "",
+                new InputMeter(guard, reservation),
                 new TlsWriter(engine),
-                new WebSocketGuard(channel),
+                guard,
                 new ThreadBridge(channel.eventLoop(), context.loop()),
                 _ -> {
                     throw new AssertionError("unexpected session");

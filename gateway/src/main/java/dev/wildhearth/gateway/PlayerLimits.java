@@ -1,0 +1,110 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.gateway.view.ViewAllowance;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.TokenBucket;
+import dev.wildhearth.world.PlayerRecord;
+
+/**
+ * One player's rate limits at this gateway. They outlast connections, and they count what the player did elsewhere:
+ * the player record's epoch and last sequence number count all logins and edits in the cluster, so each login is
+ * charged their advance since this gateway last read them. See journal/player-limits.md.
+ */
+final class PlayerLimits {
+    static final int LOGINS_PER_SECOND = 1;
+    static final int LOGIN_BURST = 10;
+
+    private static final int REQUEST_BURST_SECONDS = 4;
+    private static final int MIN_REQUEST_BURST = 1024;
+
+    private final GatewaySettings settings;
+
+    /** Verified tokens at this gateway, including those whose login never commits. */
+    private final TokenBucket loginAttempts = new TokenBucket(LOGINS_PER_SECOND, LOGIN_BURST);
+
+    /** Committed logins at all gateways. */
+    private final TokenBucket logins = new TokenBucket(LOGINS_PER_SECOND, LOGIN_BURST);
+
+    private final TokenBucket edits;
+    private final TokenBucket requests;
+    private final TokenBucket viewBytes;
+
+    /** The logins up to this epoch have been charged, or -1 before the record is first read. */
+    private long chargedEpoch = -1;
+
+    /** The edits up to this sequence number have been charged. */
+    private long chargedSequenceNumber;
+
+    PlayerLimits(GatewaySettings settings) {
+        this.settings = settings;
+        edits = new TokenBucket(
+                settings.maxEditsPerSecond(), Math.max(2 * EditWindow.SIZE, settings.maxEditsPerSecond()));
+        double requestRate = (double) settings.maxRequestsPerSecond() + settings.maxEditsPerSecond();
+        requests = new TokenBucket(requestRate, Math.max(MIN_REQUEST_BURST, requestRate * REQUEST_BURST_SECONDS));
+        viewBytes = ViewAllowance.createBucket(settings.views());
+    }
+
+    void chargeLoginAttempt(long nowNanos) throws RefusalException {
+        requireLoginToken(loginAttempts, nowNanos);
+        loginAttempts.consume(1);
+    }
+
+    /** Charges the logins and edits in {@code playerRecord} that are not charged yet. */
+    void chargeRecord(PlayerRecord playerRecord, long nowNanos) {
+        if (chargedEpoch >= 0) {
+            long loginCount = Math.max(0, playerRecord.getEpoch() - chargedEpoch);
+            logins.consumeSinceLastRefill(loginCount, nowNanos);
+            edits.consumeSinceLastRefill(
+                    Math.max(0, playerRecord.getLastSequenceNumber() - chargedSequenceNumber), nowNanos);
+            // No record counts these two, so the elapsed time is shared among the connections that it includes.
+            requests.refillPartially(1.0 / (loginCount + 1), nowNanos);
+            viewBytes.refillPartially(1.0 / (loginCount + 1), nowNanos);
+        }
+        chargedEpoch = Math.max(chargedEpoch, playerRecord.getEpoch());
+        chargedSequenceNumber = Math.max(chargedSequenceNumber, playerRecord.getLastSequenceNumber());
+    }
+
+    /** Refuses a login that is over the rate, or whose connection would start with under half of the request burst. */
+    void checkLogin(long nowNanos) throws RefusalException {
+        requireLoginToken(logins, nowNanos);
+        long waitNanos = requests.computeWaitNanos(requests.getCapacity() / 2, nowNanos);
+        if (waitNanos > 0) {
+            throw RefusalException.createRateLimited(describeRequestLimit(), waitNanos);
+        }
+    }
+
+    void chargeRequests(int requestCount, long nowNanos) throws RefusalException {
+        if (!requests.tryConsume(requestCount, nowNanos)) {
+            throw RefusalException.createLimitExceeded(describeRequestLimit());
+        }
+    }
+
+    boolean tryChargeEdit(long sequenceNumber, long nowNanos) {
+        if (!edits.tryConsume(1, nowNanos)) {
+            return false;
+        }
+        chargedSequenceNumber = Math.max(chargedSequenceNumber, sequenceNumber);
+        return true;
+    }
+
+    TokenBucket getViewBucket() {
+        return viewBytes;
+    }
+
+    void addLimits(Welcome.Builder welcome, long nowNanos) {
+        welcome.setEditLimit(edits.toMessage(nowNanos)).setRequestLimit(requests.toMessage(nowNanos));
+    }
+
+    private String describeRequestLimit() {
+        return "too many requests: max_requests_per_second=" + settings.maxRequestsPerSecond();
+    }
+
+    private static void requireLoginToken(TokenBucket bucket, long nowNanos) throws RefusalException {
+        long waitNanos = bucket.computeWaitNanos(1, nowNanos);
+        if (waitNanos > 0) {
+            throw RefusalException.createRateLimited(
+                    "too many logins: limit_per_second=%d burst=%d".formatted(LOGINS_PER_SECOND, LOGIN_BURST),
+                    waitNanos);
+        }
+    }
+}
