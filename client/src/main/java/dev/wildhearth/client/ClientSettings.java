@@ -1,5 +1,6 @@
 package dev.wildhearth.client;
 
+import dev.wildhearth.protocol.limit.RequestLimits;
 import java.time.Duration;
 import java.util.OptionalInt;
 
@@ -12,6 +13,7 @@ import java.util.OptionalInt;
  * @param loginTimeout from the start of a connection attempt until the {@code Welcome}
  * @param silenceTimeout a ping is sent after half of this without a frame, and must be answered in the other half
  * @param maxQueuedEdits limit on edits that wait for a connection or for space in the window
+ * @param maxFrameBytes limit on one message from the gateway, for a transport that has one; 0 for the default
  */
 public record ClientSettings(
         int viewRadiusChunks,
@@ -20,7 +22,8 @@ public record ClientSettings(
         Duration editTimeout,
         Duration loginTimeout,
         Duration silenceTimeout,
-        int maxQueuedEdits) {
+        int maxQueuedEdits,
+        int maxFrameBytes) {
     public static final ClientSettings DEFAULTS = new ClientSettings(
             6, false, OptionalInt.empty(), Duration.ofSeconds(10), Duration.ofSeconds(5), Duration.ofSeconds(6), 4096);
 
@@ -35,6 +38,42 @@ public record ClientSettings(
                     "timeouts must be positive: editTimeout=%s loginTimeout=%s silenceTimeout=%s"
                             .formatted(editTimeout, loginTimeout, silenceTimeout));
         }
+        if (maxFrameBytes != 0 && maxFrameBytes < RequestLimits.MIN_SERVER_FRAME_LIMIT_BYTES) {
+            throw new IllegalArgumentException("maxFrameBytes must be 0 or at least %d: maxFrameBytes=%d"
+                    .formatted(RequestLimits.MIN_SERVER_FRAME_LIMIT_BYTES, maxFrameBytes));
+        }
+    }
+
+    /** Creates settings with the default {@code maxFrameBytes}. */
+    public ClientSettings(
+            int viewRadiusChunks,
+            boolean omitViews,
+            OptionalInt initialGatewayIndex,
+            Duration editTimeout,
+            Duration loginTimeout,
+            Duration silenceTimeout,
+            int maxQueuedEdits) {
+        this(
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                0);
+    }
+
+    public ClientSettings withMaxFrameBytes(int byteCount) {
+        return new ClientSettings(
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                byteCount);
     }
 
     public ClientSettings withViewRadiusChunks(int radiusChunks) {
@@ -45,12 +84,13 @@ public record ClientSettings(
                 editTimeout,
                 loginTimeout,
                 silenceTimeout,
-                maxQueuedEdits);
+                maxQueuedEdits,
+                maxFrameBytes);
     }
 
     public ClientSettings withoutViews() {
         return new ClientSettings(
-                0, true, initialGatewayIndex, editTimeout, loginTimeout, silenceTimeout, maxQueuedEdits);
+                0, true, initialGatewayIndex, editTimeout, loginTimeout, silenceTimeout, maxQueuedEdits, maxFrameBytes);
     }
 
     public ClientSettings withInitialGatewayIndex(int gatewayIndex) {
@@ -61,7 +101,8 @@ public record ClientSettings(
                 editTimeout,
                 loginTimeout,
                 silenceTimeout,
-                maxQueuedEdits);
+                maxQueuedEdits,
+                maxFrameBytes);
     }
 
     public ClientSettings withEditTimeout(Duration timeout) {
@@ -72,16 +113,31 @@ public record ClientSettings(
                 timeout,
                 loginTimeout,
                 silenceTimeout,
-                maxQueuedEdits);
+                maxQueuedEdits,
+                maxFrameBytes);
     }
 
     public ClientSettings withLoginTimeout(Duration timeout) {
         return new ClientSettings(
-                viewRadiusChunks, omitViews, initialGatewayIndex, editTimeout, timeout, silenceTimeout, maxQueuedEdits);
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                timeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                maxFrameBytes);
     }
 
     public ClientSettings withSilenceTimeout(Duration timeout) {
         return new ClientSettings(
-                viewRadiusChunks, omitViews, initialGatewayIndex, editTimeout, loginTimeout, timeout, maxQueuedEdits);
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                timeout,
+                maxQueuedEdits,
+                maxFrameBytes);
     }
 }

@@ -26,6 +26,10 @@ public record EditResult(Status status, long sequenceNumber, String reason, int 
         UNKNOWN
     }
 
+    static EditResult createNotSent(String reason) {
+        return new EditResult(Status.NOT_SENT, 0, reason, 0);
+    }
+
     static EditResult ofFinalReply(EditReply reply) {
         Status status = switch (reply.getOutcome()) {
             case SAVED -> Status.SAVED;

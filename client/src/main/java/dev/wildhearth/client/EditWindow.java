@@ -1,10 +1,13 @@
 package dev.wildhearth.client;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.client.EditResult.Status;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -17,53 +20,64 @@ final class EditWindow {
     private static final class PendingEdit {
         final Action action;
         final long deadlineNanos;
+        /** Where the edit was made. Null only until the first login. */
+        PlayerPath.@Nullable Waypoint origin;
         /** Cleared when the result is reported. */
         @Nullable
         Consumer<EditResult> callback;
 
         long sequenceNumber;
-        /** Whether the edit was sent since the last {@link #markAllUnsent}. */
-        boolean isInFlight;
 
-        PendingEdit(Action action, long deadlineNanos, Consumer<EditResult> callback) {
+        PendingEdit(
+                Action action,
+                PlayerPath.@Nullable Waypoint origin,
+                long deadlineNanos,
+                Consumer<EditResult> callback) {
             this.action = action;
+            this.origin = origin;
             this.deadlineNanos = deadlineNanos;
             this.callback = callback;
         }
-
-        void reportResult(EditResult result) {
-            Consumer<EditResult> pendingCallback = callback;
-            callback = null;
-            if (pendingCallback != null) {
-                pendingCallback.accept(result);
-            }
-        }
     }
 
-    private final ClientListener listener;
+    private final ListenerList listener;
     /** Edits without a sequence number, in submission order, which is also deadline order. */
     private final ArrayDeque<PendingEdit> queuedEdits = new ArrayDeque<>(4);
-    /** Edits without a final outcome, in ascending sequence order. */
-    private final ArrayDeque<PendingEdit> outstandingEdits = new ArrayDeque<>(4);
+    /** Edits without a final outcome, in ascending sequence order. They precede {@code unsentEdits}. */
+    private final ArrayDeque<PendingEdit> inFlightEdits = new ArrayDeque<>(4);
+    /** Edits with a sequence number that must be sent again, in ascending order. */
+    private final ArrayDeque<PendingEdit> unsentEdits = new ArrayDeque<>(0);
 
     private long nextSequenceNumber;
     private int maxOutstandingEdits;
 
-    EditWindow(ClientListener listener) {
+    /** Up to this sequence number, the gateway has each edit's outcome or position, so a resend needs no move. */
+    private long lastPositionedNumber;
+
+    EditWindow(ListenerList listener) {
         this.listener = listener;
     }
 
     /** Prepares for a new connection. Only the first login determines the next sequence number. */
-    void startConnection(long lastSequenceNumber, int windowSize) {
+    void startConnection(Welcome welcome, PlayerPath.Waypoint login) {
         if (nextSequenceNumber == 0) {
-            nextSequenceNumber = lastSequenceNumber + 1;
+            nextSequenceNumber = welcome.getLastSequenceNumber() + 1;
+            queuedEdits.forEach(pending -> pending.origin = Objects.requireNonNullElse(pending.origin, login));
         }
-        maxOutstandingEdits = windowSize;
-        markAllUnsent();
+        maxOutstandingEdits = welcome.getMaxOutstandingEdits();
+        lastPositionedNumber = welcome.getLastSequenceNumber();
+        markUnsentFrom(0);
     }
 
-    void enqueueEdit(Action action, long deadlineNanos, Consumer<EditResult> callback) {
-        queuedEdits.add(new PendingEdit(action, deadlineNanos, callback));
+    void enqueueEdit(
+            Action action, PlayerPath.@Nullable Waypoint origin, long deadlineNanos, Consumer<EditResult> callback) {
+        queuedEdits.add(new PendingEdit(action, origin, deadlineNanos, callback));
+    }
+
+    /** Returns where the oldest unresolved edit was made, or {@code current} if there is no such edit. */
+    PlayerPath.@Nullable Waypoint selectLoginPosition(PlayerPath.@Nullable Waypoint current) {
+        PendingEdit oldest = getOutstandingCount() > 0 ? getOldestOutstanding() : queuedEdits.peekFirst();
+        return oldest == null ? current : oldest.origin;
     }
 
     int getQueuedCount() {
@@ -71,79 +85,115 @@ final class EditWindow {
     }
 
     int getOutstandingCount() {
-        return outstandingEdits.size();
+        return inFlightEdits.size() + unsentEdits.size();
     }
 
     boolean isInFlight(long sequenceNumber) {
-        PendingEdit pending = findOutstanding(sequenceNumber);
-        return pending != null && pending.isInFlight;
+        return findEdit(inFlightEdits, sequenceNumber) != null;
     }
 
-    void markAllUnsent() {
-        outstandingEdits.forEach(pending -> pending.isInFlight = false);
+    void markUnsentFrom(long sequenceNumber) {
+        while (!inFlightEdits.isEmpty() && inFlightEdits.getLast().sequenceNumber >= sequenceNumber) {
+            unsentEdits.addFirst(inFlightEdits.removeLast());
+        }
     }
 
-    /** Returns the edits to resend, followed by the queued edits that fit in the window. */
-    List<Edit> takeSendableEdits() {
-        var edits = new ArrayList<Edit>();
-        if (!outstandingEdits.isEmpty() && !outstandingEdits.getFirst().isInFlight) {
-            for (PendingEdit pending : outstandingEdits) {
-                pending.isInFlight = true;
-                edits.add(pending.action.toEdit(pending.sequenceNumber));
+    /** Returns whether there is an edit to resend, or a queued one that fits in the window. */
+    boolean hasSendableEdit() {
+        return !unsentEdits.isEmpty() || (!queuedEdits.isEmpty() && hasSpace());
+    }
+
+    /** Returns the position that the gateway must pass next, or null if no edit needs one. */
+    PlayerPath.@Nullable Waypoint findNextOrigin() {
+        for (PendingEdit pending : unsentEdits) {
+            if (pending.sequenceNumber > lastPositionedNumber) {
+                return pending.origin;
             }
         }
-        while (!queuedEdits.isEmpty() && hasSpace()) {
-            PendingEdit pending = queuedEdits.remove();
+        return queuedEdits.isEmpty() ? null : queuedEdits.getFirst().origin;
+    }
+
+    /** Requires a sendable edit. */
+    boolean canSendNextEditFrom(PlayerPath path) {
+        return (!unsentEdits.isEmpty() && unsentEdits.getFirst().sequenceNumber <= lastPositionedNumber)
+                || path.isGatewayAt(requireNonNull(findNextOrigin()));
+    }
+
+    /** Requires a sendable edit, which the caller must send. */
+    Edit takeNextEdit() {
+        boolean isResend = !unsentEdits.isEmpty();
+        PendingEdit pending = isResend ? unsentEdits.remove() : queuedEdits.remove();
+        if (!isResend) {
             pending.sequenceNumber = nextSequenceNumber++;
-            pending.isInFlight = true;
-            outstandingEdits.add(pending);
-            edits.add(pending.action.toEdit(pending.sequenceNumber));
-            listener.onEditSent(edits.getLast());
         }
-        return edits;
+        inFlightEdits.add(pending);
+        lastPositionedNumber = Math.max(lastPositionedNumber, pending.sequenceNumber);
+        Edit edit = pending.action.toEdit(pending.sequenceNumber);
+        if (!isResend) {
+            listener.onEditSent(edit);
+        }
+        return edit;
     }
 
     /** Reports a final outcome, unless it is a duplicate. */
     void resolveEdit(EditResult result) {
-        PendingEdit pending = findOutstanding(result.sequenceNumber());
+        ArrayDeque<PendingEdit> edits = isInFlight(result.sequenceNumber()) ? inFlightEdits : unsentEdits;
+        PendingEdit pending = findEdit(edits, result.sequenceNumber());
         if (pending != null) {
-            outstandingEdits.remove(pending);
+            edits.remove(pending);
             listener.onEditResolved(result);
-            pending.reportResult(result);
+            reportResult(pending, result);
         }
     }
 
-    void expireEdits(long nowNanos) {
-        if (!outstandingEdits.isEmpty() || !queuedEdits.isEmpty()) {
+    /** Reports the edits whose timeout has elapsed, and returns whether any queued ones were dropped. */
+    boolean expireEdits(long nowNanos) {
+        boolean dropsQueuedEdit = !queuedEdits.isEmpty() && nowNanos - queuedEdits.getFirst().deadlineNanos >= 0;
+        if (getOutstandingCount() > 0 || dropsQueuedEdit) {
             abandonEdits(pending -> nowNanos - pending.deadlineNanos >= 0, "editTimeout elapsed");
         }
+        return dropsQueuedEdit;
     }
 
     void abandonAllEdits(String reason) {
         abandonEdits(_ -> true, reason);
-        outstandingEdits.clear();
+        inFlightEdits.clear();
+        unsentEdits.clear();
     }
 
     private void abandonEdits(Predicate<PendingEdit> isAbandoned, String reason) {
         // Callbacks may submit edits or close the client, so they run after the iteration.
-        var abandonedEdits = new ArrayList<>(outstandingEdits);
+        var abandonedEdits = new ArrayList<>(inFlightEdits);
+        abandonedEdits.addAll(unsentEdits);
         abandonedEdits.removeIf(isAbandoned.negate());
         while (!queuedEdits.isEmpty() && isAbandoned.test(queuedEdits.getFirst())) {
             abandonedEdits.add(queuedEdits.remove());
         }
         for (PendingEdit pending : abandonedEdits) {
             Status status = pending.sequenceNumber == 0 ? Status.NOT_SENT : Status.UNKNOWN;
-            pending.reportResult(new EditResult(status, pending.sequenceNumber, reason, 0));
+            reportResult(pending, new EditResult(status, pending.sequenceNumber, reason, 0));
+        }
+    }
+
+    private void reportResult(PendingEdit pending, EditResult result) {
+        Consumer<EditResult> callback = pending.callback;
+        pending.callback = null;
+        if (callback != null) {
+            listener.invokeCallback(callback, result);
         }
     }
 
     private boolean hasSpace() {
-        return outstandingEdits.isEmpty()
-                || nextSequenceNumber - outstandingEdits.getFirst().sequenceNumber < maxOutstandingEdits;
+        return getOutstandingCount() == 0
+                || nextSequenceNumber - getOldestOutstanding().sequenceNumber < maxOutstandingEdits;
     }
 
-    private @Nullable PendingEdit findOutstanding(long sequenceNumber) {
-        for (PendingEdit pending : outstandingEdits) {
+    private PendingEdit getOldestOutstanding() {
+        return inFlightEdits.isEmpty() ? unsentEdits.getFirst() : inFlightEdits.getFirst();
+    }
+
+    private static @Nullable PendingEdit findEdit(ArrayDeque<PendingEdit> edits, long sequenceNumber) {
+        for (PendingEdit pending : edits) {
             if (pending.sequenceNumber == sequenceNumber) {
                 return pending;
             }

@@ -1,6 +1,7 @@
 package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.ServerFrame;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.random.RandomGenerator;
@@ -22,6 +23,8 @@ final class GatewayConnector {
     private final class Attempt implements Transport.ReceivedFrameHandler {
         final Transport.Connection connection = transport.connect(gatewayIndex, this);
         final long startNanos = scheduler.getMonotonicNanos();
+        final FragmentAssembler fragments = new FragmentAssembler();
+        RequestPacer pacer = new RequestPacer();
         long lastReceiveNanos;
         long lastSendNanos;
         long pingSendNanos;
@@ -43,8 +46,21 @@ final class GatewayConnector {
             if (attempt == this) {
                 lastReceiveNanos = scheduler.getMonotonicNanos();
                 isPingOutstanding = false;
-                isLoggedIn |= frame.getOtherFields().hasWelcome();
-                handler.onFrameReceived(frame);
+                ReceivedFrame completeFrame = fragments.addFrame(frame);
+                if (completeFrame != null) {
+                    updateState(completeFrame.getOtherFields());
+                    handler.onFrameReceived(completeFrame);
+                }
+            }
+        }
+
+        private void updateState(ServerFrame frame) {
+            isLoggedIn |= frame.hasWelcome();
+            if (frame.getWelcome().hasRequestLimit()) {
+                pacer = new RequestPacer(frame.getWelcome().getRequestLimit());
+            }
+            if (frame.getPong()) {
+                pacer.recordPong();
             }
         }
 
@@ -105,8 +121,17 @@ final class GatewayConnector {
         }
     }
 
+    /** Returns whether the request limit allows another frame now. It first pings if the pacer needs a confirmation. */
+    boolean prepareToSend() {
+        if (attempt != null && attempt.pacer.needsPing()) {
+            sendFrame(PING);
+        }
+        return attempt != null && attempt.pacer.canSend(scheduler.getMonotonicNanos());
+    }
+
     void sendFrame(ClientFrame frame) {
         if (attempt != null) {
+            attempt.pacer.recordFrame(frame);
             attempt.lastSendNanos = scheduler.getMonotonicNanos();
             attempt.connection.send(frame);
         }
@@ -143,7 +168,8 @@ final class GatewayConnector {
                 || nowNanos - attempt.lastSendNanos >= KEEPALIVE_INTERVAL_NANOS) {
             attempt.isPingOutstanding = true;
             attempt.pingSendNanos = nowNanos;
-            sendFrame(PING);
+            // An empty frame keeps the connection alive while an earlier ping awaits its pong.
+            sendFrame(attempt.pacer.isPingOutstanding() ? ClientFrame.getDefaultInstance() : PING);
         }
     }
 
@@ -152,8 +178,16 @@ final class GatewayConnector {
      * handshake timeouts lengthen it, or abandoned handshakes could keep the gateways too busy to complete any.
      */
     void reconnect(String reason) {
+        reconnectAfter(reason, 0);
+    }
+
+    /** Like {@link #reconnect}, with {@code minDelayMillis} added to the delay. */
+    void reconnectAfter(String reason, int minDelayMillis) {
         int doublingCount = Math.clamp(handshakeTimeoutCount - 1L, 0, MAX_DELAY_DOUBLINGS);
-        replaceAttempt(reason, random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount));
+        replaceAttempt(
+                reason,
+                minDelayMillis
+                        + random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount));
     }
 
     void reconnectWithoutJitter(String reason) {

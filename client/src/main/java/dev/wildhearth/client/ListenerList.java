@@ -5,53 +5,66 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.Welcome;
 import java.util.List;
+import java.util.function.Consumer;
 
-/** Forwards each event to several listeners, in order. */
-record ListenerList(List<ClientListener> listeners) implements ClientListener {
-    @Override
-    public void onConnected(Welcome welcome, int gatewayIndex) {
-        listeners.forEach(listener -> listener.onConnected(welcome, gatewayIndex));
-    }
-
-    @Override
-    public void onFrameReceived(ReceivedFrame frame) {
-        for (ClientListener listener : listeners) {
-            listener.onFrameReceived(frame);
+/** Calls the application's listeners, in order, and its callbacks. One that throws affects no other, nor the client. */
+record ListenerList(List<ClientListener> listeners, Scheduler scheduler) implements ClientListener {
+    <T> void invokeCallback(Consumer<T> callback, T argument) {
+        try {
+            callback.accept(argument);
+        } catch (Throwable failure) {
+            scheduler.reportCallbackFailure(failure);
         }
     }
 
     @Override
+    public void onConnected(Welcome welcome, int gatewayIndex) {
+        notifyListeners(listener -> listener.onConnected(welcome, gatewayIndex));
+    }
+
+    @Override
+    public void onFrameReceived(ReceivedFrame frame) {
+        notifyListeners(listener -> listener.onFrameReceived(frame));
+    }
+
+    @Override
     public void onEditSent(Edit edit) {
-        listeners.forEach(listener -> listener.onEditSent(edit));
+        notifyListeners(listener -> listener.onEditSent(edit));
     }
 
     @Override
     public void onEditResolved(EditResult result) {
-        listeners.forEach(listener -> listener.onEditResolved(result));
+        notifyListeners(listener -> listener.onEditResolved(result));
     }
 
     @Override
     public void onContainerOpened(Position position) {
-        listeners.forEach(listener -> listener.onContainerOpened(position));
+        notifyListeners(listener -> listener.onContainerOpened(position));
     }
 
     @Override
     public void onContainerClosed(Position position) {
-        listeners.forEach(listener -> listener.onContainerClosed(position));
+        notifyListeners(listener -> listener.onContainerClosed(position));
     }
 
     @Override
     public void onConnectionLost(String reason) {
-        listeners.forEach(listener -> listener.onConnectionLost(reason));
+        notifyListeners(listener -> listener.onConnectionLost(reason));
     }
 
     @Override
     public void onConnectionFailed(int gatewayIndex, String reason) {
-        listeners.forEach(listener -> listener.onConnectionFailed(gatewayIndex, reason));
+        notifyListeners(listener -> listener.onConnectionFailed(gatewayIndex, reason));
     }
 
     @Override
     public void onClosed(Disconnect cause) {
-        listeners.forEach(listener -> listener.onClosed(cause));
+        notifyListeners(listener -> listener.onClosed(cause));
+    }
+
+    private void notifyListeners(Consumer<ClientListener> event) {
+        for (int index = 0; index < listeners.size(); index++) {
+            invokeCallback(event, listeners.get(index));
+        }
     }
 }

@@ -2,37 +2,17 @@ package dev.wildhearth.client;
 
 import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.ChunkVersion;
-import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Hello;
-import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
-import java.util.LinkedHashSet;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** What a new connection needs to continue the view of the previous one. It holds no terrain. */
 final class ResumeState {
     /** The version of each loaded chunk, keyed by chunk x in the high half and chunk z in the low half. */
     private final Long2LongOpenHashMap chunkVersions = new Long2LongOpenHashMap();
 
-    private final Set<Position> openContainers = new LinkedHashSet<>();
     private byte[] cursor = {};
-    private @Nullable Position position;
     private boolean hasLoggedIn;
-
-    @Nullable
-    Position getPosition() {
-        return position;
-    }
-
-    void setPosition(Position newPosition) {
-        position = newPosition;
-    }
-
-    Set<Position> getOpenContainers() {
-        return openContainers;
-    }
 
     void applyFrame(ReceivedFrame receivedFrame) {
         ServerFrame frame = receivedFrame.getOtherFields();
@@ -46,22 +26,11 @@ final class ResumeState {
         for (ChunkUpdate delta : receivedFrame.getChunkDeltas()) {
             chunkVersions.replace(computeChunkKey(delta.getChunkX(), delta.getChunkZ()), delta.getVersion());
         }
-        for (ContainerUpdate update : frame.getContainerUpdatesList()) {
-            if (!update.getCloseReason().isEmpty()) {
-                openContainers.remove(update.getPosition());
-            }
-        }
-        if (frame.hasCorrectedPosition()) {
-            position = frame.getCorrectedPosition();
-        }
         cursor = receivedFrame.updateCursor(cursor);
     }
 
     Hello.Builder createHello() {
         var hello = Hello.newBuilder().setResume(hasLoggedIn).setCursor(ByteString.copyFrom(cursor));
-        if (position != null) {
-            hello.setPosition(position);
-        }
         chunkVersions
                 .long2LongEntrySet()
                 .fastForEach(entry -> hello.addKnownChunks(ChunkVersion.newBuilder()

@@ -4,19 +4,21 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
-import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One player's session. It reconnects and resends by itself, so that each submitted edit is applied at most once and in
@@ -30,19 +32,22 @@ public final class WildhearthClient {
     /** Outstanding edits are resent after this long without a final reply. */
     private static final long RESEND_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
-    private static final int MIN_RETRY_DELAY_MILLIS = 20;
-    private static final int MAX_RETRY_DOUBLINGS = 3;
-    /** A frame takes no further edit once its payloads reach this size. */
-    private static final int FRAME_PAYLOAD_BYTES = 16 << 10;
+    /** Bounds the effect of a wrong {@code retry_after_millis}. */
+    private static final int MAX_RETRY_AFTER_MILLIS = 60_000;
+
+    private static final String CLOSED_REASON = "client is closed";
 
     private final Scheduler scheduler;
-    private final RandomGenerator random;
     private final Supplier<String> tokenSupplier;
     private final ClientSettings settings;
-    private final ClientListener listener;
+    private final ListenerList listener;
     private final GatewayConnector connector;
     private final EditWindow window;
+    private final PlayerPath path;
+    private final ContainerSubscriptions containers = new ContainerSubscriptions();
+    private final RequestSender sender;
     private final ResumeState resumeState = new ResumeState();
+    private final Runnable shutdownTaskRemover;
 
     /** Identifies the attempt that made the first login. It increases with each attempt until then. */
     private long clientId;
@@ -51,12 +56,9 @@ public final class WildhearthClient {
     /** Whether listeners were told of the current connection. */
     private boolean isConnected;
 
-    private boolean isMovePending;
-    private boolean isFlushScheduled;
-    /** While set, no edit is sent: the server answered RETRY, and a timer will resend all outstanding edits. */
-    private boolean isBackingOff;
+    /** The position in the latest hello. */
+    private PlayerPath.@Nullable Waypoint loginPosition;
 
-    private int consecutiveRetryCount;
     private long resendDeadlineNanos;
 
     /**
@@ -73,13 +75,15 @@ public final class WildhearthClient {
             ClientSettings settings,
             ClientListener... listeners) {
         this.scheduler = scheduler;
-        this.random = random;
         this.tokenSupplier = tokenSupplier;
         this.settings = settings;
-        listener = new ListenerList(List.of(listeners));
+        listener = new ListenerList(List.of(listeners), scheduler);
         connector = new GatewayConnector(scheduler, transport, random, settings, new ConnectionHandler());
         window = new EditWindow(listener);
+        path = new PlayerPath(scheduler);
+        sender = new RequestSender(scheduler, random, connector, window, path, containers);
         clientId = random.nextLong() >>> 1;
+        shutdownTaskRemover = scheduler.registerShutdownTask(this::close);
     }
 
     /** Starts logging in. Call it once, from any thread. Edits that are submitted before the login wait for it. */
@@ -90,53 +94,45 @@ public final class WildhearthClient {
         });
     }
 
-    /** Submits an edit. {@code callback} runs exactly once, and never inside this call. */
+    /**
+     * Submits an edit, which is judged at the player's current position. {@code callback} runs exactly once, and never
+     * inside this call.
+     */
     public void submit(Action action, Consumer<EditResult> callback) {
-        if (connector.isClosed() || window.getQueuedCount() >= settings.maxQueuedEdits()) {
-            String reason = connector.isClosed()
-                    ? "client is closed"
-                    : "queue is full: maxQueuedEdits=" + settings.maxQueuedEdits();
-            scheduler.execute(() -> callback.accept(new EditResult(EditResult.Status.NOT_SENT, 0, reason, 0)));
-            return;
-        }
-        window.enqueueEdit(
-                action, scheduler.getMonotonicNanos() + settings.editTimeout().toNanos(), callback);
-        scheduleFlush();
+        enqueueEdit(action, callback)
+                .ifPresent(refusal -> scheduler.execute(() -> listener.invokeCallback(callback, refusal)));
     }
 
-    /** Submits an edit from any thread. The future completes on the scheduler. */
+    /** Submits an edit from any thread. The future completes on the scheduler, or at once if that has stopped. */
     public CompletableFuture<EditResult> submitAsync(Action action) {
         var result = new CompletableFuture<EditResult>();
-        scheduler.execute(() -> submit(action, result::complete));
+        try {
+            scheduler.execute(() -> enqueueEdit(action, result::complete).ifPresent(result::complete));
+        } catch (RejectedExecutionException _) {
+            result.complete(EditResult.createNotSent(CLOSED_REASON));
+        }
         return result;
     }
 
-    /** Moves the player, and so the view. */
+    /**
+     * Moves the player, and so the view. A position outside the world is replaced by the nearest one inside it. The
+     * move is sent after the edits that were submitted before it.
+     */
     public void moveTo(Position position) {
-        if (window.getQueuedCount() > 0) {
-            // A frame's move precedes its edits, and earlier edits were chosen for the previous position.
-            flushOutput();
-        }
-        resumeState.setPosition(position);
-        isMovePending = true;
-        scheduleFlush();
+        path.moveTo(position);
+        sender.scheduleFlush();
     }
 
     /** Subscribes to a container's contents, across reconnections, until either side closes it. */
     public void openContainer(Position position) {
         listener.onContainerOpened(position);
-        if (resumeState.getOpenContainers().add(position) && isConnected) {
-            flushOutput();
-            connector.sendFrame(
-                    ClientFrame.newBuilder().addOpenContainers(position).build());
-        }
+        containers.openContainer(position);
+        sender.scheduleFlush();
     }
 
     public void closeContainer(Position position) {
-        if (resumeState.getOpenContainers().remove(position) && isConnected) {
-            connector.sendFrame(
-                    ClientFrame.newBuilder().addCloseContainers(position).build());
-        }
+        containers.closeContainer(position);
+        sender.scheduleFlush();
         listener.onContainerClosed(position);
     }
 
@@ -147,7 +143,7 @@ public final class WildhearthClient {
 
     /** Logs out. Unresolved edits are reported as unknown or not sent. */
     public void close() {
-        terminate(Disconnect.newBuilder().setMessage("client is closed").build());
+        terminate(Disconnect.newBuilder().setMessage(CLOSED_REASON).build());
     }
 
     public boolean isConnected() {
@@ -160,7 +156,7 @@ public final class WildhearthClient {
     }
 
     public Optional<Position> getPosition() {
-        return Optional.ofNullable(resumeState.getPosition());
+        return Optional.ofNullable(path.getCurrent()).map(PlayerPath.Waypoint::position);
     }
 
     /** Returns the number of edits without a final outcome, including those already reported as unknown. */
@@ -168,41 +164,26 @@ public final class WildhearthClient {
         return window.getQueuedCount() + window.getOutstandingCount();
     }
 
-    private void scheduleFlush() {
-        if (!isFlushScheduled && isConnected) {
-            isFlushScheduled = true;
-            scheduler.execute(() -> {
-                isFlushScheduled = false;
-                flushOutput();
-            });
+    /** Returns the result of an edit that is refused. Otherwise {@code callback} gets the result later. */
+    private Optional<EditResult> enqueueEdit(Action action, Consumer<EditResult> callback) {
+        if (connector.isClosed()) {
+            return Optional.of(EditResult.createNotSent(CLOSED_REASON));
         }
-    }
-
-    private void flushOutput() {
-        if (!isConnected) {
-            return;
+        if (action.payload().size() > RequestLimits.MAX_PAYLOAD_BYTES) {
+            return Optional.of(EditResult.createNotSent("payload is too large: sizeBytes=%d limit=%d"
+                    .formatted(action.payload().size(), RequestLimits.MAX_PAYLOAD_BYTES)));
         }
-        var frame = ClientFrame.newBuilder();
-        if (isMovePending) {
-            isMovePending = false;
-            frame.setMove(requireNonNull(resumeState.getPosition()));
+        if (window.getQueuedCount() >= settings.maxQueuedEdits()) {
+            return Optional.of(EditResult.createNotSent("queue is full: maxQueuedEdits=" + settings.maxQueuedEdits()));
         }
-        if (window.getOutstandingCount() == 0) {
+        if (getPendingEditCount() == 0) {
             resetResendDeadline();
         }
-        int payloadBytes = 0;
-        for (Edit edit : isBackingOff ? List.<Edit>of() : window.takeSendableEdits()) {
-            if (payloadBytes >= FRAME_PAYLOAD_BYTES) {
-                connector.sendFrame(frame.build());
-                frame.clear();
-                payloadBytes = 0;
-            }
-            frame.addEdits(edit);
-            payloadBytes += edit.getPayload().size();
-        }
-        if (frame.hasMove() || frame.getEditsCount() > 0) {
-            connector.sendFrame(frame.build());
-        }
+        long deadlineNanos =
+                scheduler.getMonotonicNanos() + settings.editTimeout().toNanos();
+        window.enqueueEdit(action, path.getCurrent(), deadlineNanos, callback);
+        sender.scheduleFlush();
+        return Optional.empty();
     }
 
     private void checkTimeouts() {
@@ -219,13 +200,15 @@ public final class WildhearthClient {
         if (isConnected && window.getOutstandingCount() > 0 && nowNanos - resendDeadlineNanos >= 0) {
             resendEdits();
         }
-        window.expireEdits(nowNanos);
+        if (window.expireEdits(nowNanos)) {
+            sender.scheduleFlush();
+        }
     }
 
     private void resendEdits() {
         resetResendDeadline();
-        window.markAllUnsent();
-        flushOutput();
+        window.markUnsentFrom(0);
+        sender.flushRequests();
     }
 
     private void resetResendDeadline() {
@@ -234,49 +217,33 @@ public final class WildhearthClient {
 
     private void handleWelcome(Welcome welcome) {
         playerId = welcome.getPlayerId();
-        if (!isMovePending) {
-            resumeState.setPosition(welcome.getPosition());
-        }
-        window.startConnection(welcome.getLastSequenceNumber(), welcome.getMaxOutstandingEdits());
-        List<Position> reopenedContainers = List.copyOf(resumeState.getOpenContainers());
-        resumeState.getOpenContainers().clear();
+        window.startConnection(welcome, path.startConnection(welcome, loginPosition));
+        containers.startConnection();
+        sender.startConnection(welcome);
         isConnected = true;
         listener.onConnected(welcome, connector.getGatewayIndex());
         resendEdits();
-        reopenedContainers.forEach(this::openContainer);
     }
 
     private void handleReply(EditReply reply) {
         switch (reply.getOutcome()) {
             case SAVED, REJECTED, EXPIRED -> {
-                consecutiveRetryCount = 0;
+                sender.handleFinalReply();
                 resetResendDeadline();
                 window.resolveEdit(EditResult.ofFinalReply(reply));
                 if (window.getQueuedCount() > 0) {
-                    scheduleFlush();
+                    sender.scheduleFlush();
                 }
             }
-            default -> {
-                if (!isBackingOff && window.isInFlight(reply.getSequenceNumber())) {
-                    startBackoff();
-                }
-            }
+            default -> sender.handleRetry(reply.getSequenceNumber());
         }
-    }
-
-    private void startBackoff() {
-        int minDelayMillis = MIN_RETRY_DELAY_MILLIS << Math.min(consecutiveRetryCount++, MAX_RETRY_DOUBLINGS);
-        isBackingOff = true;
-        scheduler.schedule(Duration.ofMillis(random.nextInt(minDelayMillis, 2 * minDelayMillis)), () -> {
-            isBackingOff = false;
-            resendEdits();
-        });
     }
 
     private void terminate(Disconnect cause) {
         if (!connector.isClosed()) {
             isConnected = false;
             connector.close();
+            shutdownTaskRemover.run();
             window.abandonAllEdits(cause.getMessage());
             listener.onClosed(cause);
         }
@@ -285,12 +252,25 @@ public final class WildhearthClient {
     private final class ConnectionHandler implements Transport.ReceivedFrameHandler {
         @Override
         public void onOpen() {
+            String token;
+            try {
+                token = requireNonNull(tokenSupplier.get(), "token");
+            } catch (Throwable failure) {
+                scheduler.reportCallbackFailure(failure);
+                connector.reconnect("the token supplier failed: cause=" + failure);
+                return;
+            }
             Hello.Builder hello = resumeState.createHello();
+            loginPosition = window.selectLoginPosition(path.getCurrent());
+            if (loginPosition != null) {
+                hello.setPosition(loginPosition.position());
+            }
             if (!hello.getResume()) {
                 clientId++;
             }
             hello.setProtocolVersion(PROTOCOL_VERSION)
-                    .setToken(tokenSupplier.get())
+                    .setToken(token)
+                    .setMaxFrameBytes(settings.maxFrameBytes())
                     .setClientId(clientId)
                     .setViewRadiusChunks(settings.viewRadiusChunks())
                     .setOmitViews(settings.omitViews());
@@ -303,6 +283,10 @@ public final class WildhearthClient {
             ServerFrame frame = receivedFrame.getOtherFields();
             if (frame.hasWelcome()) {
                 handleWelcome(frame.getWelcome());
+            }
+            containers.applyUpdates(frame.getContainerUpdatesList());
+            if (frame.hasCorrectedPosition()) {
+                path.applyCorrection(frame.getCorrectedPosition());
             }
             listener.onFrameReceived(receivedFrame);
             for (EditReply reply : frame.getEditRepliesList()) {
@@ -319,7 +303,9 @@ public final class WildhearthClient {
             } else if (disconnect.getIsPaced()) {
                 connector.reconnectWithoutJitter(disconnect.getMessage());
             } else {
-                connector.reconnect(disconnect.getMessage());
+                connector.reconnectAfter(
+                        disconnect.getMessage(),
+                        Math.clamp(disconnect.getRetryAfterMillis(), 0, MAX_RETRY_AFTER_MILLIS));
             }
         }
 

@@ -68,12 +68,16 @@ public final class WorldView implements ClientListener {
     private final SortedMap<String, ByteString> playerData = new TreeMap<>();
     private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
 
-    /** Returns a block's type, if its chunk is loaded. */
+    /** Returns a block's type, if it is inside the world and its chunk is loaded. */
     public OptionalInt getBlock(Position position) {
+        ChunkView chunk = findChunk(
+                Math.floorDiv(position.getX(), BlockPosition.CHUNK_SIDE),
+                Math.floorDiv(position.getZ(), BlockPosition.CHUNK_SIDE));
+        if (chunk == null || position.getY() < 0 || position.getY() >= BlockPosition.WORLD_HEIGHT) {
+            return OptionalInt.empty();
+        }
         int blockIndex = new BlockPosition(position.getX(), position.getY(), position.getZ()).getBlockIndex();
-        ChunkView chunk =
-                findChunk(position.getX() / BlockPosition.CHUNK_SIDE, position.getZ() / BlockPosition.CHUNK_SIDE);
-        return chunk == null ? OptionalInt.empty() : OptionalInt.of(chunk.getBlock(blockIndex));
+        return OptionalInt.of(chunk.getBlock(blockIndex));
     }
 
     public OptionalLong getChunkVersion(int chunkX, int chunkZ) {

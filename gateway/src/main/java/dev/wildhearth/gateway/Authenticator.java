@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.runtime.EventLoop;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.protocol.Disconnect;
@@ -10,6 +9,7 @@ import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.WorldSettings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

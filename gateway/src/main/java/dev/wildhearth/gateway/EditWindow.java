@@ -169,6 +169,9 @@ final class EditWindow {
 
         private void acknowledgeEdit(PlayerReply.Completed completed) {
             lastCompleted = sequenceNumber;
+            if (limits != null) {
+                limits.chargeExtraCost(completed.extraCost());
+            }
             outcomes[(int) (sequenceNumber % SIZE)] =
                     completed.outcome().equals(Outcome.SAVED) ? Outcome.SAVED : completed.outcome();
             EditReply.Builder reply =

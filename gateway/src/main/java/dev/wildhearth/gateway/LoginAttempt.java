@@ -14,6 +14,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,9 +125,9 @@ final class LoginAttempt {
                 limits.chargeRecord(playerRecord, nowNanos);
                 limits.checkLogin(nowNanos);
             }
-            ResourceId startChunk =
-                    createMovement(playerRecord).getActor().position().getChunkId();
-            requests.addRequest(new LoginRequest(startChunk, playerRecord.getEpoch()));
+            BlockPosition start = createMovement(playerRecord).getActor().position();
+            boolean needsSpawn = playerRecord.getPosition().isEmpty() && !hello.hasPosition();
+            requests.addRequest(new LoginRequest(start, needsSpawn, playerRecord.getEpoch()));
         } catch (RefusalException refusal) {
             onRefused.accept(refusal);
         }
@@ -182,19 +183,26 @@ final class LoginAttempt {
     }
 
     private final class LoginRequest extends PendingRequest {
-        private final ResourceId startChunk;
+        private final BlockPosition start;
+        private final boolean needsSpawn;
         private final long expectedEpoch;
 
-        LoginRequest(ResourceId startChunk, long expectedEpoch) {
-            super(startChunk);
-            this.startChunk = startChunk;
+        LoginRequest(BlockPosition start, boolean needsSpawn, long expectedEpoch) {
+            super(start.getChunkId());
+            this.start = start;
+            this.needsSpawn = needsSpawn;
             this.expectedEpoch = expectedEpoch;
         }
 
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
             return new PlayerRequest.Login(
-                    requestId, identity.playerId(), expectedEpoch, hello.getClientId(), hello.getResume());
+                    requestId,
+                    identity.playerId(),
+                    expectedEpoch,
+                    hello.getClientId(),
+                    hello.getResume(),
+                    needsSpawn ? Optional.of(start) : Optional.empty());
         }
 
         @Override
@@ -205,7 +213,7 @@ final class LoginAttempt {
                     advanceLogin();
                 }
                 case PlayerReply.EpochMismatch mismatch ->
-                    requests.addRequest(new LoginRequest(startChunk, mismatch.currentEpoch()));
+                    requests.addRequest(new LoginRequest(start, needsSpawn, mismatch.currentEpoch()));
                 case PlayerReply.Superseded superseded ->
                     onRefused.accept(
                             RefusalException.createSuperseded(hello.getClientId(), superseded.currentClientId()));

@@ -87,6 +87,11 @@ final class PlayerLimits {
         return true;
     }
 
+    /** Charges what an edit cost its worker beyond a plain edit. Later edits wait until the debt is paid. */
+    void chargeExtraCost(int editCount) {
+        edits.consume(editCount);
+    }
+
     TokenBucket getViewBucket() {
         return viewBytes;
     }

@@ -57,6 +57,12 @@ final class BotScheduler implements Scheduler {
         scheduleAt(getMonotonicNanos() + delay.toNanos(), task);
     }
 
+    @Override
+    public void reportCallbackFailure(Throwable failure) {
+        failureHandler.accept(
+                failure instanceof RuntimeException exception ? exception : new IllegalStateException(failure));
+    }
+
     /** Runs {@code task} in the first tick from {@code deadlineNanos}. Tasks of one tick run in the order of these calls. */
     void scheduleAt(long deadlineNanos, Runnable task) {
         long tick = Math.ceilDiv(deadlineNanos - phaseNanos, TICK_NANOS);

@@ -13,11 +13,12 @@ import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.ssl.SslContext;
-import java.net.InetSocketAddress;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 
@@ -26,9 +27,11 @@ public final class ClientLoop implements Scheduler, Transport {
     private final EventLoop eventLoop;
     private final SslContext sslContext;
     private final ReceivedFrame receivedFrame = new ReceivedFrame();
-    private final List<InetSocketAddress> gateways;
+    private final List<GatewayAddress> gateways;
+    private final Set<Runnable> shutdownTasks = ConcurrentHashMap.newKeySet();
+    private volatile boolean isStopping;
 
-    ClientLoop(EventLoop eventLoop, SslContext sslContext, List<InetSocketAddress> gateways) {
+    ClientLoop(EventLoop eventLoop, SslContext sslContext, List<GatewayAddress> gateways) {
         this.eventLoop = eventLoop;
         this.sslContext = sslContext;
         this.gateways = gateways;
@@ -61,6 +64,15 @@ public final class ClientLoop implements Scheduler, Transport {
     }
 
     @Override
+    public Runnable registerShutdownTask(Runnable task) {
+        shutdownTasks.add(task);
+        if (isStopping) {
+            throw new IllegalStateException("the ClientRuntime is closed");
+        }
+        return () -> shutdownTasks.remove(task);
+    }
+
+    @Override
     public int getGatewayCount() {
         return gateways.size();
     }
@@ -72,5 +84,15 @@ public final class ClientLoop implements Scheduler, Transport {
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true);
         return new WebSocketConnection(bootstrap, sslContext, gateways.get(gatewayIndex), receivedFrame, handler);
+    }
+
+    boolean isCurrentThread() {
+        return eventLoop.inEventLoop();
+    }
+
+    /** Closes the clients on this loop. Call it on the loop's thread. */
+    void runShutdownTasks() {
+        isStopping = true;
+        List.copyOf(shutdownTasks).forEach(Runnable::run);
     }
 }

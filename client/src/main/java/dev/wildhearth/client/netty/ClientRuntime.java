@@ -11,6 +11,7 @@ import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Event loops and a TLS context that any number of clients share. It uses epoll and BoringSSL where they load. */
@@ -26,15 +28,26 @@ public final class ClientRuntime implements AutoCloseable {
 
     private final EventLoopGroup eventLoopGroup;
     private final List<ClientLoop> loops = new ArrayList<>();
+    private final AtomicBoolean isClosed = new AtomicBoolean();
     private final AtomicInteger nextLoopIndex = new AtomicInteger();
 
     /**
      * Starts {@code threadCount} event loops.
      *
-     * @param gateways their host names or addresses must appear in their certificates
+     * @param gateways their host names or addresses must appear in their certificates. A host name is resolved again
+     *     for each connection.
      * @param certificateAuthorityFile the PEM certificate of the cluster's authority, which is the only one trusted
      */
     public ClientRuntime(List<InetSocketAddress> gateways, Path certificateAuthorityFile, int threadCount)
+            throws IOException {
+        this(gateways, certificateAuthorityFile, threadCount, InetAddress::getAllByName);
+    }
+
+    ClientRuntime(
+            List<InetSocketAddress> gateways,
+            Path certificateAuthorityFile,
+            int threadCount,
+            GatewayAddress.NameService nameService)
             throws IOException {
         if (gateways.isEmpty() || threadCount < 1) {
             throw new IllegalArgumentException(
@@ -46,15 +59,17 @@ public final class ClientRuntime implements AutoCloseable {
             sslContext = SslContextBuilder.forClient()
                     .trustManager(certificate)
                     .endpointIdentificationAlgorithm("HTTPS")
-                    .protocols("TLSv1.3")
+                    .protocols("TLSv1.3", "TLSv1.2")
                     .build();
         }
         eventLoopGroup = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory("wildhearth-client", true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        eventLoopGroup.forEach(
-                executor -> loops.add(new ClientLoop((EventLoop) executor, sslContext, List.copyOf(gateways))));
+        List<GatewayAddress> addresses = gateways.stream()
+                .map(gateway -> new GatewayAddress(gateway, nameService))
+                .toList();
+        eventLoopGroup.forEach(executor -> loops.add(new ClientLoop((EventLoop) executor, sslContext, addresses)));
     }
 
     public List<ClientLoop> getLoops() {
@@ -66,11 +81,24 @@ public final class ClientRuntime implements AutoCloseable {
         return loops.get(Math.floorMod(nextLoopIndex.getAndIncrement(), loops.size()));
     }
 
-    /** Closes all connections and stops the threads. */
+    /**
+     * Closes all clients, so that each unresolved edit gets its result, and stops the threads. It waits for that, unless
+     * it is called from a callback.
+     */
     @Override
     public void close() {
-        eventLoopGroup
-                .shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS)
-                .awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        if (!isClosed.getAndSet(true)) {
+            // A loop that is stopping closes its sockets first, which would make its clients reconnect.
+            var remainingCount = new AtomicInteger(loops.size());
+            loops.forEach(loop -> loop.execute(() -> {
+                loop.runShutdownTasks();
+                if (remainingCount.decrementAndGet() == 0) {
+                    var _ = eventLoopGroup.shutdownGracefully(0, SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+                }
+            }));
+        }
+        if (loops.stream().noneMatch(ClientLoop::isCurrentThread)) {
+            eventLoopGroup.terminationFuture().awaitUninterruptibly(SHUTDOWN_TIMEOUT_SECONDS, TimeUnit.SECONDS);
+        }
     }
 }

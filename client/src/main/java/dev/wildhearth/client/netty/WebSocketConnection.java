@@ -6,6 +6,7 @@ import dev.wildhearth.protocol.ClientFrame;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
@@ -20,6 +21,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
 import java.net.InetSocketAddress;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,20 +38,25 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     private final Transport.Handler handler;
     private final ReceivedFrame receivedFrame;
     private final Channel channel;
+    private final GatewayAddress gateway;
+
+    /** The address in use, until the handshake completes. */
+    private @Nullable InetSocketAddress unconfirmedAddress;
+
     private boolean isClosed;
 
     WebSocketConnection(
             Bootstrap bootstrap,
             SslContext sslContext,
-            InetSocketAddress gateway,
+            GatewayAddress gateway,
             ReceivedFrame receivedFrame,
             Transport.Handler handler) {
         super(BinaryWebSocketFrame.class);
         this.receivedFrame = receivedFrame;
         this.handler = handler;
+        this.gateway = gateway;
         var webSocketConfig = WebSocketClientProtocolConfig.newBuilder()
-                .webSocketUri(
-                        "wss://" + NetUtil.toSocketAddressString(gateway.getHostString(), gateway.getPort()) + PATH)
+                .webSocketUri("wss://" + NetUtil.toSocketAddressString(gateway.getHost(), gateway.getPort()) + PATH)
                 .maxFramePayloadLength(MAX_FRAME_BYTES)
                 .withUTF8Validator(false)
                 .build();
@@ -59,7 +66,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
                 newChannel
                         .pipeline()
                         .addLast(
-                                sslContext.newHandler(newChannel.alloc(), gateway.getHostString(), gateway.getPort()),
+                                sslContext.newHandler(newChannel.alloc(), gateway.getHost(), gateway.getPort()),
                                 new HttpClientCodec(),
                                 new HttpObjectAggregator(MAX_HTTP_RESPONSE_BYTES),
                                 new WebSocketClientProtocolHandler(webSocketConfig),
@@ -67,19 +74,20 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
                                 WebSocketConnection.this);
             }
         });
-        channel = bootstrap
-                .connect(gateway)
-                .addListener(future -> {
-                    if (!future.isSuccess()) {
-                        // A connection can fail synchronously, and no event may precede the return of
-                        // Transport.connect.
-                        bootstrap
-                                .config()
-                                .group()
-                                .execute(() -> reportClose(future.cause().toString()));
-                    }
-                })
-                .channel();
+        ChannelFuture registration = bootstrap.register();
+        channel = registration.channel();
+        // No event may precede the return of Transport.connect, so even a known address is used in a later task.
+        gateway.resolveAddress()
+                .whenCompleteAsync(
+                        (address, failure) -> {
+                            Throwable cause = failure != null ? failure.getCause() : registration.cause();
+                            if (cause != null) {
+                                reportClose(cause.toString());
+                            } else if (!isClosed) {
+                                connectSocket(address);
+                            }
+                        },
+                        bootstrap.config().group());
     }
 
     @Override
@@ -105,7 +113,13 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     @Override
     public void close() {
         isClosed = true;
-        channel.close();
+        if (unconfirmedAddress != null) {
+            gateway.recordFailure(unconfirmedAddress);
+            unconfirmedAddress = null;
+        }
+        if (channel.isRegistered()) {
+            channel.close();
+        }
     }
 
     @Override
@@ -125,6 +139,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     @Override
     public void userEventTriggered(ChannelHandlerContext context, Object event) {
         if (event == ClientHandshakeStateEvent.HANDSHAKE_COMPLETE && !isClosed) {
+            unconfirmedAddress = null;
             handler.onOpen();
         }
     }
@@ -137,6 +152,15 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         reportClose(cause.toString());
+    }
+
+    private void connectSocket(InetSocketAddress address) {
+        unconfirmedAddress = address;
+        channel.connect(address).addListener(future -> {
+            if (!future.isSuccess()) {
+                reportClose(future.cause().toString());
+            }
+        });
     }
 
     private void reportClose(String reason) {

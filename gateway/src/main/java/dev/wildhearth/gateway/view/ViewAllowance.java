@@ -1,7 +1,7 @@
 package dev.wildhearth.gateway.view;
 
-import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.protocol.limit.TokenBucket;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import org.jspecify.annotations.Nullable;
 

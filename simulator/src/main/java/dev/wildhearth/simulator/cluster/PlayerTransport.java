@@ -105,6 +105,14 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
         context.loop().schedule(delay, task);
     }
 
+    /** The listeners are checks, so their failure fails the simulation. */
+    @Override
+    public void reportCallbackFailure(Throwable failure) {
+        execute(() -> {
+            throw new AssertionError(failure.getMessage(), failure);
+        });
+    }
+
     @Override
     public int getGatewayCount() {
         return context.topology().getNodes(Role.GATEWAY).size();

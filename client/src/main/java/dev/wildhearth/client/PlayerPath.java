@@ -1,0 +1,157 @@
+package dev.wildhearth.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.RateLimit;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.TokenBucket;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where the application has moved the player, and where the gateway has the player. The gateway is behind while earlier
+ * edits wait for a connection or a limit, because each is sent from the position at which it was made. It catches up
+ * within the speed limit.
+ */
+final class PlayerPath {
+    /**
+     * A position of the player.
+     *
+     * @param index increases with each move
+     * @param isWithinSpeedLimit if false, the move is sent at once, so that the gateway corrects it
+     */
+    record Waypoint(Position position, long index, boolean isWithinSpeedLimit) {}
+
+    /** The distance of this much travel is left unused, because the network can shorten the time between two moves. */
+    private static final double JITTER_SECONDS = 0.25;
+
+    /** A move that waits for the speed limit advances in steps of at least this length. */
+    private static final double MIN_STEP_BLOCKS = 4;
+
+    /** The gateway's default, which applies until a welcome states the limit. */
+    private static final RateLimit DEFAULT_SPEED_LIMIT = RateLimit.newBuilder()
+            .setPerSecond(20)
+            .setBurst(60)
+            .setAvailable(60)
+            .build();
+
+    private final Scheduler scheduler;
+    private @Nullable Waypoint current;
+    private long waypointCount;
+
+    /** Earlier waypoints start from a position that the first login did not accept. */
+    private long firstConnectedIndex;
+
+    /** The speed limit as applied to the application's moves when they were made. */
+    private TokenBucket applicationAllowance;
+
+    /** A lower bound on the gateway's allowance, or null without a speed limit. */
+    private @Nullable TokenBucket gatewayAllowance;
+
+    /** The last position that was sent on this connection or that the gateway reported. Null until the first login. */
+    private @Nullable Position gatewayPosition;
+
+    private int maxCoordinate = ResourceId.MAX_SIDE_CHUNKS * BlockPosition.CHUNK_SIDE - 1;
+
+    PlayerPath(Scheduler scheduler) {
+        this.scheduler = scheduler;
+        applicationAllowance = TokenBucket.fromMessage(DEFAULT_SPEED_LIMIT, 0, 0);
+    }
+
+    /** Returns null before the first move and the first login. */
+    @Nullable
+    Waypoint getCurrent() {
+        return current;
+    }
+
+    /** Moves to the position in the world that is nearest to {@code target}. */
+    void moveTo(Position target) {
+        Position position = Actions.createPosition(
+                Math.clamp(target.getX(), 0, maxCoordinate),
+                Math.clamp(target.getY(), 0, BlockPosition.WORLD_HEIGHT - 1),
+                Math.clamp(target.getZ(), 0, maxCoordinate));
+        double distance = current == null ? 0 : computeDistance(current.position(), position);
+        boolean isWithinSpeedLimit = applicationAllowance.getBalance(scheduler.getMonotonicNanos()) >= distance;
+        applicationAllowance.consume(distance);
+        current = new Waypoint(position, waypointCount++, isWithinSpeedLimit);
+    }
+
+    /** Returns the waypoint of the login. {@code requested} is the one that the hello stated. */
+    Waypoint startConnection(Welcome welcome, @Nullable Waypoint requested) {
+        long nowNanos = scheduler.getMonotonicNanos();
+        RateLimit speedLimit = welcome.getSpeedLimit();
+        maxCoordinate = Math.max(1, welcome.getWorldSideChunks()) * BlockPosition.CHUNK_SIDE - 1;
+        gatewayAllowance = welcome.hasSpeedLimit()
+                ? TokenBucket.fromMessage(speedLimit, JITTER_SECONDS * speedLimit.getPerSecond(), nowNanos)
+                : null;
+        boolean isFirstLogin = gatewayPosition == null;
+        gatewayPosition = welcome.getPosition();
+        if (isFirstLogin && (requested == null || !requested.position().equals(gatewayPosition))) {
+            firstConnectedIndex = waypointCount;
+        }
+        var login = new Waypoint(gatewayPosition, waypointCount++, true);
+        if (isFirstLogin && welcome.hasSpeedLimit()) {
+            applicationAllowance = TokenBucket.fromMessage(
+                    speedLimit.toBuilder().setAvailable(speedLimit.getBurst()).build(), 0, nowNanos);
+        }
+        if (current == null || (current.equals(requested) && !isReachable(current))) {
+            current = login;
+        }
+        return login;
+    }
+
+    void applyCorrection(Position position) {
+        long nowNanos = scheduler.getMonotonicNanos();
+        gatewayPosition = position;
+        current = new Waypoint(position, waypointCount++, true);
+        applicationAllowance.consume(Math.min(0, applicationAllowance.getBalance(nowNanos)));
+        if (gatewayAllowance != null) {
+            gatewayAllowance.consume(gatewayAllowance.getBalance(nowNanos));
+        }
+    }
+
+    boolean isGatewayAt(Waypoint waypoint) {
+        return waypoint.position().equals(gatewayPosition);
+    }
+
+    /** Returns the next move toward {@code target}, which the caller must send, or null if it must wait. */
+    @Nullable
+    Position takeMove(Waypoint target) {
+        Position start = requireNonNull(gatewayPosition);
+        Position end = target.position();
+        if (gatewayAllowance != null) {
+            double distance = computeDistance(start, end);
+            double allowedDistance = gatewayAllowance.getBalance(scheduler.getMonotonicNanos());
+            if (allowedDistance < distance && isReachable(target)) {
+                if (allowedDistance < Math.min(MIN_STEP_BLOCKS, gatewayAllowance.getCapacity())) {
+                    return null;
+                }
+                end = interpolatePosition(start, end, allowedDistance / distance);
+            }
+            gatewayAllowance.consume(Math.min(computeDistance(start, end), Math.max(0, allowedDistance)));
+        }
+        gatewayPosition = end;
+        return end;
+    }
+
+    private boolean isReachable(Waypoint waypoint) {
+        return waypoint.isWithinSpeedLimit() && waypoint.index() >= firstConnectedIndex;
+    }
+
+    /** Rounds toward {@code start}, so the result is no farther than {@code fraction} of the distance. */
+    private static Position interpolatePosition(Position start, Position end, double fraction) {
+        return Actions.createPosition(
+                start.getX() + (int) ((end.getX() - start.getX()) * fraction),
+                start.getY() + (int) ((end.getY() - start.getY()) * fraction),
+                start.getZ() + (int) ((end.getZ() - start.getZ()) * fraction));
+    }
+
+    private static double computeDistance(Position start, Position end) {
+        double deltaX = (double) end.getX() - start.getX();
+        double deltaY = (double) end.getY() - start.getY();
+        double deltaZ = (double) end.getZ() - start.getZ();
+        return Math.sqrt(deltaX * deltaX + deltaY * deltaY + deltaZ * deltaZ);
+    }
+}

@@ -1,0 +1,163 @@
+package dev.wildhearth.client;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.RateLimit;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.TokenBucket;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Sends edits, moves and container requests in the order in which they were made, as fast as the limits allow. */
+final class RequestSender {
+    /** How often sending is tried again while a limit holds it back. */
+    private static final Duration PACING_INTERVAL = Duration.ofMillis(20);
+
+    private static final int MIN_RETRY_DELAY_MILLIS = 20;
+    private static final int MAX_RETRY_DOUBLINGS = 3;
+
+    /** A frame takes no further edit once its payloads reach this size. */
+    private static final int FRAME_PAYLOAD_BYTES = 16 << 10;
+
+    /** The edits of this much time are left unused, because the network can shorten the time between two frames. */
+    private static final double JITTER_SECONDS = 0.1;
+
+    private final Scheduler scheduler;
+    private final RandomGenerator random;
+    private final GatewayConnector connector;
+    private final EditWindow window;
+    private final PlayerPath path;
+    private final ContainerSubscriptions containers;
+
+    /** An estimate of the gateway's allowance, or null without a limit. */
+    private @Nullable TokenBucket editAllowance;
+
+    private boolean isFlushScheduled;
+    private boolean isPacingTimerScheduled;
+
+    /** While set, no edit is sent: the server answered RETRY, and a timer will resend the outstanding edits. */
+    private boolean isBackingOff;
+
+    private int consecutiveRetryCount;
+
+    RequestSender(
+            Scheduler scheduler,
+            RandomGenerator random,
+            GatewayConnector connector,
+            EditWindow window,
+            PlayerPath path,
+            ContainerSubscriptions containers) {
+        this.scheduler = scheduler;
+        this.random = random;
+        this.connector = connector;
+        this.window = window;
+        this.path = path;
+        this.containers = containers;
+    }
+
+    void startConnection(Welcome welcome) {
+        RateLimit limit = welcome.getEditLimit();
+        editAllowance = welcome.hasEditLimit()
+                ? TokenBucket.fromMessage(limit, JITTER_SECONDS * limit.getPerSecond(), scheduler.getMonotonicNanos())
+                : null;
+    }
+
+    void scheduleFlush() {
+        if (!isFlushScheduled && connector.isLoggedIn()) {
+            isFlushScheduled = true;
+            scheduler.execute(() -> {
+                isFlushScheduled = false;
+                flushRequests();
+            });
+        }
+    }
+
+    void flushRequests() {
+        while (connector.isLoggedIn() && hasUnsentRequests()) {
+            if (!connector.prepareToSend() || !trySendFrame()) {
+                schedulePacingTimer();
+                return;
+            }
+        }
+    }
+
+    void handleFinalReply() {
+        consecutiveRetryCount = 0;
+    }
+
+    /** The gateway has no allowance left, so the resend proceeds at the sustained rate. */
+    void handleRetry(long sequenceNumber) {
+        if (!window.isInFlight(sequenceNumber)) {
+            return;
+        }
+        window.markUnsentFrom(sequenceNumber);
+        if (isBackingOff) {
+            return;
+        }
+        if (editAllowance != null) {
+            editAllowance.consume(Math.max(0, editAllowance.getBalance(scheduler.getMonotonicNanos())));
+        }
+        int minDelayMillis = MIN_RETRY_DELAY_MILLIS << Math.min(consecutiveRetryCount++, MAX_RETRY_DOUBLINGS);
+        isBackingOff = true;
+        scheduler.schedule(Duration.ofMillis(random.nextInt(minDelayMillis, 2 * minDelayMillis)), () -> {
+            isBackingOff = false;
+            flushRequests();
+        });
+    }
+
+    private boolean hasUnsentRequests() {
+        boolean isAtCurrent = path.isGatewayAt(requireNonNull(path.getCurrent()));
+        return window.hasSendableEdit()
+                || (isAtCurrent ? containers.hasUnsentRequests() : window.findNextOrigin() == null);
+    }
+
+    /** The gateway processes a frame's move first, then its containers, and then its edits. */
+    private boolean trySendFrame() {
+        ClientFrame.Builder frame = ClientFrame.newBuilder();
+        PlayerPath.Waypoint current = requireNonNull(path.getCurrent());
+        PlayerPath.Waypoint target = Objects.requireNonNullElse(window.findNextOrigin(), current);
+        if (!path.isGatewayAt(target)) {
+            Position move = path.takeMove(target);
+            if (move != null) {
+                frame.setMove(move);
+            }
+        }
+        if (path.isGatewayAt(current)) {
+            containers.takeRequests(frame);
+        }
+        int payloadBytes = 0;
+        while (payloadBytes < FRAME_PAYLOAD_BYTES && connector.isLoggedIn() && tryReserveEdit()) {
+            Edit edit = window.takeNextEdit();
+            frame.addEdits(edit);
+            payloadBytes += edit.getPayload().size();
+        }
+        ClientFrame message = frame.build();
+        if (message.getSerializedSize() == 0 || !connector.isLoggedIn()) {
+            return false;
+        }
+        connector.sendFrame(message);
+        return true;
+    }
+
+    private boolean tryReserveEdit() {
+        return !isBackingOff
+                && window.hasSendableEdit()
+                && window.canSendNextEditFrom(path)
+                && (editAllowance == null || editAllowance.tryConsume(1, scheduler.getMonotonicNanos()));
+    }
+
+    private void schedulePacingTimer() {
+        if (!isPacingTimerScheduled) {
+            isPacingTimerScheduled = true;
+            scheduler.schedule(PACING_INTERVAL, () -> {
+                isPacingTimerScheduled = false;
+                flushRequests();
+            });
+        }
+    }
+}
