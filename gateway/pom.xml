@@ -25,6 +25,12 @@
     </dependency>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-client</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-simulated-runtime</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -88,6 +88,7 @@ class ExactlyOncePropertyTest {
         }
 
         assertThat(client.getPendingEditCount()).isZero();
+        assertThat(network.callbackFailures).isEmpty();
         assertThat(results).hasSize(EDIT_COUNT);
         results.values().removeIf(result -> result.status() == EditResult.Status.NOT_SENT);
         assertThat(gateway.appliedEdits).isNotEmpty().containsExactlyElementsOf(results.keySet());

@@ -58,6 +58,7 @@ final class FakeNetwork implements Scheduler, Transport {
     }
 
     final List<FakeConnection> connections = new ArrayList<>();
+    final List<Throwable> callbackFailures = new ArrayList<>();
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingLong(Task::dueNanos).thenComparingLong(Task::index));
     private long nowNanos;
@@ -76,6 +77,11 @@ final class FakeNetwork implements Scheduler, Transport {
     @Override
     public void schedule(Duration delay, Runnable task) {
         tasks.add(new Task(nowNanos + delay.toNanos(), taskCount++, task));
+    }
+
+    @Override
+    public void reportCallbackFailure(Throwable failure) {
+        callbackFailures.add(failure);
     }
 
     @Override

@@ -261,12 +261,26 @@ class WildhearthClientTest {
         assertThat(connection.frames.getFirst().getEdits(0).getAnchor()).isEqualTo(POSITION);
     }
 
+    @Test
+    void waitsForStatedDelayAfterRefusedLogin() {
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .setDisconnect(Disconnect.newBuilder()
+                        .setCode(Disconnect.Code.UNAVAILABLE)
+                        .setRetryAfterMillis(3000)));
+
+        network.waitForConnection();
+
+        assertThat(Duration.ofNanos(network.getMonotonicNanos()))
+                .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(5));
+    }
+
     private void acceptLogin(long lastSequenceNumber) {
         connection = network.waitForConnection();
         connection.handler.onOpen();
         connection.deliverFrame(ServerFrame.newBuilder()
                 .setWelcome(Welcome.newBuilder()
                         .setPlayerId(1)
+                        .setWorldSideChunks(16)
                         .setLastSequenceNumber(lastSequenceNumber)
                         .setMaxOutstandingEdits(WINDOW_SIZE)));
     }

@@ -19,8 +19,8 @@ final class PlayerLimits {
 
     private final GatewaySettings settings;
 
-    /** Verified tokens at this gateway, including those whose login never commits. */
-    private final TokenBucket loginAttempts = new TokenBucket(LOGINS_PER_SECOND, LOGIN_BURST);
+    /** Verified tokens at this gateway, including those whose login is refused or never commits. */
+    private final TokenBucket loginAttempts = new TokenBucket(2 * LOGINS_PER_SECOND, 2 * LOGIN_BURST);
 
     /** Committed logins at all gateways. */
     private final TokenBucket logins = new TokenBucket(LOGINS_PER_SECOND, LOGIN_BURST);

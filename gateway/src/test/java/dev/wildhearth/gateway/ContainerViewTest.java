@@ -41,6 +41,27 @@ class ContainerViewTest {
     }
 
     @Test
+    void showsNoContentsOlderThanOwnReplies() {
+        setOwner(SPAWN, 1);
+        setItemCount(SPAWN, 3);
+        openContainer(SPAWN);
+        client.sendFrame(ClientFrame.newBuilder().addCloseContainers(WireValues.toPosition(SPAWN)));
+        fixture.viewSources.get(0).maxChunkPosition = fixture.log.getPosition();
+        setItemCount(SPAWN, 4);
+        client.sendEdit(1, SPAWN);
+        client.waitForReplies(1);
+
+        openContainer(SPAWN);
+        fixture.viewSources.get(0).maxChunkPosition = fixture.log.getPosition();
+        client.sendEdit(2, SPAWN);
+        fixture.runMillis(100);
+
+        assertThat(client.received.getContainerUpdatesList())
+                .map(update -> update.getSlots(0).getItems().getCount())
+                .containsExactly(3, 4);
+    }
+
+    @Test
     void refusesMissingDistantAndForeignContainers() {
         setOwner(offsetSpawn(9), ContainerSpec.NO_OWNER);
         setOwner(offsetSpawn(1), 2);

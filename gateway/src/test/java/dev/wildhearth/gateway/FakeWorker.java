@@ -25,6 +25,8 @@ final class FakeWorker {
     /** Returns the reply that replaces running an edit, or null to run it. */
     Function<PlayerRequest.Edit, PlayerReply> interceptor = _ -> null;
 
+    int extraCost;
+
     private final FakeLog log;
 
     FakeWorker(Simulation simulation, NodeId nodeId, FakeLog log) {
@@ -84,9 +86,16 @@ final class FakeWorker {
             Outcome outcome = edit.actionId() == REJECTED_ACTION
                     ? new Outcome(Outcome.Status.REJECTED, "not allowed")
                     : Outcome.SAVED;
-            log.commit(player.getId(), new Mutation.RecordOutcome(edit.sequenceNumber(), outcome));
+            log.commit(
+                    player.getId(),
+                    new Mutation.RecordOutcome(edit.sequenceNumber(), outcome),
+                    new Mutation.SetPosition(edit.actor().position()));
         }
         return new PlayerReply.Completed(
-                edit.requestId(), player.findOutcome(edit.sequenceNumber()).orElseThrow(), log.getPosition(), 0, 0);
+                edit.requestId(),
+                player.findOutcome(edit.sequenceNumber()).orElseThrow(),
+                log.getPosition(),
+                0,
+                extraCost);
     }
 }

@@ -9,6 +9,7 @@ import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Position;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
@@ -35,11 +36,73 @@ class LimitTest {
     @Test
     void refusesMalformedRequests() {
         assertRefused(Disconnect.Code.MALFORMED_REQUEST, client -> client.sendBytes(new byte[] {-1}));
-        assertRefused(Disconnect.Code.MALFORMED_REQUEST, client -> client.moveTo(offsetSpawn(5000)));
         assertRefused(Disconnect.Code.MALFORMED_REQUEST, client -> client.sendEdit(0, SPAWN));
         assertRefused(
                 Disconnect.Code.MALFORMED_REQUEST,
                 client -> client.sendFrame(ClientFrame.newBuilder().setHello(client.hello)));
+    }
+
+    @Test
+    void correctsOrRefusesPositionsOutsideWorldAndKeepsConnection() {
+        TestClient client = fixture.createClient("1 teleport");
+        Position outside = Position.newBuilder().setX(-1).setY(256).setZ(5000).build();
+        Position nearest = Position.newBuilder().setX(0).setY(255).setZ(3071).build();
+        client.hello.setPosition(outside).setViewRadiusChunks(0);
+        assertThat(client.logIn(0).received.getWelcome().getPosition()).isEqualTo(nearest);
+
+        client.sendFrame(ClientFrame.newBuilder()
+                .setMove(outside)
+                .addCloseContainers(outside)
+                .addOpenContainers(outside)
+                .addEdits(Edit.newBuilder().setSequenceNumber(1).setAnchor(outside)));
+
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+        assertThat(client.received.getCorrectedPosition()).isEqualTo(nearest);
+        assertThat(client.received.getContainerUpdates(0).getCloseReason()).contains("outside the world");
+        assertThat(client.isClosed).isFalse();
+    }
+
+    @Test
+    void judgesRetriedEditWhereItFirstArrived() {
+        TestClient client = fixture.logIn("1");
+        client.sendEdit(2, SPAWN);
+        client.moveTo(offsetSpawn(14));
+
+        client.sendEdit(1, SPAWN);
+        client.sendEdit(2, SPAWN);
+
+        assertThat(client.waitForReplies(3)).containsExactly("2 RETRY", "1 SAVED", "2 SAVED");
+        assertThat(fixture.workers.getFirst().receivedEdits)
+                .map(edit -> edit.actor().position())
+                .containsExactly(offsetSpawn(14), SPAWN);
+    }
+
+    @Test
+    void forgetsPositionOfEditThatIsNotResentInTime() {
+        TestClient client = fixture.logIn("1");
+        client.sendEdit(2, SPAWN);
+        for (int count = 0; count < 2; count++) {
+            fixture.runMillis(16_000);
+            client.moveTo(offsetSpawn(14));
+        }
+
+        client.sendEdit(1, SPAWN);
+        client.sendEdit(2, SPAWN);
+
+        client.waitForReplies(3);
+        assertThat(fixture.workers.getFirst().receivedEdits.getLast().actor().position())
+                .isEqualTo(offsetSpawn(14));
+    }
+
+    @Test
+    void keepsConnectionWithTransportKeepalivesOnly() {
+        TestClient client = fixture.logIn("1");
+        for (int count = 0; count < 5; count++) {
+            fixture.runMillis(20_000);
+            client.hasKeepalive = true;
+        }
+
+        assertThat(client.isClosed).isFalse();
     }
 
     @Test

@@ -19,6 +19,7 @@ import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -47,6 +48,11 @@ final class TestClient {
     boolean isWriterSaturated;
     long queuedBytes;
     boolean isClosed;
+    boolean hasKeepalive;
+    String sourceAddress = "";
+
+    /** Every message of all connections, in order. */
+    final List<ServerFrame> messages = new ArrayList<>();
 
     private final GatewayFixture fixture;
     private final Map<ResourceId, Long> highestVersions = new HashMap<>();
@@ -82,6 +88,18 @@ final class TestClient {
             }
 
             @Override
+            public String getSourceAddress() {
+                return sourceAddress;
+            }
+
+            @Override
+            public boolean takeKeepalive() {
+                boolean hadKeepalive = hasKeepalive;
+                hasKeepalive = false;
+                return hadKeepalive;
+            }
+
+            @Override
             public long getQueuedBytes() {
                 return isReading ? 0 : queuedBytes;
             }
@@ -111,6 +129,13 @@ final class TestClient {
         fixture.waitUntil(() -> received.hasWelcome()
                 && received.getChunkSnapshotsCount() + received.getConfirmedChunksCount() >= side * side);
         return this;
+    }
+
+    /** Returns whether the login succeeded. */
+    boolean tryLogIn(int gatewayIndex) {
+        startLogin(gatewayIndex);
+        fixture.waitUntil(() -> received.hasWelcome() || isClosed);
+        return !isClosed;
     }
 
     void closeConnection() {
@@ -161,6 +186,7 @@ final class TestClient {
 
     private void applyFrame(ServerFrame frame) {
         received.mergeFrom(frame);
+        messages.add(frame);
         if (!isCheckingFrames) {
             return;
         }

@@ -39,6 +39,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -104,6 +105,44 @@ class ClientRuntimeTest {
                         .succeedsWithin(TIMEOUT)
                         .isEqualTo(new EditResult(EditResult.Status.SAVED, 1, "", 0));
             }
+        }
+    }
+
+    @Test
+    void completesEveryEditWhenRuntimeCloses() throws IOException {
+        try (var refusingSocket = new Socket()) {
+            refusingSocket.bind(new InetSocketAddress(LOOPBACK, 0));
+            var runtime = new ClientRuntime(
+                    List.of((InetSocketAddress) refusingSocket.getLocalSocketAddress()), authorityFile, 2);
+            WildhearthClient client = runtime.selectLoop().startClient(() -> "token", SETTINGS);
+            CompletableFuture<EditResult> pendingResult = client.submitAsync(Actions.craftItems("planks", 1));
+
+            runtime.close();
+
+            assertThat(List.of(pendingResult, client.submitAsync(Actions.craftItems("planks", 1))))
+                    .allSatisfy(result -> assertThat(result)
+                            .succeedsWithin(TIMEOUT)
+                            .isEqualTo(new EditResult(EditResult.Status.NOT_SENT, 0, "client is closed", 0)));
+        }
+    }
+
+    @Test
+    void resolvesNameForEachAttemptOutsideEventLoop() throws IOException {
+        int port = startGateway(authority, "gateway.example").getPort();
+        var formerAddress = InetAddress.getByAddress("gateway.example", new byte[] {127, 0, 0, 2});
+        var threadNames = new LinkedBlockingQueue<String>();
+        GatewayAddress.NameService nameService = _ -> {
+            threadNames.add(Thread.currentThread().getName());
+            return new InetAddress[] {threadNames.size() == 1 ? formerAddress : LOOPBACK};
+        };
+        try (var runtime =
+                new ClientRuntime(List.of(new InetSocketAddress(formerAddress, port)), authorityFile, 1, nameService)) {
+            WildhearthClient client = runtime.selectLoop().startClient(() -> "token", SETTINGS);
+
+            assertThat(client.submitAsync(Actions.craftItems("planks", 1)))
+                    .succeedsWithin(TIMEOUT)
+                    .matches(EditResult::isSaved);
+            assertThat(threadNames).containsExactly("wildhearth-resolver", "wildhearth-resolver");
         }
     }
 

@@ -67,6 +67,7 @@ class SnapshotBudgetTest {
                         defaults.maxFlushDelay(),
                         defaults.cacheBytes(),
                         bytesPerSecond,
+                        defaults.sustainedSnapshotBytesPerSecond(),
                         TOTAL_BYTES_PER_SECOND),
                 shared);
         int sentBytes = 0;

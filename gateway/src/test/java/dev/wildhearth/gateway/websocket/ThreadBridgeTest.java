@@ -20,14 +20,8 @@ class ThreadBridgeTest {
         NodeContext context =
                 new Simulation(1).addNode(new NodeId(Role.GATEWAY, 0)).start();
         var bridge = new ThreadBridge(channel.eventLoop(), context.loop());
-        var connection = new WebSocketConnection(
-                channel,
-                new TlsWriter(SSLContext.getDefault().createSSLEngine()),
-                new WebSocketGuard(channel),
-                bridge,
-                _ -> {
-                    throw new AssertionError("unexpected session");
-                });
+        var connection = WebSocketConnectionTest.createConnection(
+                channel, SSLContext.getDefault().createSSLEngine(), bridge);
         ByteBufAllocatorMetric memory = ((ByteBufAllocatorMetricProvider) ByteBufAllocator.DEFAULT).metric();
         long initialBytes = memory.usedDirectMemory();
 

@@ -21,22 +21,19 @@ class WebSocketConnectionTest {
         engine.closeOutbound();
         NodeContext context =
                 new Simulation(1).addNode(new NodeId(Role.GATEWAY, 0)).start();
-        var guard = new WebSocketGuard(channel);
-        var reservation = new UnauthenticatedConnections(1 << 20, () -> 0).addConnection("", () -> {});
-        var connection = new WebSocketConnection(
-                channel,
-                "",
-                new InputMeter(guard, reservation),
-                new TlsWriter(engine),
-                guard,
-                new ThreadBridge(channel.eventLoop(), context.loop()),
-                _ -> {
-                    throw new AssertionError("unexpected session");
-                });
+        var connection = createConnection(channel, engine, new ThreadBridge(channel.eventLoop(), context.loop()));
 
         connection.writeOutput(ByteBuffer.allocate(1), ByteBuffer.allocateDirect(OutputBatch.CAPACITY_BYTES));
 
         channel.checkException();
         assertThat(channel.isOpen()).isFalse();
+    }
+
+    static WebSocketConnection createConnection(EmbeddedChannel channel, SSLEngine engine, ThreadBridge bridge) {
+        var guard = new WebSocketGuard(channel);
+        var meter = new InputMeter(guard, new UnauthenticatedConnections(1 << 20, () -> 0).addConnection("", () -> {}));
+        return new WebSocketConnection(channel, "", meter, new TlsWriter(engine), guard, bridge, _ -> {
+            throw new AssertionError("unexpected session");
+        });
     }
 }

@@ -218,6 +218,21 @@ class WebSocketServerTest {
     }
 
     @Test
+    void acceptsQueryStringAndReportsPingAsKeepalive() throws Exception {
+        WebSocket socket = openSocket("/play?region=eu");
+        socket.request(Long.MAX_VALUE);
+        PlayerConnection connection = openedConnections.take();
+        assertThat(connection.takeKeepalive()).isFalse();
+
+        socket.sendPing(ByteBuffer.allocate(0)).get();
+        socket.sendBinary(ByteBuffer.wrap(new byte[] {7}), true).get();
+
+        assertThat(receivedFrames.take()).containsExactly(7);
+        assertThat(List.of(connection.takeKeepalive(), connection.takeKeepalive()))
+                .containsExactly(true, false);
+    }
+
+    @Test
     void refusesOtherPaths() {
         assertThatThrownBy(() -> openSocket("/other"))
                 .cause()
@@ -274,6 +289,7 @@ class WebSocketServerTest {
     }
 
     private ConnectionHandler<byte[]> createEchoHandler(PlayerConnection connection) {
+        connection.markAuthenticated();
         openedConnections.add(connection);
         return new ConnectionHandler<>() {
             @Override

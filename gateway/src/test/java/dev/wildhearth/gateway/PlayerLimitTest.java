@@ -1,0 +1,207 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.ServerFrame;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A player's limits hold across connections and gateways. All durations are simulated. */
+class PlayerLimitTest {
+    private static final int DURATION_SECONDS = 60;
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void limitsEditsOfPlayerWhoLogsInAgain(int gatewayCount) {
+        var fixture = new GatewayFixture(1, gatewayCount, config -> config);
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+
+        repeatLogins(fixture, client, () -> {
+            for (int round = 1; round <= 2; round++) {
+                long lastNumber = fixture.log.getPlayer(1).getLastSequenceNumber();
+                LongStream.rangeClosed(1, 120).forEach(offset -> client.sendEdit(lastNumber + offset, SPAWN));
+                client.waitForReplies(round * 120);
+            }
+        });
+
+        assertThat(fixture.log.getPlayer(1).getLastSequenceNumber())
+                .isBetween(90L * DURATION_SECONDS, 100L * DURATION_SECONDS + 256L * (gatewayCount + 1));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void limitsLogins(int gatewayCount) {
+        var fixture = new GatewayFixture(1, gatewayCount, config -> config);
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+
+        repeatLogins(fixture, client, () -> {});
+
+        assertThat(fixture.log.getPlayer(1).getEpoch())
+                .isBetween((long) DURATION_SECONDS, DURATION_SECONDS + 2L * PlayerLimits.LOGIN_BURST);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void limitsSnapshotsOfPlayerWhoLogsInAgain(int gatewayCount) {
+        int bytesPerSecond = 64 << 10;
+        var fixture = new GatewayFixture(
+                1,
+                gatewayCount,
+                config -> config.withField("gateway.views.sustained_snapshot_bytes_per_second", "64KiB"));
+        TestClient client = fixture.createClient("1");
+        client.hello.setViewRadiusChunks(10);
+        client.isCheckingFrames = false;
+        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
+        client.messages.clear();
+
+        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
+
+        assertThat(client.messages.stream()
+                        .mapToInt(ServerFrame::getSerializedSize)
+                        .sum())
+                .isBetween(bytesPerSecond * DURATION_SECONDS / 10, bytesPerSecond * DURATION_SECONDS);
+    }
+
+    @Test
+    void refusedLoginStatesItsDelayAndLeavesConnectionIntact() {
+        var fixture = new GatewayFixture();
+        TestClient admitted = fixture.logIn("1");
+        TestClient refused = fixture.createClient("1");
+        while (refused.tryLogIn(0) && fixture.log.getPlayer(1).getEpoch() < 100) {
+            admitted = refused;
+            refused = fixture.createClient("1");
+        }
+
+        Disconnect disconnect = refused.received.getDisconnect();
+        assertThat(disconnect.getCode()).isEqualTo(Disconnect.Code.UNAVAILABLE);
+        assertThat(disconnect.getMessage()).startsWith("too many logins");
+        admitted.sendEdit(1, SPAWN);
+        assertThat(admitted.waitForReplies(1)).containsExactly("1 SAVED");
+        fixture.runMillis(disconnect.getRetryAfterMillis());
+        assertThat(refused.tryLogIn(0)).isTrue();
+    }
+
+    @Test
+    void keepsFullBurstOfPlayerWhoPlayedElsewhereWithinLimits() {
+        var fixture = new GatewayFixture();
+        TestClient client = fixture.logIn("1");
+        for (int number = 1; number <= 600; number++) {
+            if (number % 30 == 1) {
+                client.closeConnection();
+                client.logIn(1);
+            }
+            client.sendEdit(number, SPAWN);
+            fixture.runMillis(100);
+        }
+        client.closeConnection();
+
+        assertThat(client.logIn(0).received.getWelcome().getEditLimit().getAvailable())
+                .isEqualTo(256);
+    }
+
+    @Test
+    void keepsDebtOfExpensiveEditAcrossLogins() {
+        var fixture = new GatewayFixture();
+        TestClient client = fixture.logIn("1");
+        fixture.workers.getFirst().extraCost = 1000;
+        client.sendEdit(1, SPAWN);
+        client.waitForReplies(1);
+        client.closeConnection();
+
+        client.logIn(0).sendEdit(2, SPAWN);
+        fixture.runMillis(8000);
+        client.sendEdit(2, SPAWN);
+
+        assertThat(client.waitForReplies(2)).containsExactly("2 RETRY", "2 SAVED");
+    }
+
+    @Test
+    void delaysLoginAfterRequestLimitWasExceeded() {
+        var fixture = new GatewayFixture();
+        TestClient client = fixture.logIn("1");
+        IntStream.range(0, 3000).forEach(_ -> client.moveTo(SPAWN));
+
+        assertThat(client.tryLogIn(0)).isFalse();
+        assertThat(client.received.getDisconnect().getMessage()).startsWith("too many requests");
+        assertThat(client.received.getDisconnect().getRetryAfterMillis()).isBetween(1500, 2000);
+    }
+
+    @Test
+    void closesEarlierConnectionWithoutViewsAtSameGateway() {
+        var fixture = new GatewayFixture();
+        TestClient first = fixture.createClient("1");
+        first.hello.setOmitViews(true);
+        first.logIn(0);
+
+        fixture.logIn("1");
+
+        assertThat(first.waitForDisconnect()).isEqualTo(Disconnect.Code.SUPERSEDED);
+    }
+
+    @Test
+    void disconnectsClientThatSendsWithoutReadingReplies() {
+        var fixture = new GatewayFixture();
+        TestClient client = fixture.logIn("1");
+        client.isReading = false;
+        ClientFrame.Builder frame = ClientFrame.newBuilder();
+        IntStream.range(0, 128).forEach(_ -> frame.addEdits(Edit.newBuilder().setSequenceNumber(2)));
+
+        for (int count = 0; count < 1000 && !client.isClosed; count++) {
+            client.sendFrame(frame);
+            fixture.runMillis(20);
+        }
+
+        assertThat(client.received.getDisconnect().getMessage()).startsWith("the client does not read");
+        assertThat(client.queuedBytes).isLessThan(2 << 20);
+    }
+
+    @Test
+    void admitsPlayersAlthoughConnectionsWithoutTokenExceedCapacity() {
+        var fixture = new GatewayFixture(1, 1, config -> config.withField("gateway.max_connections", "2"));
+        IntStream.range(0, 10).forEach(_ -> fixture.createClient("").openConnection(0));
+
+        assertThat(Stream.of("1", "2", "3")
+                        .map(token -> fixture.createClient(token).tryLogIn(0)))
+                .containsExactly(true, true, false);
+    }
+
+    @Test
+    void verifiesTokensOfSourceAddressesInTurn() {
+        var fixture = new GatewayFixture();
+        List<TestClient> forgers = IntStream.range(0, 5000)
+                .mapToObj(_ -> fixture.createClient("forged").startLogin(0))
+                .toList();
+        TestClient client = fixture.createClient("forged");
+        client.sourceAddress = "other";
+
+        client.startLogin(0).waitForDisconnect();
+
+        assertThat(forgers.stream().filter(forger -> forger.isClosed).count())
+                .isLessThan(4 * Authenticator.MAX_SUBMITTED_REQUESTS);
+    }
+
+    /** Logs in at each gateway in turn, as often as they allow, and runs {@code session} after each login. */
+    private static void repeatLogins(GatewayFixture fixture, TestClient client, Runnable session) {
+        long endNanos = fixture.simulation.getNowNanos()
+                + Duration.ofSeconds(DURATION_SECONDS).toNanos();
+        for (int attempt = 0; fixture.simulation.getNowNanos() < endNanos; attempt++) {
+            if (client.tryLogIn(attempt % fixture.gateways.size())) {
+                session.run();
+                client.closeConnection();
+            }
+            fixture.runMillis(20);
+        }
+    }
+}
