@@ -91,7 +91,7 @@ final class PlayerPath {
         if (isFirstLogin && (requested == null || !requested.position().equals(gatewayPosition))) {
             firstConnectedIndex = waypointCount;
         }
-        var login = new Waypoint(gatewayPosition, waypointCount++, true);
+        var login = new Waypoint(welcome.getPosition(), waypointCount++, true);
         if (isFirstLogin && welcome.hasSpeedLimit()) {
             applicationAllowance = TokenBucket.fromMessage(
                     speedLimit.toBuilder().setAvailable(speedLimit.getBurst()).build(), 0, nowNanos);

@@ -55,13 +55,13 @@ class PlayerLimitTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void limitsSnapshotsOfPlayerWhoLogsInAgain(int gatewayCount) {
-        int bytesPerSecond = 64 << 10;
+        int bytesPerSecond = 256 << 10;
         var fixture = new GatewayFixture(
                 1,
                 gatewayCount,
-                config -> config.withField("gateway.views.sustained_snapshot_bytes_per_second", "64KiB"));
+                config -> config.withField("gateway.views.sustained_snapshot_bytes_per_second", "256KiB"));
         TestClient client = fixture.createClient("1");
-        client.hello.setViewRadiusChunks(10);
+        client.hello.setViewRadiusChunks(8);
         client.isCheckingFrames = false;
         repeatLogins(fixture, client, () -> fixture.runMillis(2000));
         client.messages.clear();
@@ -71,7 +71,7 @@ class PlayerLimitTest {
         assertThat(client.messages.stream()
                         .mapToInt(ServerFrame::getSerializedSize)
                         .sum())
-                .isBetween(bytesPerSecond * DURATION_SECONDS / 10, bytesPerSecond * DURATION_SECONDS);
+                .isBetween(bytesPerSecond * DURATION_SECONDS / 5, bytesPerSecond * DURATION_SECONDS);
     }
 
     @Test

@@ -13,7 +13,6 @@ import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.tls.TlsContexts;
-import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -96,7 +95,7 @@ record ServerFactory(
                 .createVerifier(settings.tokens(), settings.world().instanceId());
         var gateway = assembly.createGateway(settings.gateway(), verifier);
         var tlsContexts = TlsContexts.createForPlayers(directory, context.nodeId(), fileMonitor);
-        Supplier<SslContext> sslContexts = tlsContexts.createServerContexts(ClientAuth.NONE);
+        Supplier<SslContext> sslContexts = tlsContexts.createPlayerContexts();
         InetSocketAddress address =
                 directory.loadConfig().getNode(context.nodeId()).resolvePlayerBindAddress();
         return new ListeningGateway(

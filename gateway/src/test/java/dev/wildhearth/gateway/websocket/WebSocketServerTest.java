@@ -12,7 +12,6 @@ import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
-import io.netty.handler.ssl.ClientAuth;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -35,6 +34,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLParameters;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -62,7 +63,7 @@ class WebSocketServerTest {
                 tls.trustedCertificatesFile(), List.of(authority.credential().getCertificate()));
         server = WebSocketServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                tls.createServerContexts(ClientAuth.NONE),
+                tls.createPlayerContexts(),
                 loop,
                 GatewaySettings.DEFAULTS,
                 this::createEchoHandler);
@@ -230,6 +231,24 @@ class WebSocketServerTest {
         assertThat(receivedFrames.take()).containsExactly(7);
         assertThat(List.of(connection.takeKeepalive(), connection.takeKeepalive()))
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void echoesLargeFrameOverTls12() throws Exception {
+        SSLContext context = httpClient.sslContext();
+        httpClient.shutdownNow();
+        httpClient = HttpClient.newBuilder()
+                .sslContext(context)
+                .sslParameters(new SSLParameters(null, new String[] {"TLSv1.2"}))
+                .build();
+        WebSocket socket = openSocket("/play");
+        socket.request(Long.MAX_VALUE);
+        byte[] frame = new byte[PlayerConnection.MAX_CLIENT_FRAME_BYTES];
+        new Random(3).nextBytes(frame);
+
+        socket.sendBinary(ByteBuffer.wrap(frame), true).get();
+
+        assertThat(receivedFrames.take()).isEqualTo(frame);
     }
 
     @Test

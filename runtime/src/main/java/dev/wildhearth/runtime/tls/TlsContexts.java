@@ -9,6 +9,7 @@ import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SupportedCipherSuiteFilter;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -36,6 +37,18 @@ import javax.net.ssl.X509ExtendedTrustManager;
 public record TlsContexts(
         Path credentialFile, Optional<Path> exportedCredentialFile, Path trustedCertificatesFile, FileMonitor monitor) {
     private static final String TLS_VERSION = "TLSv1.3";
+
+    /** Those of TLS 1.3, and those of TLS 1.2 that have forward secrecy and authenticated encryption. */
+    private static final List<String> PLAYER_CIPHER_SUITES = List.of(
+            "TLS_AES_128_GCM_SHA256",
+            "TLS_AES_256_GCM_SHA384",
+            "TLS_CHACHA20_POLY1305_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_RSA_WITH_AES_128_GCM_SHA256",
+            "TLS_ECDHE_ECDSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_RSA_WITH_AES_256_GCM_SHA384",
+            "TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256",
+            "TLS_ECDHE_RSA_WITH_CHACHA20_POLY1305_SHA256");
 
     /** Key stores stay in memory, so they use the format that has no slow key derivation. */
     private static final String KEY_STORE_TYPE = "JKS";
@@ -70,6 +83,13 @@ public record TlsContexts(
         return createContexts(credential -> SslContextBuilder.forServer(credential.privateKey(), credential.chain())
                 .protocols(TLS_VERSION)
                 .clientAuth(clientAuth));
+    }
+
+    /** Returns contexts for players, whose engines and proxies may lack TLS 1.3. */
+    public Supplier<SslContext> createPlayerContexts() {
+        return createContexts(credential -> SslContextBuilder.forServer(credential.privateKey(), credential.chain())
+                .protocols(TLS_VERSION, "TLSv1.2")
+                .ciphers(PLAYER_CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE));
     }
 
     /** Returns a context for the JDK's HTTP client and server. */
