@@ -1,4 +1,6 @@
 import { Outcome, type EditReply } from "../../generated/wildhearth/player_pb";
+import { isSamePosition } from "./speed-limit";
+import type { Position } from "./world-view";
 
 export interface Action {
   actionId: number;
@@ -13,6 +15,8 @@ export interface EditResult {
 
 interface PendingEdit {
   action: Action;
+  /** Where the edit was made, if the position was known. */
+  origin?: Position;
   /** Assigned at the first transmission, and constant afterwards. */
   sequenceNumber?: bigint;
   isSent: boolean;
@@ -32,32 +36,47 @@ export class EditWindow {
   private pendingEdits: PendingEdit[] = [];
   private lastSequenceNumber = 0n;
   private maxOutstandingEdits = 0n;
+  /** Up to this sequence number, the gateway has each edit's outcome or position, so a resend needs no move. */
+  private lastPositionedNumber = 0n;
 
-  addEdit(action: Action): Promise<EditResult> {
+  addEdit(action: Action, origin?: Position): Promise<EditResult> {
     if (this.pendingEdits.length >= MAX_PENDING_EDITS || action.payload.length > MAX_PAYLOAD_BYTES) {
       const reason = `limit exceeded: pendingEdits=${this.pendingEdits.length} payloadBytes=${action.payload.length}`;
       return Promise.resolve({ status: "rejected", reason });
     }
-    return new Promise((resolve) => this.pendingEdits.push({ action, isSent: false, resolve }));
+    return new Promise((resolve) => this.pendingEdits.push({ action, origin, isSent: false, resolve }));
   }
 
   startConnection(lastAnsweredNumber: bigint, maxOutstandingEdits: number): void {
     if (lastAnsweredNumber > this.lastSequenceNumber) this.lastSequenceNumber = lastAnsweredNumber;
     this.maxOutstandingEdits = BigInt(maxOutstandingEdits);
+    this.lastPositionedNumber = lastAnsweredNumber;
     this.markAllUnsent();
+  }
+
+  /** Returns where the oldest edit was made, or `current` if there is no edit. */
+  selectLoginPosition(current?: Position): Position | undefined {
+    return this.pendingEdits[0] ? this.pendingEdits[0].origin : current;
+  }
+
+  /** Returns the position that the gateway must pass next, if an edit needs one. */
+  findNextOrigin(): Position | undefined {
+    return this.pendingEdits.find((edit) => this.needsPosition(edit))?.origin;
   }
 
   markAllUnsent(): void {
     for (const edit of this.pendingEdits) edit.isSent = false;
   }
 
-  /** Returns the unsent edits that fit in the window, and marks them as sent. */
-  takeSendableEdits(): (Action & { sequenceNumber: bigint })[] {
+  /** Returns the unsent edits that fit in the window and that the gateway can judge now, and marks them as sent. */
+  takeSendableEdits(gatewayPosition: Position): (Action & { sequenceNumber: bigint })[] {
     const windowEnd = (this.pendingEdits[0]?.sequenceNumber ?? this.lastSequenceNumber + 1n) + this.maxOutstandingEdits;
     const edits = [];
     for (const edit of this.pendingEdits.filter((edit) => !edit.isSent)) {
       if ((edit.sequenceNumber ?? this.lastSequenceNumber + 1n) >= windowEnd) break;
+      if (edit.origin && this.needsPosition(edit) && !isSamePosition(edit.origin, gatewayPosition)) break;
       edit.sequenceNumber ??= ++this.lastSequenceNumber;
+      if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
       edit.isSent = true;
       edits.push({ ...edit.action, sequenceNumber: edit.sequenceNumber });
     }
@@ -75,5 +94,9 @@ export class EditWindow {
     for (const edit of this.pendingEdits.splice(0)) {
       edit.resolve({ status: edit.sequenceNumber === undefined ? "rejected" : "unknown", reason });
     }
+  }
+
+  private needsPosition(edit: PendingEdit): boolean {
+    return !!edit.origin && (edit.sequenceNumber === undefined || edit.sequenceNumber > this.lastPositionedNumber);
   }
 }

@@ -9,6 +9,7 @@ import {
   type Welcome,
 } from "../../generated/wildhearth/player_pb";
 import { EditWindow, type Action, type EditResult } from "./edit-window";
+import { isSamePosition, SpeedLimit } from "./speed-limit";
 import type { Connection, ConnectionHandler } from "./transport";
 import { WorldView, type Position } from "./world-view";
 
@@ -46,30 +47,37 @@ export class PlayerClient {
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
   private needsResend = false;
+  /** Behind `position` while earlier edits wait, because each is sent from the position at which it was made. */
+  private gatewayPosition?: Position;
+  private speedLimit?: SpeedLimit;
+  /** Containers to open once the gateway has reached `position`. */
+  private unsentOpens: Position[] = [];
 
   constructor(private readonly options: ClientOptions) {
     this.startLogin();
   }
 
   submitEdit(action: Action): Promise<EditResult> {
-    const result = this.edits.addEdit(action);
+    const result = this.edits.addEdit(action, this.position);
     if (this.state === "closed") this.edits.abandonEdits(this.closeReason);
-    this.sendEdits();
+    this.sendRequests();
     return result;
   }
 
   moveTo(position: Position): void {
     this.position = position;
-    this.sendIfConnected({ move: position });
+    this.sendRequests();
   }
 
   openContainer(position: Position): void {
     this.view.addContainer(position);
-    this.sendIfConnected({ openContainers: [position] });
+    this.unsentOpens.push(position);
+    this.sendRequests();
   }
 
   closeContainer(position: Position): void {
     this.view.removeContainer(position);
+    this.unsentOpens = this.unsentOpens.filter((other) => !isSamePosition(other, position));
     this.sendIfConnected({ closeContainers: [position] });
   }
 
@@ -120,7 +128,7 @@ export class PlayerClient {
         cursor: this.cursor,
         viewRadiusChunks: this.options.viewRadiusChunks,
         knownChunks: this.view.listChunkVersions(),
-        position: this.position,
+        position: this.edits.selectLoginPosition(this.position),
       },
     });
   }
@@ -135,8 +143,8 @@ export class PlayerClient {
     }
     if (frame.cursor.length > 0) this.cursor = frame.cursor;
     if (frame.disconnect) this.applyDisconnect(frame.disconnect);
-    this.position = frame.correctedPosition ?? this.position;
-    this.sendEdits();
+    if (frame.correctedPosition) this.position = this.gatewayPosition = frame.correctedPosition;
+    this.sendRequests();
   }
 
   private applyWelcome(welcome: Welcome): void {
@@ -144,25 +152,23 @@ export class PlayerClient {
     this.playerId = welcome.playerId;
     this.backoffMillis = MIN_BACKOFF_MILLIS;
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
-    // The player may have moved since the Hello.
-    this.sendFrame({
-      move: this.position,
-      openContainers: this.view.listContainers().map((container) => container.position),
-    });
+    this.gatewayPosition = welcome.position;
+    this.speedLimit = welcome.speedLimit && new SpeedLimit(welcome.speedLimit);
+    this.unsentOpens = this.view.listContainers().map((container) => container.position);
     this.position ??= welcome.position;
   }
 
   private applyDisconnect(disconnect: Disconnect): void {
-    if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect();
+    if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect(disconnect.retryAfterMillis);
     else this.close(`${Disconnect_Code[disconnect.code]}: ${disconnect.message}`);
   }
 
-  private scheduleReconnect(): void {
+  private scheduleReconnect(minDelayMillis = 0): void {
     if (this.state === "closed") return;
     this.connection?.close();
     this.connection = undefined;
     this.state = "connecting";
-    this.reconnectTimer = setTimeout(() => this.startLogin(), Math.random() * this.backoffMillis);
+    this.reconnectTimer = setTimeout(() => this.startLogin(), minDelayMillis + Math.random() * this.backoffMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
     this.options.onChange();
   }
@@ -173,14 +179,27 @@ export class PlayerClient {
     if (this.needsResend) {
       this.needsResend = false;
       this.edits.markAllUnsent();
-      this.sendEdits();
     }
+    this.sendRequests();
   }
 
-  /** Uses one frame per edit, so that a resend cannot exceed the frame size limit. */
-  private sendEdits(): void {
-    if (this.state !== "connected" || this.needsResend) return;
-    for (const edit of this.edits.takeSendableEdits()) this.sendFrame({ edits: [edit] });
+  /** Sends edits, moves and opens in the order in which they were made, as far as the limits allow. */
+  private sendRequests(): void {
+    while (this.state === "connected" && this.gatewayPosition && this.position) {
+      // One frame per edit, so that a resend cannot exceed the frame size limit.
+      for (const edit of this.needsResend ? [] : this.edits.takeSendableEdits(this.gatewayPosition)) {
+        this.sendFrame({ edits: [edit] });
+      }
+      if (this.unsentOpens.length > 0 && isSamePosition(this.gatewayPosition, this.position)) {
+        this.sendFrame({ openContainers: this.unsentOpens.splice(0) });
+      }
+      const target = this.edits.findNextOrigin() ?? this.position;
+      if (isSamePosition(this.gatewayPosition, target)) return;
+      const move = this.speedLimit?.takeStep(this.gatewayPosition, target) ?? target;
+      if (isSamePosition(this.gatewayPosition, move)) return;
+      this.gatewayPosition = move;
+      this.sendFrame({ move });
+    }
   }
 
   private sendIfConnected(frame: MessageInitShape<typeof ClientFrameSchema>): void {

@@ -21,7 +21,7 @@ class FakeGateway {
   handler?: ConnectionHandler;
 
   constructor(private readonly context: TestContext) {
-    context.mock.timers.enable({ apis: ["setTimeout", "setInterval"] });
+    context.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
     this.client = new PlayerClient({
       connect: (attemptIndex, handler) => {
         this.attemptIndexes.push(attemptIndex);
@@ -119,6 +119,27 @@ test("resumes on another gateway after silence, with its cursor, chunks and cont
   assert.equal(hello.knownChunks[0]?.version, 5n);
   assert.equal(gateway.frames[1]?.openContainers[0]?.z, 6);
   assert.equal(gateway.client.view.findChunk(0, 0)?.blocks[0x0102], 0xffff);
+});
+
+test("logs in where the oldest unanswered edit was made, and replays moves within the speed limit", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n);
+  gateway.handler?.onClose();
+  for (const x of [15, 41]) {
+    void gateway.submitEdits(1);
+    gateway.client.moveTo({ x, y: 2, z: 3 });
+  }
+  const listRequests = () => gateway.frames.flatMap((frame) => frame.move?.x ?? frame.edits[0]?.sequenceNumber ?? []);
+
+  await gateway.advanceSeconds(1);
+  gateway.handler?.onOpen();
+  const position = gateway.frames[0]?.hello?.position;
+  gateway.sendFrame({ welcome: { position, maxOutstandingEdits: 128, speedLimit: { perSecond: 20, burst: 60 } } });
+
+  assert.equal(position?.x, 1);
+  assert.deepEqual(listRequests(), [1n]);
+  await gateway.advanceSeconds(3);
+  assert.deepEqual(listRequests(), [1n, 15, 2n, 16, 36, 41]);
 });
 
 test("advances the window only when the oldest edit is answered", async (context) => {

@@ -8,6 +8,7 @@ import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.TokenBucket;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,7 +114,7 @@ final class PlayerPath {
     }
 
     boolean isGatewayAt(Waypoint waypoint) {
-        return waypoint.position().equals(gatewayPosition);
+        return Objects.equals(gatewayPosition, waypoint.position());
     }
 
     /** Returns the next move toward {@code target}, which the caller must send, or null if it must wait. */

@@ -1,0 +1,39 @@
+import type { RateLimit } from "../../generated/wildhearth/player_pb";
+import type { Position } from "./world-view";
+
+/** The distance of this much travel is left unused, because the network can shorten the time between two moves. */
+const JITTER_SECONDS = 0.25;
+
+export function isSamePosition(first: Position, second: Position): boolean {
+  return first.x === second.x && first.y === second.y && first.z === second.z;
+}
+
+/** A lower bound on the distance that the gateway lets the player move. */
+export class SpeedLimit {
+  private availableBlocks: number;
+  private refillMillis = Date.now();
+
+  constructor(private readonly limit: RateLimit) {
+    this.availableBlocks = limit.available - JITTER_SECONDS * limit.perSecond;
+  }
+
+  /** Returns the farthest allowed position from `start` toward `target`, and charges the distance to it. */
+  takeStep(start: Position, target: Position): Position {
+    const { perSecond, burst } = this.limit;
+    const elapsedSeconds = Math.max(0, Date.now() - this.refillMillis) / 1000;
+    this.refillMillis = Date.now();
+    this.availableBlocks = Math.min(
+      burst - JITTER_SECONDS * perSecond,
+      this.availableBlocks + elapsedSeconds * perSecond,
+    );
+    const fraction = Math.min(1, Math.max(0, this.availableBlocks) / computeDistance(start, target));
+    const interpolate = (axis: "x" | "y" | "z") => start[axis] + Math.trunc((target[axis] - start[axis]) * fraction);
+    const end = { x: interpolate("x"), y: interpolate("y"), z: interpolate("z") };
+    this.availableBlocks -= computeDistance(start, end);
+    return end;
+  }
+}
+
+function computeDistance(start: Position, end: Position): number {
+  return Math.hypot(end.x - start.x, end.y - start.y, end.z - start.z);
+}
