@@ -32,6 +32,11 @@ final class FrameSender {
     /** An upper bound on the bytes of views in the connection's queue. Congestion control bounds those. */
     private long queuedViewBytes;
 
+    private long sentBytes;
+
+    /** How many of {@code sentBytes} had left the queue at the last call of {@link #checkOutputProgress}. */
+    private long drainedBytes;
+
     private boolean isClosed;
 
     FrameSender(GatewayServices services, PlayerConnection connection) {
@@ -52,6 +57,14 @@ final class FrameSender {
     /** Returns a lower bound on the queued bytes that are not views. */
     long estimateUnreadReplyBytes() {
         return connection.getQueuedBytes() - queuedViewBytes;
+    }
+
+    /** Returns whether the queue is empty, or the network has taken some of it since the last call. */
+    boolean checkOutputProgress() {
+        long queuedBytes = connection.getQueuedBytes();
+        long previousDrainedBytes = drainedBytes;
+        drainedBytes = sentBytes - queuedBytes;
+        return queuedBytes == 0 || drainedBytes > previousDrainedBytes;
     }
 
     void attachViews(@Nullable Viewer newViewer, PlayerPresence newPresence) {
@@ -160,6 +173,7 @@ final class FrameSender {
     }
 
     private void sendMessage(byte[] message, int length, boolean hasReplies) {
+        sentBytes += length;
         services.metrics().egressBytes.add(length);
         services.metrics().egressFrames.increment();
         if (hasReplies) {

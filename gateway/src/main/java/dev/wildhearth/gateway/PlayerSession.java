@@ -44,6 +44,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     /** Time since the connection opened; after the login, since the last frame; after closing, since then. */
     private long elapsedMillis;
 
+    /** Time for which output has waited and the network has taken none of it. */
+    private long stalledOutputMillis;
+
     PlayerSession(GatewayServices services, PlayerConnection connection, Consumer<PlayerSession> onFinished) {
         this.services = services;
         this.connection = connection;
@@ -132,6 +135,8 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (isActive() && connection.takeKeepalive()) {
             elapsedMillis = 0;
         }
+        stalledOutputMillis =
+                isClosed || sender.checkOutputProgress() ? 0 : stalledOutputMillis + CHECK_PERIOD.toMillis();
         if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
             finishSession();
         } else if (player == null && elapsedMillis >= settings.loginTimeout().toMillis()) {
@@ -140,6 +145,10 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         } else if (player != null && elapsedMillis >= settings.idleTimeout().toMillis()) {
             disconnect(RefusalException.createUnavailable(
                     "the client sent nothing: idle_timeout=" + Durations.formatDuration(settings.idleTimeout())));
+        } else if (stalledOutputMillis >= settings.idleTimeout().toMillis()) {
+            // The client's own frames would otherwise keep a connection open on which no outcome can arrive.
+            disconnect(RefusalException.createUnavailable(
+                    "the client received nothing: idle_timeout=" + Durations.formatDuration(settings.idleTimeout())));
         }
         elapsedMillis += CHECK_PERIOD.toMillis();
     }

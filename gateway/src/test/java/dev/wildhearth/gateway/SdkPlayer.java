@@ -47,6 +47,11 @@ final class SdkPlayer implements Scheduler, Transport, ClientListener {
     final Direction downlink = new Direction();
     final List<ServerFrame> frames = new ArrayList<>();
     boolean isOffline;
+
+    /** Up to this value of {@code connectionCount}, connections deliver no more output. Their input still arrives. */
+    int lastBlockedConnection;
+
+    int connectionCount;
     int loginCount;
     int maxMessageBytes;
 
@@ -115,6 +120,7 @@ final class SdkPlayer implements Scheduler, Transport, ClientListener {
 
     private final class GatewaySide implements PlayerConnection {
         private final Handler handler;
+        private final int connectionNumber = ++connectionCount;
         private long queuedBytes;
 
         GatewaySide(Handler handler) {
@@ -127,6 +133,9 @@ final class SdkPlayer implements Scheduler, Transport, ClientListener {
             var received = new ReceivedFrame();
             received.decodeBytes(ByteBuffer.wrap(frame, 0, length));
             queuedBytes += length;
+            if (connectionNumber <= lastBlockedConnection) {
+                return;
+            }
             downlink.transmit(() -> {
                 queuedBytes -= length;
                 handler.onFrameReceived(received);

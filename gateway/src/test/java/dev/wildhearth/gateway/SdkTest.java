@@ -142,6 +142,32 @@ class SdkTest {
     }
 
     @Test
+    void getsEveryOutcomeAlthoughOutputOfConnectionStopsForGood() {
+        var player = new SdkPlayer(fixture, "1", SETTINGS);
+        player.lastBlockedConnection = player.connectionCount;
+
+        submitEdits(player, 200, 0);
+        fixture.runMillis(40_000);
+
+        assertThat(player.client.getPendingEditCount()).isZero();
+        assertAllSaved();
+    }
+
+    @Test
+    void keepsConnectionOfReaderThatStallsRepeatedly() {
+        var player = new SdkPlayer(fixture, "1", SETTINGS.withViewRadiusChunks(2));
+
+        for (int count = 0; count < 5; count++) {
+            player.downlink.stall(Duration.ofSeconds(20));
+            submitEdits(player, 200, 0);
+            fixture.runMillis(21_000);
+        }
+
+        assertAllSaved();
+        assertThat(player.loginCount).isEqualTo(1);
+    }
+
+    @Test
     void reportsOversizedPayloadWithoutSendingIt() {
         var player = new SdkPlayer(fixture, "1", SETTINGS);
         CompletableFuture<EditResult> oversized = player.client.submitAsync(createAction(8193));

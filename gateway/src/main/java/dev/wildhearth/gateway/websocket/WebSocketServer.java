@@ -152,6 +152,9 @@ public final class WebSocketServer implements Closeable {
                 });
         if (Epoll.isAvailable()) {
             bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
+            // The gateway's own timeout sees only the output that the kernel has not accepted.
+            bootstrap.childOption(EpollChannelOption.TCP_USER_TIMEOUT, (int)
+                    settings.idleTimeout().toMillis());
         }
         ChannelFuture binding = bootstrap.bind(address).awaitUninterruptibly();
         if (!binding.isSuccess()) {

@@ -64,7 +64,7 @@ public final class TokenBucket {
      * Takes {@code tokenCount} tokens that were used at unknown times since the last refill. The refill of that whole
      * interval pays for them, and they lower the balance to no less than {@code -capacity}.
      */
-    public void consumeSinceLastRefill(double tokenCount, long nowNanos) {
+    public void consumeSinceLastRefill(long tokenCount, long nowNanos) {
         balance = Math.clamp(balance + takeRefill(nowNanos) - tokenCount, Math.min(balance, -capacity), capacity);
     }
 
