@@ -73,6 +73,11 @@ class StoredContentTest {
                             .toList());
 
             assertCacheStaysBounded(cluster);
+            assertThat(cluster.servers.sumMetric("machine_steps_total", "outcome", "failed"))
+                    .isPositive();
+            assertThat(cluster.servers.sumMetric("machine_steps_total", "outcome", "saved")
+                            + cluster.servers.sumMetric("machine_steps_total", "outcome", "idle"))
+                    .isPositive();
             cluster.saveEdit(admin, Town.changeAllChunks());
         }
     }

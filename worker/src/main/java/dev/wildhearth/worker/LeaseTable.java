@@ -207,6 +207,7 @@ final class LeaseTable {
         cache.recordUse(lease, lease.hasTerrain(), services.loop().getMonotonicNanos());
         int loadedBytes = Math.clamp(lease.heapBytes - previousBytes, 1, Integer.MAX_VALUE);
         lease.unchargedBytes = Math.clamp((long) lease.unchargedBytes + loadedBytes, 1, Integer.MAX_VALUE);
+        cache.publishSize();
         listener.onLeaseChanged(lease);
         listener.onBytesLoaded(loadedBytes);
     }

@@ -60,6 +60,10 @@ final class ResourceCache {
     void evictResources(long nowNanos) {
         leasesByTerrainUse.evictLeases(nowNanos, () -> isFull() && hasExcessTerrain(), this::evictTerrain);
         leasesByUse.evictLeases(nowNanos, this::isFull, leaseEvictor);
+        publishSize();
+    }
+
+    void publishSize() {
         services.metrics().cachedResources.set(leasesByUse.size());
         services.metrics().cacheBytes.set(totalBytes);
     }
