@@ -41,7 +41,7 @@ public final class ClosedDatabase {
             NativeLibraryLoader.getInstance()
                     .loadLibrary(libraryDirectory.toAbsolutePath().toString());
             RocksDB.loadLibrary();
-            try (var options = new RocksOptions(MEMORY_BYTES);
+            try (var options = new RocksOptions(MEMORY_BYTES, false);
                     var database = RocksDB.openReadOnly(
                             options.databaseOptions,
                             directory.toString(),

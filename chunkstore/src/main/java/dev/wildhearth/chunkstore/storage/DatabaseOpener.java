@@ -121,7 +121,7 @@ final class DatabaseOpener {
     }
 
     private RocksDatabase openAndVerify(boolean hasChain, long[] minWriteNumbers) throws RocksDBException, IOException {
-        var database = new RocksDatabase(directory, partitionCount, createOptions(hasChain));
+        var database = new RocksDatabase(directory, partitionCount, new RocksOptions(memoryBytes, hasChain));
         try {
             // RocksDB opens most table files only when a read needs them.
             for (TableFile file : database.listTableFiles()) {
@@ -147,9 +147,9 @@ final class DatabaseOpener {
         List<TableFile> files;
         List<Damage> damage;
         try (var database = new RocksDatabase(
-                        directory, partitionCount, createOptions(hasChain).tolerateDamagedFiles());
+                        directory, partitionCount, new RocksOptions(memoryBytes, hasChain).tolerateDamagedFiles());
                 var salvage = new TableSalvage(database, directory, partitionCount)) {
-            files = findDamagedFiles(database.listTableFiles(), RocksErrors.findTableFileNames(corruption));
+            files = findDamagedFiles(database.listTableFiles(), RocksErrors.findTableFileNumbers(corruption));
             damage = salvage.salvageFiles(files);
         }
         List<String> names = files.stream().map(TableFile::getName).toList();
@@ -159,13 +159,13 @@ final class DatabaseOpener {
     }
 
     /** Reads all files only if the error names none. */
-    private List<TableFile> findDamagedFiles(List<TableFile> files, Set<String> suspectNames)
+    private List<TableFile> findDamagedFiles(List<TableFile> files, Set<Long> suspectNumbers)
             throws RocksDBException, IOException {
         var damagedFiles = new ArrayList<TableFile>();
         for (TableFile file : files) {
-            if (suspectNames.contains(file.getName())
+            if (suspectNumbers.contains(file.getNumber())
                     || !file.hasRecordedSize()
-                    || (suspectNames.isEmpty() && !hasValidChecksums(file))) {
+                    || (suspectNumbers.isEmpty() && !hasValidChecksums(file))) {
                 damagedFiles.add(file);
             }
         }
@@ -194,11 +194,6 @@ final class DatabaseOpener {
             damageLog.recordRepair(damage);
             quarantineCause = null;
         }
-    }
-
-    private RocksOptions createOptions(boolean hasChain) {
-        var options = new RocksOptions(memoryBytes);
-        return hasChain ? options.replayAfterGaps() : options;
     }
 
     private void reportRepair(String description, List<Damage> damage) {

@@ -19,7 +19,8 @@ final class RocksErrors {
     private static final Pattern FAILED_ACCESS = Pattern.compile("[Ww]hile (open|stat)");
     private static final Pattern FAILED_INPUT_ACCESS =
             Pattern.compile("(?:for random read|while stat a file for size).*/(\\d+\\.(?:sst|blob))");
-    private static final Pattern TABLE_FILE_NAME = Pattern.compile("/(\\d+\\.sst)(?!/)");
+    private static final Pattern TABLE_FILE_NUMBER =
+            Pattern.compile("(?:/(?=\\d+\\.sst(?!/))|on table file )(\\d{1,18})");
 
     private RocksErrors() {}
 
@@ -39,11 +40,11 @@ final class RocksErrors {
     }
 
     /** Returns the table files that the message of {@code exception} names. */
-    static Set<String> findTableFileNames(Exception exception) {
-        return TABLE_FILE_NAME
+    static Set<Long> findTableFileNumbers(Exception exception) {
+        return TABLE_FILE_NUMBER
                 .matcher(String.valueOf(exception.getMessage()))
                 .results()
-                .map(match -> match.group(1))
+                .map(match -> Long.parseLong(match.group(1)))
                 .collect(Collectors.toSet());
     }
 }

@@ -48,15 +48,20 @@ final class RocksOptions implements AutoCloseable {
     /** In the order of {@link #getFamilyIndex}. */
     final List<ColumnFamilyDescriptor> families;
 
-    /** Half of {@code memoryBytes} goes to the block cache and at most half to four write buffers. */
-    RocksOptions(long memoryBytes) {
+    /**
+     * Half of {@code memoryBytes} goes to the block cache and at most half to four write buffers.
+     *
+     * @param hasChain whether the writes after a missing part of the log are applied, because the chain reveals which
+     *     partitions that part affects. Otherwise only the writes before it are known to be consistent.
+     */
+    RocksOptions(long memoryBytes, boolean hasChain) {
         long writeBufferBytes = getWriteBufferBytes(memoryBytes);
         var cache = registerObject(new LRUCache(memoryBytes / 2, CACHE_SHARD_BITS, false, 0.5));
-        databaseOptions = registerObject(createLogTrackingOptions())
+        databaseOptions = registerObject(hasChain ? new DBOptions() : createLogTrackingOptions())
                 .setCreateIfMissing(true)
                 .setCreateMissingColumnFamilies(true)
-                // Without a chain, only the writes before the first damage are known to be consistent.
-                .setWalRecoveryMode(WALRecoveryMode.PointInTimeRecovery)
+                .setWalRecoveryMode(
+                        hasChain ? WALRecoveryMode.SkipAnyCorruptedRecords : WALRecoveryMode.PointInTimeRecovery)
                 // Otherwise a lost write-ahead log leaves each column family at a different write.
                 .setAtomicFlush(true)
                 .setMaxTotalWalSize(3 * writeBufferBytes)
@@ -103,12 +108,6 @@ final class RocksOptions implements AutoCloseable {
             return RocksDB.listColumnFamilies(options, directory.toString()).stream()
                     .anyMatch(name -> new String(name, StandardCharsets.UTF_8).equals(FORMAT_2_FAMILY));
         }
-    }
-
-    /** Applies the writes after a missing part of the log, so that only the partitions in that part are affected. */
-    RocksOptions replayAfterGaps() {
-        databaseOptions.setWalRecoveryMode(WALRecoveryMode.SkipAnyCorruptedRecords);
-        return this;
     }
 
     /** Lets a database with missing or damaged table files open, and keeps compaction from reading them. */

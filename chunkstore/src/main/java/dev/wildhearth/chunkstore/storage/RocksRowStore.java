@@ -188,7 +188,7 @@ public final class RocksRowStore implements RowStore {
         Table table = corruption.getTable();
         if (table != null
                 && table.isAudit()
-                && RocksErrors.findTableFileNames(corruption).isEmpty()) {
+                && RocksErrors.findTableFileNumbers(corruption).isEmpty()) {
             var damage = new ArrayList<Damage>();
             for (int partition :
                     IntStream.of(corruption.getPartitions()).distinct().toArray()) {

@@ -18,7 +18,7 @@ final class RocksSortedFile implements SortedFile {
     final int partition;
     final Path path;
 
-    private final RocksOptions options = new RocksOptions(0);
+    private final RocksOptions options = new RocksOptions(0, true);
     private final Options fileOptions;
     private final EnvOptions environment = new EnvOptions();
     private final SstFileWriter writer;

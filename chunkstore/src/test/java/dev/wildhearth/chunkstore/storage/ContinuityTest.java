@@ -67,7 +67,7 @@ class ContinuityTest {
             }
         }
 
-        assertThat(outcomes).contains(Outcome.SOME_COPIES_DAMAGED, Outcome.ALL_COPIES_LOST);
+        assertThat(outcomes).contains(Outcome.SOME_COPIES_DAMAGED, Outcome.DATABASE_LOST);
     }
 
     @Test
@@ -92,6 +92,17 @@ class ContinuityTest {
                             Damage.Copy.class,
                             damage -> assertThat(damage.partition()).isEqualTo(1));
             assertThat(rows.readValue(Table.STATE, 4, 1)).hasSize(100);
+        }
+    }
+
+    @Test
+    void missingLogLeavesTheStateOfTheLastFlush() throws IOException {
+        writeCheckpoints(20);
+        writeCheckpoints(20);
+        files.listFiles(LOG).forEach(DurableFiles::deleteRecursively);
+
+        try (var rows = openStore()) {
+            assertThat(history.assertConsistent(rows)).isEqualTo(Outcome.EARLIER_STATE);
         }
     }
 
@@ -141,7 +152,7 @@ class ContinuityTest {
             history.writeCheckpoints(rows, 20, 0);
 
             assertThat(rows.drainDamage()).hasSize(PARTITION_COUNT).hasOnlyElementsOfType(Damage.Quarantined.class);
-            assertThat(history.assertConsistent(rows)).isEqualTo(Outcome.ALL_COPIES_LOST);
+            assertThat(history.assertConsistent(rows)).isEqualTo(Outcome.DATABASE_LOST);
         }
     }
 
@@ -158,7 +169,7 @@ class ContinuityTest {
         });
 
         try (var rows = openStore()) {
-            assertThat(history.assertConsistent(rows)).isLessThan(Outcome.ALL_COPIES_LOST);
+            assertThat(history.assertConsistent(rows)).isLessThan(Outcome.ALL_COPIES_DAMAGED);
             assertThat(rows.getRepairCount()).isPositive();
         }
     }

@@ -24,7 +24,8 @@ final class DatabaseHistory {
         EARLIER_STATE,
         AUDIT_OR_TERRAIN_LOST,
         SOME_COPIES_DAMAGED,
-        ALL_COPIES_LOST
+        ALL_COPIES_DAMAGED,
+        DATABASE_LOST
     }
 
     private static final List<Table> INGESTED_TABLES = List.of(Table.EDITED_TERRAIN, Table.GENERATED_TERRAIN);
@@ -97,12 +98,18 @@ final class DatabaseHistory {
             }
             return contents;
         });
+        if (listDamage(rows).stream().allMatch(Damage.Quarantined.class::isInstance)
+                && (!listDamage(rows).isEmpty()
+                        || partitions.stream()
+                                .allMatch(tables -> tables.get(Table.HEADER).isEmpty()))) {
+            return Outcome.DATABASE_LOST;
+        }
         var outcomes = new ArrayList<Outcome>();
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
             outcomes.add(assertPartition(partition, partitions.get(partition), Damage.readAll(rows, partition)));
         }
         return outcomes.stream().allMatch(Outcome.SOME_COPIES_DAMAGED::equals)
-                ? Outcome.ALL_COPIES_LOST
+                ? Outcome.ALL_COPIES_DAMAGED
                 : outcomes.stream().max(Outcome::compareTo).orElseThrow();
     }
 

@@ -42,12 +42,12 @@ class FileDamageTest {
 
     enum FileKind {
         MANIFEST("MANIFEST-.*", Outcome.COMPLETE),
-        MANIFEST_WITHOUT_COPY("MANIFEST-.*", Outcome.ALL_COPIES_LOST),
+        MANIFEST_WITHOUT_COPY("MANIFEST-.*", Outcome.DATABASE_LOST),
         MANIFEST_COPY("manifest-copy-.*", Outcome.COMPLETE),
         CURRENT("CURRENT", Outcome.COMPLETE),
         OPTIONS_AND_IDENTITY("OPTIONS-.*|IDENTITY", Outcome.COMPLETE),
-        WRITE_AHEAD_LOG(".*\\.log", Outcome.ALL_COPIES_LOST),
-        TABLE(".*\\.sst", Outcome.ALL_COPIES_LOST),
+        WRITE_AHEAD_LOG(".*\\.log", Outcome.ALL_COPIES_DAMAGED),
+        TABLE(".*\\.sst", Outcome.ALL_COPIES_DAMAGED),
         BLOB(".*\\.blob", Outcome.AUDIT_OR_TERRAIN_LOST);
 
         private final Pattern namePattern;

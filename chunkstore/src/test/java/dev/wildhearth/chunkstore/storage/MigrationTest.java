@@ -78,7 +78,7 @@ class MigrationTest {
 
     private void writeFormat1Rows(int firstKey, int endKey) throws RocksDBException {
         var handles = new ArrayList<ColumnFamilyHandle>();
-        try (var options = new RocksOptions(MEMORY_BYTES);
+        try (var options = new RocksOptions(MEMORY_BYTES, false);
                 var database = RocksDB.open(
                         options.databaseOptions,
                         directory.resolve("rocksdb").toString(),

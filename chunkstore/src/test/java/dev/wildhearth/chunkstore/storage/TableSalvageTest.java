@@ -4,6 +4,7 @@ import static dev.wildhearth.chunkstore.storage.DatabaseHistory.MEMORY_BYTES;
 import static dev.wildhearth.chunkstore.storage.DatabaseHistory.PARTITION_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -62,6 +63,21 @@ class TableSalvageTest {
 
         try (var rows = openStore()) {
             assertThat(rows.drainDamage()).extracting(Damage::partition).containsOnly(DAMAGED_PARTITION);
+        }
+    }
+
+    @Test
+    void fileWithTheContentsOfAnotherCostsOnlyItsPartition() throws IOException {
+        try (var rows = openStore()) {
+            rows.ingestRows(Table.STATE, DAMAGED_PARTITION, List.of(new Row(1, new byte[1])));
+            rows.ingestRows(Table.STATE, 6, List.of(new Row(1, new byte[1])));
+        }
+        List<Path> tableFiles = new DatabaseFiles(directory).listFiles(".*\\.sst");
+        DurableFiles.copyFile(tableFiles.getLast(), tableFiles.getFirst());
+
+        try (var rows = openStore()) {
+            assertThat(rows.drainDamage()).extracting(Damage::partition).containsOnly(DAMAGED_PARTITION);
+            assertThat(rows.readValue(Table.STATE, 6, 1)).hasSize(1);
         }
     }
 
