@@ -28,11 +28,17 @@ final class SimulatedGroup {
     final CommandHistory history = new CommandHistory();
     private final Map<NodeId, CheckedService> services = new TreeMap<>();
     private final UnaryOperator<Disk> diskDecorator;
+    private final ConsensusSettings settings;
     /** Each seed is another world. */
     final GroupIdentity identity;
 
     SimulatedGroup(long seed, int replicaCount, UnaryOperator<Disk> diskDecorator) {
+        this(seed, replicaCount, diskDecorator, SETTINGS);
+    }
+
+    SimulatedGroup(long seed, int replicaCount, UnaryOperator<Disk> diskDecorator, ConsensusSettings settings) {
         this.diskDecorator = diskDecorator;
+        this.settings = settings;
         simulation = new Simulation(seed);
         identity = new GroupIdentity(seed, Role.LOCK);
         IntStream.range(0, replicaCount).forEach(_ -> addNode());
@@ -75,7 +81,7 @@ final class SimulatedGroup {
                 base.metrics());
         services.put(
                 node.getId(),
-                new CheckedService(history, new RaftReplicaFactory(context, identity.worldInstanceId(), SETTINGS)));
+                new CheckedService(history, new RaftReplicaFactory(context, identity.worldInstanceId(), settings)));
     }
 
     void startNodeWithOverride(SimulatedNode node) {

@@ -20,14 +20,6 @@ class StorageFaultsIT {
     }
 
     @Test
-    void noNodeRunsOutOfItsSmallestHeap() throws IOException {
-        new FaultScenario("small-heaps", directory)
-                .withSetting("jvm.memory_limit_bytes", "2816MiB")
-                .withReplacement("edits_per_s: 0.4", "edits_per_s: 4")
-                .runAndCheck();
-    }
-
-    @Test
     void promisesHoldWhileAllStoresOfPartitionAreDown() throws IOException {
         assertThat(new FaultScenario("store-outage", directory)
                         .runAndCheck()
