@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.consensus.storage.AnonymousFormat;
 import dev.wildhearth.consensus.storage.GroupIdentity;
 import dev.wildhearth.consensus.storage.ReplicaDirectory;
+import dev.wildhearth.consensus.storage.ReplicaStore;
+import dev.wildhearth.consensus.storage.Snapshot;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNode;
@@ -113,6 +115,28 @@ class IdentityTest {
         group.waitUntilConverged();
 
         assertThat(laggingNode.getDisk().listFiles()).anyMatch(name -> name.startsWith("raft-unverified-"));
+    }
+
+    @Test
+    void setsAsideDirectoryThatHasOnlyItsLeadersSnapshot() throws IOException {
+        var group = SimulatedGroup.startServing(3);
+        group.commitCommands(300);
+        stopAndRewriteFiles(group);
+        SimulatedNode node = group.getNodes().getFirst();
+        Snapshot snapshot = ReplicaStore.open(node.start(), group.identity, 2048)
+                .state()
+                .snapshot()
+                .orElseThrow();
+        node.crash();
+        node.getDisk().wipe();
+        ReplicaStore.open(node.start(), group.identity, 2048).store().installSnapshot(snapshot);
+        group.simulation.runFor(Duration.ofSeconds(1));
+        node.crash();
+        AnonymousFormat.rewriteFiles(node.getDisk(), group.identity);
+
+        group.getNodes().forEach(group::startNode);
+
+        group.waitUntilConverged();
     }
 
     /** Starts {@code nodes} on {@code image}, and checks that each of them fails without changing a file. */

@@ -17,7 +17,7 @@ final class AdoptionRule {
         UNDECIDED,
         /** The log shares entries with an identified replica, or with a majority. */
         ADOPT,
-        /** The log ends before every entry that a majority still has, so it has nothing that they need. */
+        /** The log is behind a majority and shares no index with it, so it has nothing that they need. */
         SET_ASIDE,
         REFUSE
     }
@@ -27,7 +27,7 @@ final class AdoptionRule {
         RELATED,
         /** Entries with the same index and term differ. */
         CONFLICTING,
-        /** The peer's first entry follows the last local one. */
+        /** No index is in both logs, and the peer's ends later. */
         PEER_IS_AHEAD,
         UNRELATED,
         PEER_IS_EMPTY
@@ -84,18 +84,26 @@ final class AdoptionRule {
     }
 
     private Relation compareLogs(LogSummary summary) {
-        Relation relation = summary.digests().isEmpty() ? Relation.PEER_IS_EMPTY : Relation.PEER_IS_AHEAD;
+        boolean hasMatch = false;
+        boolean hasOverlap = false;
+        long peerLastIndex = 0;
         for (EntryDigest remote : summary.digests()) {
+            peerLastIndex = Math.max(peerLastIndex, remote.index());
             EntryDigest local = digestsByIndex.get(remote.index());
+            hasOverlap |= local != null;
             if (local != null && local.term() == remote.term()) {
                 if (local.checksum() != remote.checksum()) {
                     return Relation.CONFLICTING;
                 }
-                relation = Relation.RELATED;
-            } else if (relation == Relation.PEER_IS_AHEAD && remote.index() <= lastIndex) {
-                relation = Relation.UNRELATED;
+                hasMatch = true;
             }
         }
-        return relation;
+        if (hasMatch) {
+            return Relation.RELATED;
+        }
+        if (peerLastIndex == 0) {
+            return Relation.PEER_IS_EMPTY;
+        }
+        return hasOverlap || peerLastIndex < lastIndex ? Relation.UNRELATED : Relation.PEER_IS_AHEAD;
     }
 }
