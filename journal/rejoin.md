@@ -1,5 +1,7 @@
 # Replicas that return with an old or empty disk
 
+The majority-plus-one rule below was [later replaced](minority-of-lost-disks.md).
+
 ## Problem
 
 Raft assumes that a disk never forgets. If A and B commit an entry and B's disk is restored from an image, B and C can

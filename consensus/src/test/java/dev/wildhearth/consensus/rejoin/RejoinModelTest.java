@@ -15,7 +15,8 @@ class RejoinModelTest {
         "012, RECOVERING, 2, 0, 3, 0, 1",
         "01234, ACTIVE, 2, 2, 1, 0, 2",
         "01234, RECOVERING, 2, 2, 1, 0, 2",
-        "012 0123 013, ACTIVE, 2, 2, 2, 0, 1"
+        "012 0123, ACTIVE, 2, 2, 1, 0, 1",
+        "0123 013, ACTIVE, 2, 2, 1, 0, 1"
     })
     void isSafeWhileMinorityOfDisksRollsBack(
             String memberships,
@@ -47,8 +48,7 @@ class RejoinModelTest {
         "01234, ACTIVE, 2, 0, 1, 0, 2",
         "01234, ACTIVE, 2, 2, 2, 0, 2",
         "01234, RECOVERING, 2, 2, 2, 0, 2",
-        "012 0123 013, ACTIVE, 2, 2, 3, 0, 1",
-        "012 0123 013, RECOVERING, 2, 2, 3, 0, 1",
+        "012 0123 013, ACTIVE, 2, 2, 2, 0, 1",
         "012 0123 01234, ACTIVE, 2, 2, 2, 0, 1",
         "01234 0123 012, ACTIVE, 2, 2, 2, 0, 1",
         "01234 012345, ACTIVE, 2, 2, 1, 0, 2",
