@@ -11,6 +11,13 @@ export interface NodeSummary {
   zone: string;
   state: string;
   leader: boolean;
+  problems: string[];
+}
+
+export interface Health {
+  nodes: NodeSummary[];
+  savingFailures: string[];
+  warnings: string[];
 }
 
 export interface MetricPoint {

@@ -1,4 +1,4 @@
-import { fetchJson, type NodeSummary } from "../api";
+import { fetchJson, type Health, type NodeSummary } from "../api";
 import { createElement, getElement, setText } from "../dom";
 
 const ROLE_TITLES = {
@@ -10,17 +10,25 @@ const ROLE_TITLES = {
 };
 
 export async function refreshNodes(): Promise<void> {
-  const nodes = await fetchJson<NodeSummary[]>("nodes");
+  const { nodes, savingFailures, warnings } = await fetchJson<Health>("health");
   const unhealthyNodes = nodes.filter((node) => node.state !== "serving");
-  setText("health", `${nodes.length - unhealthyNodes.length} of ${nodes.length} nodes serving`);
-  getElement("health").dataset.state = unhealthyNodes.length === 0 ? "serving" : "down";
-  setText("unhealthy-nodes", unhealthyNodes.map((node) => `${node.id} is ${node.state}`).join(", "));
+  const isSaving = savingFailures.length === 0;
+  const servingCount = `${nodes.length - unhealthyNodes.length} of ${nodes.length} nodes serving`;
+  setText("health", isSaving ? servingCount : `Edits are not being saved; ${servingCount}`);
+  getElement("health").dataset.state = isSaving && unhealthyNodes.length === 0 ? "serving" : "down";
+  setText("saving-failures", isSaving ? "" : `Edits are not being saved: ${savingFailures.join("; ")}`);
+  setText("unhealthy-nodes", unhealthyNodes.map(describeNode).join(", "));
+  setText("node-warnings", warnings.join("; "));
   getElement("nodes").replaceChildren(
     ...Object.entries(ROLE_TITLES).flatMap(([role, title]) => [
       createElement("dt", "", title),
       createElement("dd", "", ...nodes.filter((node) => node.role === role).map(createNodeBadge)),
     ]),
   );
+}
+
+function describeNode(node: NodeSummary): string {
+  return `${node.id} is ${node.state}${node.problems.length > 0 ? ` (${node.problems.join("; ")})` : ""}`;
 }
 
 function createNodeBadge(node: NodeSummary): HTMLElement {

@@ -131,6 +131,7 @@ test("console", async (context) => {
   await context.test("reports stopped gateways, and saves a pending edit once one returns", async () => {
     await runCommand("cluster down --id gateway-0,gateway-1");
     await waitForText(page, "#unhealthy-nodes", "gateway-0 is down, gateway-1 is down");
+    await waitForText(page, "#saving-failures", "Edits are not being saved: no gateway is serving");
     await findStack(page, "#container", "Planks × 63").click({ modifiers: ["Shift"] });
     await runCommand("cluster up --id gateway-1");
     await findStack(page, "#container", "Planks × 62").waitFor();

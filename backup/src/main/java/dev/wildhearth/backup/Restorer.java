@@ -25,25 +25,47 @@ import java.util.stream.Stream;
  */
 public record Restorer(Backup backup, ProgressListener progress) {
     private static final long DATABASE_MEMORY_BYTES = 256L << 20;
+    private static final String LOCK_FILE_NAME = "restore.lock";
+    private static final String RESULT_FILE_NAME = "result";
 
     /** Returns the settings of the restored world. {@code config} lists the new cluster's hosts and settings. */
     public WorldSettings restoreCluster(ClusterDirectory target, ClusterConfig config) throws IOException {
-        if (Files.exists(target.root())) {
+        Path stagingDirectory = Path.of(target.root() + ".restoring");
+        if (Files.exists(target.root()) && !isResultOf(stagingDirectory, target)) {
             throw new BackupException("a restore needs a directory that does not exist: dir=" + target.root());
         }
         ClusterConfig restoredConfig = config.withSection(WorldSection.NAME, deriveWorld(config));
-        Path stagingDirectory = Path.of(target.root() + ".restoring");
         try (var _ = lockStagingDirectory(stagingDirectory)) {
             try {
-                Path stagedRoot = stagingDirectory.resolve("cluster");
-                DurableFiles.deleteRecursively(stagedRoot);
-                WorldSettings world = populateCluster(ClusterInitializer.initializeCluster(stagedRoot, restoredConfig));
-                DurableFiles.renameDirectory(stagedRoot, target.root());
-                return world;
+                if (!isResultOf(stagingDirectory, target)) {
+                    Path stagedRoot = stagingDirectory.resolve("cluster");
+                    DurableFiles.deleteRecursively(stagedRoot);
+                    ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, restoredConfig);
+                    populateCluster(staged);
+                    DurableFiles.replaceFile(stagingDirectory.resolve(RESULT_FILE_NAME), describeResult(staged));
+                    DurableFiles.renameDirectory(stagedRoot, target.root());
+                }
+                return WorldSection.readSettings(target, target.loadConfig());
             } finally {
+                // Without the lock file, a later restore would take what remains for the operator's files.
+                DurableFiles.listDirectory(stagingDirectory).stream()
+                        .filter(entry -> !entry.endsWith(LOCK_FILE_NAME))
+                        .forEach(DurableFiles::deleteRecursively);
                 DurableFiles.deleteRecursively(stagingDirectory);
             }
         }
+    }
+
+    /** Returns whether a restore of this backup was interrupted after it had created {@code target}. */
+    private boolean isResultOf(Path stagingDirectory, ClusterDirectory target) {
+        Path resultFile = stagingDirectory.resolve(RESULT_FILE_NAME);
+        return Files.exists(resultFile)
+                && Files.exists(target.getWorldIdentityFile())
+                && DurableFiles.readText(resultFile).equals(describeResult(target));
+    }
+
+    private String describeResult(ClusterDirectory directory) {
+        return backup.getManifest().createdAt() + " " + DurableFiles.readText(directory.getWorldIdentityFile());
     }
 
     private WorldSettings deriveWorld(ClusterConfig config) throws BackupException {
@@ -69,7 +91,7 @@ public record Restorer(Backup backup, ProgressListener progress) {
     }
 
     private static ProcessLock lockStagingDirectory(Path directory) throws BackupException {
-        Path lockFile = directory.resolve("restore.lock");
+        Path lockFile = directory.resolve(LOCK_FILE_NAME);
         if (!Files.exists(lockFile) && !DurableFiles.isAbsentOrEmpty(directory)) {
             throw new BackupException("staging directory holds other files: staging_directory=" + directory);
         }
@@ -77,7 +99,7 @@ public record Restorer(Backup backup, ProgressListener progress) {
                 .orElseThrow(() -> new BackupException("another restore is running: staging_directory=" + directory));
     }
 
-    private WorldSettings populateCluster(ClusterDirectory directory) throws IOException {
+    private void populateCluster(ClusterDirectory directory) throws IOException {
         for (Path jar : backup.verifyPluginJars()) {
             DurableFiles.copyFile(jar, directory.root().resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
         }
@@ -110,6 +132,5 @@ public record Restorer(Backup backup, ProgressListener progress) {
         for (ItemCounter counter : countersByCopyIndex) {
             backup.getManifest().verifyCensus(counter);
         }
-        return world;
     }
 }

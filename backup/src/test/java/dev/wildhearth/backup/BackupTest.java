@@ -1,10 +1,13 @@
 package dev.wildhearth.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.launcher.WorldSection;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -14,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -117,6 +121,49 @@ class BackupTest {
         assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root(), target.root());
     }
 
+    /** The steps of `cluster init`, which has its own test, count as one. */
+    @Test
+    void repeatsRestoreThatWasInterruptedAtAnyStep() throws IOException {
+        Path parent = Files.createDirectory(root.resolve("parent"));
+        var restorer = new Restorer(Backup.open(backupDirectory), NO_PROGRESS);
+        var imagesByState = new LinkedHashMap<List<Boolean>, Path>();
+        List<String> statePaths = List.of(
+                "",
+                "/restore.lock",
+                "/result",
+                "/cluster",
+                "/cluster/initializing",
+                "/cluster/cluster.yaml",
+                "/cluster/plugins/rules.jar",
+                "/cluster/bootstrap/chunkstore-0",
+                "/cluster/bootstrap/chunkstore-4");
+        DurableFiles.runWithStepObserver(
+                () -> imagesByState.computeIfAbsent(
+                        Stream.concat(Stream.of("target"), statePaths.stream().map(path -> "target.restoring" + path))
+                                .map(parent::resolve)
+                                .map(Files::exists)
+                                .toList(),
+                        _ -> copyDirectory(parent)),
+                () -> assertThatNoException()
+                        .isThrownBy(
+                                () -> restorer.restoreCluster(new ClusterDirectory(parent.resolve("target")), config)));
+
+        assertThat(imagesByState).hasSizeGreaterThan(10);
+        for (Path image : imagesByState.values()) {
+            var restored = new ClusterDirectory(image.resolve("target"));
+            if (!Files.exists(restored.root()) || Files.exists(image.resolve("target.restoring/result"))) {
+                restorer.restoreCluster(restored, config);
+                assertThat(DurableFiles.listDirectory(image)).containsExactly(restored.root());
+            }
+            assertThat(WorldSection.readSettings(restored, restored.loadConfig())
+                            .generation())
+                    .isEqualTo(3);
+            assertThat(config.getNodes(Role.CHUNKSTORE))
+                    .allSatisfy(store ->
+                            assertThat(restored.getBootstrapDirectory(store)).isNotEmptyDirectory());
+        }
+    }
+
     @Test
     void refusesOtherWorldSettingsAndExistingDirectory() throws IOException {
         assertThatThrownBy(() -> restoreCluster(config.withField("world.seed", "8")))
@@ -145,5 +192,15 @@ class BackupTest {
                         Backup.open(backupDirectory),
                         (_, _, _) -> assertThat(target.root()).doesNotExist())
                 .restoreCluster(target, newConfig);
+    }
+
+    private Path copyDirectory(Path directory) {
+        Path image = root.resolve("image-" + DurableFiles.listDirectory(root).size());
+        assertThatNoException()
+                .isThrownBy(() -> assertThat(new ProcessBuilder("cp", "-R", directory.toString(), image.toString())
+                                .start()
+                                .waitFor())
+                        .isZero());
+        return image;
     }
 }

@@ -3,6 +3,8 @@ package dev.wildhearth.cli;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.Quorums;
+import dev.wildhearth.runtime.Topology;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -29,5 +31,14 @@ public final class DirectoryOption {
     /** Returns the standard output of the command that has this option. */
     public PrintWriter getOutput() {
         return requireNonNull(command).commandLine().getOut();
+    }
+
+    public PrintWriter getErrorOutput() {
+        return requireNonNull(command).commandLine().getErr();
+    }
+
+    /** Names each zone whose loss would stop all edits. */
+    public void printZoneWarnings(Topology topology) {
+        Quorums.listZoneWarnings(topology).forEach(warning -> getOutput().println("Warning: " + warning));
     }
 }

@@ -9,6 +9,7 @@ import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import org.jspecify.annotations.Nullable;
 
 /** Reports why a command or the start of a node failed. */
 public final class Failures {
@@ -22,9 +23,20 @@ public final class Failures {
             when cause != null -> reportFailure(requireNonNull(cause), errorOutput);
             case ConfigurationException _, ClusterException _, UncheckedIOException _ ->
                 errorOutput.println("error: " + failure.getMessage());
+            case LinkageError _
+            when isNativeLibraryFailure(failure) ->
+                errorOutput.printf(
+                        "error: cannot load a native library, which is unpacked into the temporary directory; that must be writable, have free space, and not be mounted noexec. Set another with -Djava.io.tmpdir in jvm.options or WILDHEARTH_JAVA_OPTIONS: temporary_directory=%s cause=%s%n",
+                        System.getProperty("java.io.tmpdir"),
+                        (cause == null ? failure : cause).toString().replace('\n', ' '));
             case IOException _ -> errorOutput.println("error: " + failure);
             default -> failure.printStackTrace(errorOutput);
         }
         errorOutput.flush();
+    }
+
+    private static boolean isNativeLibraryFailure(@Nullable Throwable failure) {
+        return failure != null
+                && (failure instanceof UnsatisfiedLinkError || isNativeLibraryFailure(failure.getCause()));
     }
 }

@@ -16,6 +16,7 @@ import dev.wildhearth.cli.simulate.SimulateCommand;
 import dev.wildhearth.cli.world.WorldCommand;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.Durations;
+import dev.wildhearth.runtime.transport.NameResolution;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Locale;
@@ -62,7 +63,14 @@ public final class Main {
 
     public static void main(String[] arguments) {
         Locale.setDefault(Locale.ROOT);
-        System.exit(createCommandLine().execute(arguments));
+        NameResolution.disableCache();
+        CommandLine commandLine = createCommandLine();
+        try {
+            System.exit(commandLine.execute(arguments));
+        } catch (LinkageError e) {
+            Failures.reportFailure(e, commandLine.getErr());
+            System.exit(CommandLine.ExitCode.SOFTWARE);
+        }
     }
 
     public static CommandLine createCommandLine() {

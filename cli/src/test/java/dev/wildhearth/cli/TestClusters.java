@@ -1,5 +1,8 @@
 package dev.wildhearth.cli;
 
+import dev.wildhearth.launcher.ClusterSpec;
+import dev.wildhearth.runtime.NodeId;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -25,4 +28,12 @@ public final class TestClusters {
     public static final String LAYOUT_OPTIONS = "--workers 1 --gateways 1 " + String.join(" ", OPTIONS);
 
     private TestClusters() {}
+
+    /** For a cluster whose nodes do not start, but whose ports a command may try. */
+    public static int findUnusedBasePort() {
+        return new ClusterSpec(3, 3, 1, 1, 3, BASE_PORT, false, Map.of())
+                .createConfig(Path.of("cluster.yaml"))
+                .getNode(NodeId.parse("lock-0"))
+                .getPort();
+    }
 }

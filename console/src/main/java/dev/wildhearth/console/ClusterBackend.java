@@ -76,7 +76,9 @@ public final class ClusterBackend implements Backend, Closeable {
                 case "GET /api/world" ->
                     Content.ofJson(new WorldSummary(
                             String.valueOf(cluster.getDirectory().root().getFileName()), world.sideChunks()));
-                case "GET /api/nodes" -> Content.ofJson(awaitResult(observer.nodes.fetchResult()));
+                case "GET /api/nodes" ->
+                    Content.ofJson(awaitResult(observer.health.fetchResult()).nodes());
+                case "GET /api/health" -> Content.ofJson(awaitResult(observer.health.fetchResult()));
                 case "GET /api/metrics" -> Content.ofJson(awaitResult(observer.metrics.fetchResult()));
                 case "GET /api/players" -> Content.ofJson(awaitResult(observer.players.fetchPlayers(parseView(query))));
                 case "GET /api/leases" -> Content.ofJson(awaitResult(observer.leases.fetchLeases(parseView(query))));

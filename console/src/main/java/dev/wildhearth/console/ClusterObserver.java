@@ -10,11 +10,11 @@ import dev.wildhearth.console.map.CurrentTerrain;
 import dev.wildhearth.console.map.LeaseLayer;
 import dev.wildhearth.console.map.PlayerLayer;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.MetricSamples;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.world.WorldSettings;
@@ -29,11 +29,15 @@ import java.util.concurrent.TimeUnit;
 
 /** Owns every connection to the cluster except players' own. It exists only while a page is requesting data. */
 final class ClusterObserver implements Closeable {
-    record NodeSummary(String id, String role, String zone, String state, boolean leader) {}
+    record NodeSummary(String id, String role, String zone, String state, boolean leader, List<String> problems) {}
 
+    /** The lists have the sentences of {@link ClusterHealth}. */
+    record HealthSummary(List<NodeSummary> nodes, List<String> savingFailures, List<String> warnings) {}
+
+    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_AGE = Duration.ofMillis(800);
 
-    final SharedQuery<List<NodeSummary>> nodes;
+    final SharedQuery<HealthSummary> health;
     final SharedQuery<MetricHistory.Summary> metrics;
     final SharedQuery<Census> census;
     final PlayerLayer players;
@@ -53,7 +57,7 @@ final class ClusterObserver implements Closeable {
         var reader = runtime.submitTask(() -> new StoreReadClient(context, world, partitions))
                 .join();
         var stores = new StoreAdminClient(context, world, partitions);
-        nodes = new SharedQuery<>(MAX_AGE, this::fetchNodes);
+        health = new SharedQuery<>(MAX_AGE, this::fetchHealth);
         metrics = new SharedQuery<>(MAX_AGE, () -> history.recordScrapes(System.currentTimeMillis(), scrapeMetrics()));
         census = new SharedQuery<>(Duration.ZERO, () -> {
             var marker = new CompletableFuture<Long>();
@@ -70,16 +74,18 @@ final class ClusterObserver implements Closeable {
         cluster.close();
     }
 
-    private List<NodeSummary> fetchNodes() {
-        ClusterConfig config = cluster.getConfig();
-        return cluster.fetchStatuses(config.getAllNodes()).stream()
+    private HealthSummary fetchHealth() {
+        ClusterHealth observation = cluster.fetchHealth(LOG_TIMEOUT);
+        List<NodeSummary> nodes = observation.statuses().stream()
                 .map(status -> new NodeSummary(
                         status.id().toString(),
                         status.id().role().toString(),
-                        config.getZone(status.id()),
+                        observation.topology().getZone(status.id()),
                         status.state().toString(),
-                        status.leader()))
+                        status.leader(),
+                        status.problems()))
                 .toList();
+        return new HealthSummary(nodes, observation.listSavingFailures(), observation.listWarnings());
     }
 
     /** Omits the nodes that do not answer promptly, so that a paused one does not interrupt the charts. */

@@ -168,11 +168,17 @@ public final class AdminSession {
 
     /** Reads the matching records in order, and returns the position up to which retention has deleted any, or 0. */
     public long readAuditTrail(int partition, AuditQuery query, Consumer<AuditRecord> consumer) {
+        return readAuditTrail(partition, query, consumer, () -> {});
+    }
+
+    /** Also calls {@code onPage} after each page, which may have no match. */
+    public long readAuditTrail(int partition, AuditQuery query, Consumer<AuditRecord> consumer, Runnable onPage) {
         long trimmedPosition = 0;
         Optional<AuditQuery> nextQuery = Optional.of(query);
         while (nextQuery.isPresent()) {
             AuditPage page = readAuditPage(partition, nextQuery.get());
             page.records().forEach(consumer);
+            onPage.run();
             trimmedPosition = Math.max(trimmedPosition, page.trimmedPosition());
             nextQuery = page.nextQuery();
         }

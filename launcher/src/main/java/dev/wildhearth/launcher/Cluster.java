@@ -1,5 +1,7 @@
 package dev.wildhearth.launcher;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.protocol.auth.TokenIssuer;
@@ -8,28 +10,22 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
-import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.config.ReloadingValue;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.node.NodeRuntime;
-import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.world.WorldSettings;
 import java.io.Closeable;
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.NetworkInterface;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -40,14 +36,16 @@ import org.slf4j.LoggerFactory;
 /** Controls the nodes of a cluster directory on this machine, and observes all of them. Thread-safe and blocking. */
 public final class Cluster implements Closeable {
     private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
-    private static final int LOG_STATUS_TIMEOUT_SECONDS = 10;
+    private static final Duration LOG_STATUS_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterDirectory directory;
     private final boolean isTemporary;
     private final NodeProcesses processes;
-    private final Map<String, Boolean> isLocalByAddress = new ConcurrentHashMap<>();
+    private final SystemdUnits units;
+    private final NodeLocator locator;
+    private final NodeObserver observer;
     private @Nullable Supplier<ClusterConfig> configFile;
-    private @Nullable Supplier<OperationsClient> operationsClients;
+
     private @Nullable NodeRuntime adminRuntime;
     private @Nullable FaultController faults;
 
@@ -63,6 +61,9 @@ public final class Cluster implements Closeable {
         this.directory = directory;
         this.isTemporary = isTemporary;
         processes = new NodeProcesses(directory);
+        units = new SystemdUnits(directory);
+        locator = new NodeLocator(directory);
+        observer = new NodeObserver(directory, this::getConfig, processes, locator);
     }
 
     /** Opens a cluster whose nodes are killed by {@link #close}, and stop by themselves if this process dies. */
@@ -95,7 +96,7 @@ public final class Cluster implements Closeable {
     public List<NodeId> getLocalNodes() {
         ClusterConfig config = getConfig();
         return config.getAllNodes().stream()
-                .filter(nodeId -> isLocal(config.getNode(nodeId)))
+                .filter(nodeId -> locator.isLocal(config.getNode(nodeId)))
                 .toList();
     }
 
@@ -104,17 +105,40 @@ public final class Cluster implements Closeable {
         return processes.findRunningNodes();
     }
 
+    /** Returns the nodes that have a process on this machine, or that systemd may start at any time. */
+    public List<NodeId> findRunningOrSupervisedNodes() {
+        return Stream.concat(
+                        findRunningNodes().stream(),
+                        directory.findStartedNodes().stream().filter(units::isSupervised))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
+    /** Returns empty for a node that is stopped, or whose process this one cannot signal. */
     public OptionalLong findPid(NodeId nodeId) {
         return processes.findPid(nodeId);
     }
 
     /** Starts those of {@code nodeIds} that have no process, without waiting for them. */
     public void startNodes(Collection<NodeId> nodeIds) {
-        for (NodeId nodeId : nodeIds) {
-            if (findPid(nodeId).isEmpty()) {
+        List<NodeId> stoppedNodes =
+                nodeIds.stream().filter(nodeId -> !processes.isRunning(nodeId)).toList();
+        units.controlUnits("start", stoppedNodes);
+        for (NodeId nodeId : stoppedNodes) {
+            if (!units.isSupervised(nodeId)) {
                 processes.startNode(nodeId, prepareNode(nodeId), isTemporary);
             }
         }
+    }
+
+    /** Returns when each process that {@link #startNodes} has spawned has exited, or can be found by other commands. */
+    public void waitUntilStarted(Collection<NodeId> nodeIds, Duration timeout) {
+        Polling.waitUntil(
+                () -> nodeIds.stream().noneMatch(processes::isStarting),
+                timeout,
+                () -> "nodes have not locked their data directories: ids="
+                        + nodeIds.stream().filter(processes::isStarting).toList());
     }
 
     /** Prepares the directories of a stopped node, and returns the command that runs it. */
@@ -134,10 +158,12 @@ public final class Cluster implements Closeable {
     /** Returns when all {@code nodeIds} serve, and fails at once if one of this machine has no process. */
     public void waitUntilServing(Collection<NodeId> nodeIds, Duration timeout) {
         var remainingNodes = new TreeSet<>(nodeIds);
+        var latestStatuses = new HashMap<NodeId, NodeStatus>();
         Polling.waitUntil(
                 () -> {
                     for (NodeStatus status : fetchStatuses(remainingNodes)) {
-                        if (status.state() == NodeStatus.State.DOWN) {
+                        latestStatuses.put(status.id(), status);
+                        if (status.state() == NodeStatus.State.DOWN && !units.isSupervised(status.id())) {
                             throw new ClusterException("node is down: id=%s log=%s%n%s"
                                     .formatted(
                                             status.id(),
@@ -151,12 +177,17 @@ public final class Cluster implements Closeable {
                     return remainingNodes.isEmpty();
                 },
                 timeout,
-                () -> "nodes are not serving: ids=%s log=%s"
-                        .formatted(remainingNodes, directory.getLogFile(remainingNodes.first())));
+                () -> "nodes are not serving: ids=%s log=%s%n%s"
+                        .formatted(
+                                remainingNodes,
+                                directory.getLogFile(remainingNodes.first()),
+                                requireNonNull(latestStatuses.get(remainingNodes.first()))
+                                        .describeState()));
     }
 
     /** Sends SIGTERM and waits, role by role, so that each node can hand over to the services that it uses. */
     public void stopNodes(Collection<NodeId> nodeIds) {
+        processes.requireStoppable(nodeIds);
         for (Set<Role> roles : List.of(
                 Set.of(Role.GATEWAY),
                 Set.of(Role.WORKER),
@@ -187,23 +218,20 @@ public final class Cluster implements Closeable {
 
     /** Queries the nodes concurrently, and returns their statuses in the order of {@code nodeIds}. */
     public List<NodeStatus> fetchStatuses(Collection<NodeId> nodeIds) {
-        var requests = nodeIds.stream()
-                .map(getConfig()::getNode)
-                .map(this::requestStatus)
-                .toList();
-        return requests.stream().map(CompletableFuture::join).toList();
+        return observer.fetchStatuses(nodeIds);
     }
 
     /** Returns empty if the node is down, unreachable or no longer listed. */
     public Optional<MetricSamples> scrapeMetrics(NodeId nodeId) {
-        return getConfig()
-                .findNode(nodeId)
-                .filter(node -> !isDown(node))
-                .flatMap(node -> getOperationsClient().scrapeMetrics(node).join());
+        return observer.scrapeMetrics(nodeId);
     }
 
     /** Returns empty if no commit log leader answers in time. */
     public Optional<LogStatus> fetchLogStatus() {
+        return fetchLogStatus(LOG_STATUS_TIMEOUT);
+    }
+
+    private Optional<LogStatus> fetchLogStatus(Duration timeout) {
         var status = new CompletableFuture<Optional<LogStatus>>();
         NodeContext context = getAdminContext();
         context.loop().execute(() -> {
@@ -212,8 +240,18 @@ public final class Cluster implements Closeable {
             }
             logClient.fetchStatus(result -> status.complete(Optional.of(result)));
         });
-        return status.completeOnTimeout(Optional.empty(), LOG_STATUS_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+        return status.completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
+    }
+
+    /** Asks all nodes and, if the directory has the administrator's credential, the commit log's leader. */
+    public ClusterHealth fetchHealth(Duration logTimeout) {
+        ClusterConfig config = getConfig();
+        List<NodeStatus> statuses = fetchStatuses(config.getAllNodes());
+        boolean canAskLog =
+                statuses.stream().anyMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
+                        && Files.exists(directory.getCredentialFile(NodeRuntime.ADMIN_ID));
+        return new ClusterHealth(config, statuses, canAskLog ? fetchLogStatus(logTimeout) : Optional.empty());
     }
 
     /** Returns a context with the administrator's credential. Its objects must be used on its event loop. */
@@ -243,60 +281,9 @@ public final class Cluster implements Closeable {
         if (isTemporary) {
             killNodes(findRunningNodes());
         }
-        if (operationsClients != null) {
-            operationsClients.get().close();
-        }
+        observer.close();
         if (adminRuntime != null) {
             adminRuntime.close();
-        }
-    }
-
-    private CompletableFuture<NodeStatus> requestStatus(NodeConfig node) {
-        if (isDown(node)) {
-            return CompletableFuture.completedFuture(
-                    new NodeStatus(node.id(), OptionalLong.empty(), NodeStatus.State.DOWN, false));
-        }
-        var unreachable = new NodeStatus(node.id(), findPid(node.id()), NodeStatus.State.UNREACHABLE, false);
-        return getOperationsClient().fetchStatus(node).thenApply(status -> status.orElse(unreachable));
-    }
-
-    private synchronized OperationsClient getOperationsClient() {
-        if (operationsClients == null) {
-            // An exported directory holds only the credentials of its own nodes.
-            Path credentialFile = Stream.concat(
-                            Stream.of(
-                                    directory.getMonitorCredentialFile(),
-                                    directory.getCredentialFile(NodeRuntime.ADMIN_ID)),
-                            getConfig().getAllNodes().stream().map(directory::getCredentialFile))
-                    .filter(Files::exists)
-                    .findFirst()
-                    .orElse(directory.getMonitorCredentialFile());
-            var tlsContexts = new TlsContexts(credentialFile, directory.getTrustedCertificatesFile());
-            operationsClients = new ReloadingValue<>(
-                    List.of(credentialFile, tlsContexts.trustedCertificatesFile()),
-                    () -> new OperationsClient(tlsContexts));
-        }
-        return operationsClients.get();
-    }
-
-    private boolean isDown(NodeConfig node) {
-        return findPid(node.id()).isEmpty() && isLocal(node);
-    }
-
-    private boolean isLocal(NodeConfig node) {
-        boolean runsFromExport = Files.exists(directory.getExportMarkerFile(node.host()))
-                && !Files.exists(directory.getLockFile(node.id()));
-        return !runsFromExport
-                && Files.exists(directory.getCredentialFile(node.id()))
-                && isLocalByAddress.computeIfAbsent(node.host().address(), Cluster::isLocalAddress);
-    }
-
-    private static boolean isLocalAddress(String host) {
-        try {
-            InetAddress address = InetAddress.getAllByName(host)[0];
-            return address.isLoopbackAddress() || NetworkInterface.getByInetAddress(address) != null;
-        } catch (IOException _) {
-            return false;
         }
     }
 }

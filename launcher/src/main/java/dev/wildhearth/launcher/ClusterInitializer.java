@@ -2,7 +2,6 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.consensus.RaftReplicaFactory;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -19,7 +18,6 @@ import java.util.stream.Stream;
 
 /** Creates a cluster directory. This is the only code that bootstraps a consensus group. */
 public final class ClusterInitializer {
-    private static final List<Role> CONSENSUS_ROLES = List.of(Role.LOCK, Role.COMMITLOG);
 
     private ClusterInitializer() {}
 
@@ -27,15 +25,41 @@ public final class ClusterInitializer {
         return initializeCluster(root, spec.createConfig(new ClusterDirectory(root).getConfigFile()));
     }
 
-    /** Writes the keys, the replicas' initial state and, last, the cluster file with a new {@code instance_id}. */
+    /** Writes the keys, the replicas' initial state and the cluster file. It starts over after an interrupted call. */
     public static ClusterDirectory initializeCluster(Path root, ClusterConfig config) {
         var directory = new ClusterDirectory(root);
         NodeCounts.requireInitialCounts(config);
+        try (var _ = CommandLock.acquireForNewCluster(directory)) {
+            writeCluster(directory, config);
+        }
+        return directory;
+    }
+
+    /** Returns false, and changes nothing, if another command has initialized {@code directory} first. */
+    public static boolean tryInitializeCluster(ClusterDirectory directory, ClusterConfig config) {
+        NodeCounts.requireInitialCounts(config);
+        try (var _ = CommandLock.acquireForNewCluster(directory)) {
+            if (directory.hasCompleteConfig()) {
+                return false;
+            }
+            writeCluster(directory, config);
+            return true;
+        }
+    }
+
+    /** No node starts while the marker exists, so everything that was written under it can be replaced. */
+    private static void writeCluster(ClusterDirectory directory, ClusterConfig config) {
         WorldSettings world = config.getSettings(WorldSection.NAME, WorldSettings.DEFAULTS);
-        requireNewDirectory(directory, config);
+        Path markerFile = directory.getInitializationMarkerFile();
+        if (Files.exists(markerFile)) {
+            DurableFiles.deleteRecursively(directory.getBootstrapRoot());
+        } else {
+            requireNewDirectory(directory, config);
+            DurableFiles.replaceFile(markerFile, "");
+        }
         new ClusterKeys(directory).createKeys(config);
         long instanceId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        CONSENSUS_ROLES.forEach(role -> bootstrapGroup(directory, instanceId, config.getNodes(role)));
+        Quorums.REPLICA_ROLES.forEach(role -> bootstrapGroup(directory, instanceId, config.getNodes(role)));
         var newWorld = new WorldSettings(
                 world.seed(),
                 world.generatorVersion(),
@@ -45,7 +69,7 @@ public final class ClusterInitializer {
                 instanceId);
         WorldSection.recordIdentity(directory, newWorld);
         directory.saveConfig(config.withSection(WorldSection.NAME, newWorld));
-        return directory;
+        DurableFiles.deleteRecursively(markerFile);
     }
 
     private static void requireNewDirectory(ClusterDirectory directory, ClusterConfig config) {

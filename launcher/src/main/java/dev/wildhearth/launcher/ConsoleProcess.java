@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BooleanSupplier;
 
 /** The web console's process, of which a cluster directory has at most one. It is not a node. */
 public record ConsoleProcess(ClusterDirectory directory) {
@@ -22,6 +23,10 @@ public record ConsoleProcess(ClusterDirectory directory) {
     /** Returns whether the directory has the administrator's credential, which an exported one lacks. */
     public boolean hasCredential() {
         return Files.exists(directory.getCredentialFile(NodeRuntime.ADMIN_ID));
+    }
+
+    public boolean isRunning() {
+        return ProcessLock.isHeld(getLockFile());
     }
 
     /** Makes the calling process the directory's console, unless it already has one. */
@@ -36,20 +41,24 @@ public record ConsoleProcess(ClusterDirectory directory) {
 
     /** Returns the address of the running console. A file from an earlier process is ignored. */
     public Optional<URI> findAddress() {
-        return findProcess().filter(_ -> Files.exists(getAddressFile())).flatMap(process -> {
-            String prefix = process.pid() + " ";
-            String contents = DurableFiles.readText(getAddressFile());
-            return contents.startsWith(prefix)
-                    ? Optional.of(URI.create(contents.substring(prefix.length())))
-                    : Optional.empty();
-        });
+        return ProcessLock.findRecordedPid(getLockFile()).stream()
+                .boxed()
+                .findFirst()
+                .filter(_ -> Files.exists(getAddressFile()))
+                .flatMap(pid -> {
+                    String prefix = pid + " ";
+                    String contents = DurableFiles.readText(getAddressFile());
+                    return contents.startsWith(prefix)
+                            ? Optional.of(URI.create(contents.substring(prefix.length())))
+                            : Optional.empty();
+                });
     }
 
     /** Starts a console that outlives this process, unless one is running, and returns its address. */
     public URI startInBackground(int port) {
-        ProcessHandle process = findProcess().orElseGet(() -> spawnProcess(port));
+        BooleanSupplier isAlive = isRunning() ? this::isRunning : spawnProcess(port)::isAlive;
         Polling.waitUntil(
-                () -> findAddress().isPresent() || !process.isAlive(),
+                () -> findAddress().isPresent() || !isAlive.getAsBoolean(),
                 START_TIMEOUT,
                 () -> "the console is not listening: log=" + getOutputFile());
         return findAddress()
@@ -62,11 +71,10 @@ public record ConsoleProcess(ClusterDirectory directory) {
     /** Sends SIGKILL, since the console has no state to save, and waits. */
     public void stopProcess() {
         findProcess().ifPresent(ProcessHandle::destroyForcibly);
-        Polling.waitUntil(
-                () -> findProcess().isEmpty(),
-                STOP_TIMEOUT,
-                () -> "the console survived SIGKILL: lock_file=" + getLockFile());
+        // A console in another PID namespace exits once it misses this file.
         DurableFiles.deleteRecursively(getAddressFile());
+        Polling.waitUntil(
+                () -> !isRunning(), STOP_TIMEOUT, () -> "the console is still running: lock_file=" + getLockFile());
     }
 
     private ProcessHandle spawnProcess(int port) {
@@ -82,7 +90,7 @@ public record ConsoleProcess(ClusterDirectory directory) {
         DurableFiles.createDirectories(DurableFiles.getParent(getOutputFile()));
         try {
             // Standard output contains the access key, which must not reach a log file.
-            return new ProcessBuilder(command)
+            return new ProcessBuilder(JvmFlags.removeUnknownFlags(command))
                     .redirectOutput(ProcessBuilder.Redirect.DISCARD)
                     .redirectError(getOutputFile().toFile())
                     .start()

@@ -12,37 +12,70 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Writes the part of a cluster directory that one host needs. */
+/**
+ * Writes the part of a cluster directory that one host needs. Copying an export over a host's directory replaces only files
+ * whose source is the administrator's directory: the host keeps its plug-ins and its own certificates for players.
+ */
 public final class HostExporter {
     private HostExporter() {}
 
-    /**
-     * Copies the cluster file, public keys, plug-ins, {@code sharedFiles} and the host's own credentials. The initial
-     * state of its replicas is moved, so only the first export contains it.
-     */
+    /** Exports one host, with the plug-ins of {@code source}. */
     public static void exportHost(
             ClusterDirectory source, HostConfig host, List<Path> sharedFiles, ClusterDirectory target) {
+        writeExport(source, host, sharedFiles, source.listPluginJars(), target);
+        completeExport(source, host, target);
+    }
+
+    /**
+     * Writes the public keys, {@code sharedFiles}, and the host's credentials and initial state. The cluster file comes
+     * last, so no node starts from a partial export. {@code source} does not change, so the call can be repeated.
+     */
+    public static void writeExport(
+            ClusterDirectory source,
+            HostConfig host,
+            List<Path> sharedFiles,
+            List<Path> pluginJars,
+            ClusterDirectory target) {
         WorldSettings world = WorldSection.readSettings(source, source.loadConfig());
         requireSameCluster(source, target);
         var files = new ArrayList<>(List.of(source.getTrustedCertificatesFile(), source.getTokenPublicKeysFile()));
+        files.addAll(sharedFiles);
+        WorldSection.recordIdentity(target, world);
+        boolean hasRunNodes = !target.findStartedNodes().isEmpty();
         for (NodeId nodeId : host.getNodeIds()) {
             files.add(source.getCredentialFile(nodeId));
             if (nodeId.role() == Role.GATEWAY) {
-                files.add(source.getPlayerCredentialFile(nodeId));
+                DurableFiles.copyFile(
+                        source.getPlayerCredentialFile(nodeId), target.getExportedPlayerCredentialFile(nodeId));
+                if (!hasRunNodes) {
+                    // Release 0.1.0 exported under this name.
+                    DurableFiles.deleteRecursively(target.getPlayerCredentialFile(nodeId));
+                }
+            }
+            if (Files.exists(source.getBootstrapDirectory(nodeId))
+                    && !Files.exists(target.getBootstrapDirectory(nodeId))) {
+                DurableFiles.linkDirectory(source.getBootstrapDirectory(nodeId), target.getBootstrapDirectory(nodeId));
             }
         }
-        files.addAll(sharedFiles);
-        files.addAll(source.listPluginJars());
+        if (!hasRunNodes) {
+            DurableFiles.deleteRecursively(target.getPluginDirectory());
+        }
+        DurableFiles.deleteRecursively(target.getInitialPluginDirectory());
+        if (host.getNodeIds().stream().anyMatch(nodeId -> nodeId.role() == Role.WORKER)) {
+            Path pluginDirectory = hasRunNodes || Files.exists(source.getExportMarkerFile(host))
+                    ? target.getInitialPluginDirectory()
+                    : target.getPluginDirectory();
+            pluginJars.forEach(jar -> DurableFiles.copyFile(jar, pluginDirectory.resolve(jar.getFileName())));
+        }
         files.add(source.getConfigFile());
-        DurableFiles.replaceFile(source.getExportMarkerFile(host), target.root() + "\n");
-        WorldSection.recordIdentity(target, world);
         files.forEach(file ->
                 DurableFiles.copyFile(file, target.root().resolve(source.root().relativize(file))));
-        for (NodeId nodeId : host.getNodeIds()) {
-            if (Files.exists(source.getBootstrapDirectory(nodeId))) {
-                DurableFiles.moveDirectory(source.getBootstrapDirectory(nodeId), target.getBootstrapDirectory(nodeId));
-            }
-        }
+    }
+
+    /** Removes the host's initial state from {@code source}, so that no later export can bootstrap a replica again. */
+    public static void completeExport(ClusterDirectory source, HostConfig host, ClusterDirectory target) {
+        DurableFiles.replaceFile(source.getExportMarkerFile(host), target.root() + "\n");
+        host.getNodeIds().forEach(nodeId -> DurableFiles.deleteAtomically(source.getBootstrapDirectory(nodeId)));
     }
 
     private static void requireSameCluster(ClusterDirectory source, ClusterDirectory target) {

@@ -73,6 +73,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (overrides.stream().noneMatch(option -> option.matches("-(Xshare|XX:AOT|XX:SharedArchiveFile).*"))) {
             command.addAll(ClassArchive.prepareOptions(directory, settings, nodeId));
         }
+        command = JvmFlags.removeUnknownFlags(command);
         command.addAll(overrides);
         command.addAll(List.of("-cp", System.getProperty("java.class.path")));
         command.addAll(List.of(MAIN_CLASS, directory.root().toString(), nodeId.toString()));

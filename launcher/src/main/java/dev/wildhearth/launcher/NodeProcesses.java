@@ -20,18 +20,20 @@ import java.util.stream.Stream;
 
 /**
  * Starts and signals this machine's node processes. A process is identified by its lock on a data directory, so a
- * stale pid is never signalled.
+ * stale pid, or one from another PID namespace, is never signalled.
  */
 final class NodeProcesses {
     private static final Duration STOP_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_OUTPUT_LINE_COUNT = 20;
 
     private final ClusterDirectory directory;
+    private final SystemdUnits units;
     /** Covers the time between a start and the node's locking of its data directory. */
     private final Map<NodeId, Process> children = new ConcurrentHashMap<>();
 
     NodeProcesses(ClusterDirectory directory) {
         this.directory = directory;
+        units = new SystemdUnits(directory);
     }
 
     /** An attached node stops when this process exits. Any other outlives this process and its terminal. */
@@ -57,6 +59,17 @@ final class NodeProcesses {
         }
     }
 
+    /** Returns whether the node has a process, even one for which {@link #findPid} is empty. */
+    boolean isRunning(NodeId nodeId) {
+        return hasLiveChild(nodeId) || ProcessLock.isHeld(directory.getLockFile(nodeId));
+    }
+
+    /** Returns whether the node's process has been spawned, but other commands cannot find it yet. */
+    boolean isStarting(NodeId nodeId) {
+        return hasLiveChild(nodeId) && !ProcessLock.isHeld(directory.getLockFile(nodeId));
+    }
+
+    /** Returns the pid at which this process can signal the node. */
     OptionalLong findPid(NodeId nodeId) {
         Process child = children.get(nodeId);
         if (child != null && child.isAlive()) {
@@ -71,15 +84,28 @@ final class NodeProcesses {
     List<NodeId> findRunningNodes() {
         return Stream.concat(children.keySet().stream(), directory.findStartedNodes().stream())
                 .distinct()
-                .filter(nodeId -> findPid(nodeId).isPresent())
+                .filter(this::isRunning)
                 .sorted()
                 .toList();
     }
 
+    /** Fails unless {@link #stopNodes} can reach the process of each of {@code nodeIds}. */
+    void requireStoppable(Collection<NodeId> nodeIds) {
+        List<NodeId> hiddenNodes = nodeIds.stream()
+                .filter(nodeId -> !units.isSupervised(nodeId) && isHidden(nodeId))
+                .toList();
+        if (!hiddenNodes.isEmpty()) {
+            throw new ClusterException(
+                    "nodes run in another PID namespace or on another machine; run the command there: ids="
+                            + hiddenNodes);
+        }
+    }
+
     void stopNodes(Collection<NodeId> nodeIds) {
+        units.controlUnits("stop", nodeIds);
         findProcesses(nodeIds).forEach(ProcessHandle::destroy);
         sendSignal(nodeIds, "CONT");
-        if (!Polling.pollUntil(() -> findProcesses(nodeIds).isEmpty(), STOP_TIMEOUT)) {
+        if (!Polling.pollUntil(() -> nodeIds.stream().noneMatch(this::isRunning), STOP_TIMEOUT)) {
             killNodes(nodeIds);
         }
     }
@@ -91,9 +117,10 @@ final class NodeProcesses {
                 .toList()
                 .forEach(ProcessHandle::destroyForcibly);
         Polling.waitUntil(
-                () -> findProcesses(nodeIds).isEmpty(),
+                () -> nodeIds.stream().noneMatch(this::isRunning),
                 STOP_TIMEOUT,
-                () -> "processes survived SIGKILL: pids=" + findProcesses(nodeIds));
+                () -> "nodes survived SIGKILL: ids="
+                        + nodeIds.stream().filter(this::isRunning).toList());
     }
 
     void sendSignal(Collection<NodeId> nodeIds, String signalName) {
@@ -134,5 +161,15 @@ final class NodeProcesses {
                 .mapToObj(ProcessHandle::of)
                 .flatMap(Optional::stream)
                 .toList();
+    }
+
+    private boolean hasLiveChild(NodeId nodeId) {
+        Process child = children.get(nodeId);
+        return child != null && child.isAlive();
+    }
+
+    /** The second check excludes a process that has exited in between. */
+    private boolean isHidden(NodeId nodeId) {
+        return isRunning(nodeId) && findPid(nodeId).isEmpty() && isRunning(nodeId);
     }
 }

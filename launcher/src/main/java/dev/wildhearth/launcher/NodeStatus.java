@@ -1,11 +1,30 @@
 package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.NodeId;
+import java.time.Instant;
+import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
 
-/** One observation of a node. The pid of a remote node belongs to its own machine. */
-public record NodeStatus(NodeId id, OptionalLong pid, State state, boolean leader) {
+/**
+ * One observation of a node. The pid of a remote node belongs to its own machine.
+ *
+ * @param problems the reasons for which it cannot save edits
+ * @param warnings what an operator should fix, although the node works
+ * @param version empty if the node does not answer
+ * @param restarting whether `cluster restart` has claimed its turn
+ */
+public record NodeStatus(
+        NodeId id,
+        OptionalLong pid,
+        State state,
+        boolean leader,
+        List<String> problems,
+        List<String> warnings,
+        Optional<String> version,
+        Optional<Instant> certificateExpiration,
+        boolean restarting) {
     /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */
@@ -29,5 +48,14 @@ public record NodeStatus(NodeId id, OptionalLong pid, State state, boolean leade
         public String toString() {
             return name().toLowerCase(Locale.ROOT);
         }
+    }
+
+    /** Returns a sentence with the state and the problems. */
+    public String describeState() {
+        return "%s is %s%s".formatted(id, state, problems.isEmpty() ? "" : ": " + String.join("; ", problems));
+    }
+
+    public boolean hasAnswered() {
+        return state != State.DOWN && state != State.UNREACHABLE;
     }
 }

@@ -11,6 +11,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -20,6 +21,9 @@ import java.util.concurrent.TimeUnit;
 /** Reads nodes' operations ports. A node that does not answer gives an empty result. */
 final class OperationsClient implements Closeable {
     private static final Duration TIMEOUT = Duration.ofSeconds(3);
+
+    /** Stands for a release whose nodes report no version. */
+    private static final String UNREPORTED_VERSION = "0.1.0-or-older";
 
     private final ObjectMapper mapper = new ObjectMapper();
     private final HttpClient httpClient;
@@ -68,7 +72,13 @@ final class OperationsClient implements Closeable {
                     NodeId.parse(status.required("id").asText()),
                     OptionalLong.of(status.required("pid").asLong()),
                     NodeStatus.State.valueOf(status.required("state").asText().toUpperCase(Locale.ROOT)),
-                    status.required("leader").asBoolean());
+                    status.required("leader").asBoolean(),
+                    status.path("problems").valueStream().map(JsonNode::asText).toList(),
+                    status.path("warnings").valueStream().map(JsonNode::asText).toList(),
+                    Optional.of(status.path("version").asText(UNREPORTED_VERSION)),
+                    Optional.ofNullable(status.path("certificate_expiration").textValue())
+                            .map(Instant::parse),
+                    status.path("restarting").asBoolean());
         } catch (IOException e) {
             throw new ClusterException("malformed status: body=" + json, e);
         }

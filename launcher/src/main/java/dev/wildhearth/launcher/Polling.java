@@ -2,6 +2,8 @@ package dev.wildhearth.launcher;
 
 import dev.wildhearth.runtime.config.Durations;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -37,5 +39,12 @@ public final class Polling {
             throw new ClusterException(
                     "timeout after %s: %s".formatted(Durations.formatDuration(timeout), failureMessage.get()));
         }
+    }
+
+    /** Returns the first value of {@code source}, and otherwise fails like {@link #waitUntil}. */
+    public static <T> T waitForValue(Supplier<Optional<T>> source, Duration timeout, Supplier<String> failureMessage) {
+        var values = new ArrayList<T>();
+        waitUntil(() -> source.get().map(values::add).isPresent(), timeout, failureMessage);
+        return values.getFirst();
     }
 }

@@ -24,6 +24,10 @@ public final class WorldSection {
 
     /** Returns the section of {@code config}, unless it differs from the one that {@code directory} has recorded. */
     public static WorldSettings readSettings(ClusterDirectory directory, ClusterConfig config) {
+        if (Files.exists(directory.getInitializationMarkerFile())) {
+            throw new ConfigurationException(
+                    "`cluster init` has not finished; if it was interrupted, run it again: dir=" + directory.root());
+        }
         WorldSettings world = config.getSettings(NAME, WorldSettings.DEFAULTS);
         Path identityFile = directory.getWorldIdentityFile();
         if (Files.exists(identityFile)) {

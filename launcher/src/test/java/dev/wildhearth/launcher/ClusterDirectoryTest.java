@@ -14,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
@@ -145,6 +146,32 @@ class ClusterDirectoryTest {
                         .hasMessageContainingAll("field world", "partition_count: 128", "partition_count: 256");
             }
         }
+    }
+
+    @Test
+    void namesDamagedIdentityFile() throws IOException {
+        for (byte[] contents : List.of(
+                new byte[0],
+                new byte[] {-1, -2},
+                Arrays.copyOf(Files.readAllBytes(directory.getWorldIdentityFile()), 40))) {
+            Files.write(directory.getWorldIdentityFile(), contents);
+
+            assertThatThrownBy(() -> WorldSection.readSettings(directory, directory.loadConfig()))
+                    .hasMessageStartingWith(directory.getWorldIdentityFile() + ": the file is damaged");
+        }
+    }
+
+    @Test
+    void completesInterruptedMoveOfInitialStateToAnotherVolume() throws IOException {
+        Path bootstrapDirectory = directory.getBootstrapDirectory(REPLICA_ID);
+        DurableFiles.replaceFile(bootstrapDirectory.resolve("database/table"), "rows");
+        DurableFiles.replaceFile(directory.getDataDirectory(REPLICA_ID).resolve(".database.tmp/table"), "ro");
+        Files.move(bootstrapDirectory, DurableFiles.getHiddenSibling(bootstrapDirectory, ".moving"));
+
+        directory.lockDataDirectory(REPLICA_ID).close();
+
+        assertThat(directory.getDataDirectory(REPLICA_ID).resolve("database/table"))
+                .hasContent("rows");
     }
 
     @Test

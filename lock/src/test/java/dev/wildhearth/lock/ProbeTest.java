@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -34,6 +35,30 @@ class ProbeTest {
         assertThat(worker.session.isValid()).isTrue();
         cluster.simulation.getNetwork().heal();
         cluster.waitUntil(() -> worker.confirmedProbeNumber == 2);
+    }
+
+    @Test
+    void movesAreasAndLeasesOfWorkersThatCannotPassProbes() {
+        var largerCluster = new LockCluster(1, 3, 3);
+        RecordingWorker healthyWorker = largerCluster.workers.getFirst();
+        ResourceId resourceId = ResourceId.ofChunk(1, 1);
+        largerCluster.acquireLease(largerCluster.workers.getLast(), resourceId);
+        for (RecordingWorker cutOffWorker : largerCluster.workers.subList(1, 3)) {
+            largerCluster
+                    .getFollowers()
+                    .forEach(follower ->
+                            largerCluster.simulation.getNetwork().blockLink(cutOffWorker.nodeId, follower.getId()));
+            cutOffWorker.session.sendProbe();
+        }
+
+        largerCluster.waitUntil(() -> largerCluster.placement.getLiveWorkers().size() == 1);
+        largerCluster.acquireLease(healthyWorker, resourceId);
+        largerCluster.runMillis(10_000);
+        assertThat(largerCluster.placement.getLiveWorkers()).containsExactly(healthyWorker.nodeId);
+
+        largerCluster.simulation.getNetwork().heal();
+        largerCluster.waitUntil(() -> largerCluster.areSessionsValid()
+                && largerCluster.placement.getLiveWorkers().size() == 3);
     }
 
     @Test

@@ -13,6 +13,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Collects executed edits into batches and submits them without waiting for earlier ones. A closed batch waits for the
@@ -22,6 +24,7 @@ final class CommitPipeline {
     private static final long TARGET_BATCH_BYTES = 1 << 20;
     private static final long MAX_UNCOMMITTED_BYTES = HeapBudget.limitBytes(24 << 20, 16);
     private static final long STALL_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+    private static final long PROBLEM_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     /** During an outage, further edits join one growing batch instead of forming thousands of small ones. */
     private static final int MAX_SMALL_BATCH_COUNT = 64;
 
@@ -61,8 +64,24 @@ final class CommitPipeline {
 
     /** Returns whether a batch has been uncommitted for much longer than a commit takes. */
     boolean isStalled(long nowNanos) {
+        return getOldestBatchAgeNanos(nowNanos) > STALL_TIMEOUT_NANOS;
+    }
+
+    /** Returns what has kept the oldest batch uncommitted for longer than a failover takes. */
+    Optional<String> findProblem(long nowNanos) {
+        long ageNanos = getOldestBatchAgeNanos(nowNanos);
+        if (ageNanos <= PROBLEM_TIMEOUT_NANOS) {
+            return Optional.empty();
+        }
+        return Optional.of("edits wait for %s: waiting_s=%d"
+                .formatted(
+                        submittedBatches.isEmpty() ? "a majority of lock replicas" : "the commit log",
+                        TimeUnit.NANOSECONDS.toSeconds(ageNanos)));
+    }
+
+    private long getOldestBatchAgeNanos(long nowNanos) {
         PendingBatch oldest = submittedBatches.isEmpty() ? closedBatches.peekFirst() : submittedBatches.getFirst();
-        return oldest != null && nowNanos - oldest.closeNanos > STALL_TIMEOUT_NANOS;
+        return oldest == null ? 0 : nowNanos - oldest.closeNanos;
     }
 
     boolean isEmpty() {

@@ -13,6 +13,7 @@ import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,14 @@ public final class Worker implements Server {
             return State.STOPPING;
         }
         return services.lockSession().isValid() ? State.SERVING : State.RECOVERING;
+    }
+
+    @Override
+    public List<String> getProblems() {
+        return session == null
+                ? List.of()
+                : session.pipeline.findProblem(services.loop().getMonotonicNanos()).stream()
+                        .toList();
     }
 
     /** Leaves the placement, finishes the admitted requests, and then ends the session, which frees all leases. */

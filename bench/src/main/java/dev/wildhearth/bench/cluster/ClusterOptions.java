@@ -3,14 +3,12 @@ package dev.wildhearth.bench.cluster;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.YamlParsers;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
-import org.yaml.snakeyaml.constructor.SafeConstructor;
 
 /**
  * What the command line changes about a run's own cluster. A count or port of 0 selects the default.
@@ -58,8 +56,7 @@ public record ClusterOptions(
                 .serverMemoryLimitGib()
                 .ifPresent(limitGib -> values.put("jvm.memory_limit_bytes", (long) (limitGib * (1 << 30))));
         settings.forEach((path, text) -> values.put(
-                path,
-                Objects.requireNonNullElse(new Yaml(new SafeConstructor(new LoaderOptions())).<Object>load(text), "")));
+                path, Objects.requireNonNullElse(YamlParsers.createParser().<Object>load(text), "")));
         int workers = selectCount(workerCount, deployment.workerCount());
         int minStoreCount = Math.max(MIN_COPY_COUNT, deployment.zoneCount());
         return new ClusterSpec(

@@ -6,6 +6,7 @@ import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.JavaCommand;
+import dev.wildhearth.launcher.JvmFlags;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import java.io.IOException;
@@ -65,7 +66,7 @@ final class ShardProcesses implements AutoCloseable {
             command.add("--shard-count=" + definition.shardCount());
             command.add("--coordinator=" + output.getAccessFile());
             command.add("--output=" + output.getHistoryDirectory());
-            processes.add(new ProcessBuilder(command)
+            processes.add(new ProcessBuilder(JvmFlags.removeUnknownFlags(command))
                     .redirectErrorStream(true)
                     .redirectOutput(getLogFile(processIndex).toFile())
                     .start());

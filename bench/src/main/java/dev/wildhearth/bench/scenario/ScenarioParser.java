@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wildhearth.cluster.store.ChunkSizes;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.YamlParsers;
 import dev.wildhearth.world.ResourceId;
 import java.util.Collections;
 import java.util.List;
@@ -15,8 +16,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.yaml.snakeyaml.LoaderOptions;
-import org.yaml.snakeyaml.Yaml;
-import org.yaml.snakeyaml.constructor.SafeConstructor;
 import org.yaml.snakeyaml.error.YAMLException;
 
 /** Reads and validates scenario files. */
@@ -79,7 +78,8 @@ final class ScenarioParser {
         options.setAllowDuplicateKeys(false);
         options.setMaxAliasesForCollections(MAX_ALIAS_COUNT);
         try {
-            return new ObjectMapper().valueToTree(new Yaml(new SafeConstructor(options)).load(text));
+            return new ObjectMapper()
+                    .valueToTree(YamlParsers.createParser(options).load(text));
         } catch (YAMLException exception) {
             throw new ConfigurationException("invalid YAML: " + exception.getMessage(), exception);
         }

@@ -84,6 +84,7 @@ public final class BackupCommand {
                 .printf(
                         "Created %s with new keys: generation=%d token_audience=%s%n",
                         target.root(), world.generation(), TokenIssuer.formatAudience(world.instanceId()));
+        directoryOption.printZoneWarnings(target.loadConfig());
     }
 
     private void printSummary(Path backupDirectory, Manifest manifest) {

@@ -60,6 +60,7 @@ final class AddCommand implements Runnable {
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
             NodeId nodeId = addNode(cluster);
+            directoryOption.printZoneWarnings(cluster.getConfig());
             if (cluster.getLocalNodes().contains(nodeId)
                     && !cluster.findRunningNodes().isEmpty()) {
                 cluster.startNodes(List.of(nodeId));

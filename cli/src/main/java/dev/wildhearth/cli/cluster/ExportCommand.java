@@ -4,13 +4,20 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.CommandLock;
 import dev.wildhearth.launcher.HostExporter;
+import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.HostConfig;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.node.NodeRuntime;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +42,14 @@ final class ExportCommand implements Runnable {
 
     @Override
     public void run() {
-        ClusterDirectory directory = directoryOption.getDirectory();
+        try (Cluster cluster = directoryOption.openCluster();
+                var _ = CommandLock.acquire(cluster.getDirectory())) {
+            exportHosts(cluster);
+        }
+    }
+
+    private void exportHosts(Cluster cluster) {
+        ClusterDirectory directory = cluster.getDirectory();
         ClusterConfig config = directory.loadConfig();
         List<Path> issuerFiles = ClusterSettings.bindSections(config).tokens().getKeySetFiles().stream()
                 .map(file -> directory.root().resolve(file).normalize())
@@ -44,10 +58,32 @@ final class ExportCommand implements Runnable {
         List<HostConfig> hosts = hostNames.isEmpty()
                 ? config.getHosts()
                 : hostNames.stream().map(config::getHost).toList();
+        List<Path> pluginJars = collectPluginJars(cluster);
+        hosts.forEach(host -> HostExporter.writeExport(directory, host, issuerFiles, pluginJars, getTarget(host)));
+        // Until every export is whole, this directory keeps all initial state, so a failed run's output can be deleted.
         for (HostConfig host : hosts) {
-            var target = new ClusterDirectory(requireNonNull(outputDirectory).resolve(host.name()));
-            HostExporter.exportHost(directory, host, issuerFiles, target);
-            directoryOption.getOutput().println(target.root());
+            HostExporter.completeExport(directory, host, getTarget(host));
+            directoryOption.getOutput().println(getTarget(host).root());
         }
+    }
+
+    /** Once hosts exist, their workers may run newer jars than those of this directory. */
+    private static List<Path> collectPluginJars(Cluster cluster) {
+        ClusterDirectory directory = cluster.getDirectory();
+        boolean hasHosts = cluster.getConfig().getHosts().stream()
+                .map(directory::getExportMarkerFile)
+                .anyMatch(Files::exists);
+        Optional<RunningPlugins> plugins = hasHosts ? RunningPlugins.findPlugins(cluster) : Optional.empty();
+        if (plugins.isEmpty()) {
+            return directory.listPluginJars();
+        }
+        Path downloadDirectory = directory.getTemporaryDirectory(NodeRuntime.ADMIN_ID);
+        DurableFiles.deleteRecursively(downloadDirectory);
+        plugins.get().downloadJars(downloadDirectory);
+        return ClusterDirectory.listJars(downloadDirectory);
+    }
+
+    private ClusterDirectory getTarget(HostConfig host) {
+        return new ClusterDirectory(requireNonNull(outputDirectory).resolve(host.name()));
     }
 }

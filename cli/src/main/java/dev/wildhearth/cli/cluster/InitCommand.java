@@ -17,17 +17,19 @@ final class InitCommand implements Runnable {
 
     @Override
     public void run() {
-        initializeCluster(directoryOption, layout);
-    }
-
-    static void initializeCluster(DirectoryOption directoryOption, LayoutOptions layout) {
         ClusterDirectory directory = directoryOption.getDirectory();
         ClusterConfig config = layout.createConfig(directory);
         ClusterInitializer.initializeCluster(directory.root(), config);
+        printSummary(directoryOption, config);
+    }
+
+    static void printSummary(DirectoryOption directoryOption, ClusterConfig config) {
         directoryOption
                 .getOutput()
                 .printf(
                         "Created %s with %d nodes.%n",
-                        directory.getConfigFile(), config.getAllNodes().size());
+                        directoryOption.getDirectory().getConfigFile(),
+                        config.getAllNodes().size());
+        directoryOption.printZoneWarnings(config);
     }
 }

@@ -67,10 +67,8 @@ public final class LayoutOptions {
 
     /** Returns the validated configuration of a new cluster in {@code directory}. */
     public ClusterConfig createConfig(ClusterDirectory directory) {
-        Source selected = Objects.requireNonNullElseGet(source, Source::new);
-        LocalLayout local = selected.local;
-        Path configFile = selected.configFile;
-        if (Files.exists(directory.getConfigFile())
+        Path configFile = source == null ? null : source.configFile;
+        if (directory.hasCompleteConfig()
                 && (configFile == null
                         || !directory
                                 .getConfigFile()
@@ -78,6 +76,16 @@ public final class LayoutOptions {
             throw new ConfigurationException(
                     "directory already holds a cluster file: existing_path=" + directory.getConfigFile());
         }
+        return buildConfig(directory);
+    }
+
+    /** Like {@link #createConfig}, but without any option it continues with the file of an interrupted `cluster init`. */
+    ClusterConfig buildConfig(ClusterDirectory directory) {
+        Source selected = Objects.requireNonNullElseGet(source, Source::new);
+        LocalLayout local = selected.local;
+        Path configFile = !hasAnyOption() && Files.exists(directory.getConfigFile())
+                ? directory.getConfigFile()
+                : selected.configFile;
         ClusterConfig config = configFile != null
                 ? ClusterConfig.load(configFile)
                 : new ClusterSpec(

@@ -2,6 +2,8 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.TreeSet;
@@ -18,16 +20,48 @@ final class NodeSelection {
 
     /** Returns the selected nodes, or {@code defaultNodes} if no option was given. */
     List<NodeId> selectNodes(Cluster cluster, Supplier<List<NodeId>> defaultNodes) {
-        if (hostNames.isEmpty() && nodeIds.isEmpty()) {
+        if (!hasAnyOption()) {
             return defaultNodes.get();
         }
         var selectedNodes = new TreeSet<NodeId>();
         nodeIds.forEach(nodeId -> selectedNodes.add(
-                cluster.findPid(nodeId).isPresent()
+                cluster.findRunningOrSupervisedNodes().contains(nodeId)
                         ? nodeId
                         : cluster.getConfig().getNode(nodeId).id()));
-        hostNames.forEach(
-                name -> selectedNodes.addAll(cluster.getConfig().getHost(name).getNodeIds()));
+        for (String name : hostNames) {
+            List<NodeId> hostNodes = cluster.getConfig().getHost(name).getNodeIds();
+            if (hostNodes.isEmpty()) {
+                throw new ConfigurationException(
+                        "no node is selected, because the host lists none; select a removed node with --id: host=%s running_ids=%s"
+                                .formatted(name, cluster.findRunningNodes()));
+            }
+            selectedNodes.addAll(hostNodes);
+        }
         return List.copyOf(selectedNodes);
+    }
+
+    /** Like {@link #selectNodes}, but fails unless there are nodes and all of them run from this directory. */
+    List<NodeId> selectOwnNodes(Cluster cluster, Supplier<List<NodeId>> defaultNodes) {
+        ClusterDirectory directory = cluster.getDirectory();
+        List<NodeId> selectedNodes = selectNodes(cluster, defaultNodes);
+        var foreignNodes = new ArrayList<>(selectedNodes);
+        foreignNodes.removeAll(directory.findStartedNodes());
+        if (!foreignNodes.isEmpty()) {
+            foreignNodes.removeAll(cluster.getLocalNodes());
+        }
+        if (selectedNodes.isEmpty() || !foreignNodes.isEmpty()) {
+            throw new ConfigurationException(
+                    "no node is selected, because the nodes run on other machines or from exports; run the command in each host's directory: dir=%s ids=%s"
+                            .formatted(
+                                    directory.root(),
+                                    selectedNodes.isEmpty()
+                                            ? cluster.getConfig().getAllNodes()
+                                            : foreignNodes));
+        }
+        return selectedNodes;
+    }
+
+    boolean hasAnyOption() {
+        return !hostNames.isEmpty() || !nodeIds.isEmpty();
     }
 }

@@ -47,6 +47,7 @@ final class RemoveCommand implements Runnable {
                     .filter(nodeId -> !wasUnlisted(cluster, nodeId))
                     .toList();
             editor.retireNodes(listedIds);
+            directoryOption.printZoneWarnings(cluster.getConfig());
             for (NodeId nodeId : nodeIds) {
                 output.printf("Retiring %s. Draining starts once every host has the new cluster.yaml.%n", nodeId);
             }

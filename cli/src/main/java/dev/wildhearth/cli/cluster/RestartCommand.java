@@ -3,10 +3,14 @@ package dev.wildhearth.cli.cluster;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.RestartTurn;
+import dev.wildhearth.launcher.plugin.PluginValidator;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeSet;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,15 +36,28 @@ final class RestartCommand implements Runnable {
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
             ClusterSettings.validateSections(cluster);
-            for (NodeId nodeId : selection.selectNodes(cluster, cluster::getLocalNodes)) {
-                var peers = new ArrayList<>(cluster.getConfig().getNodes(nodeId.role()));
-                peers.remove(nodeId);
-                cluster.waitUntilServing(peers, timeout);
-                cluster.stopNodes(List.of(nodeId));
-                cluster.startNodes(List.of(nodeId));
-                cluster.waitUntilServing(List.of(nodeId), timeout);
+            List<NodeId> nodeIds = selection.selectOwnNodes(cluster, () -> {
+                var ownNodes = new TreeSet<>(cluster.getLocalNodes());
+                ownNodes.addAll(cluster.findRunningOrSupervisedNodes());
+                ownNodes.retainAll(cluster.getConfig().getAllNodes());
+                return List.copyOf(ownNodes);
+            });
+            for (NodeId nodeId : nodeIds) {
+                restartNode(cluster, cluster.getConfig().getNode(nodeId).id());
                 directoryOption.getOutput().printf("Restarted %s.%n", nodeId);
             }
+        }
+    }
+
+    private void restartNode(Cluster cluster, NodeId nodeId) {
+        ClusterDirectory directory = cluster.getDirectory();
+        if (nodeId.role() == Role.WORKER) {
+            PluginValidator.validateJars(directory.getPluginDirectory(), directory.listPluginJars());
+        }
+        try (var _ = RestartTurn.acquire(cluster, nodeId, timeout)) {
+            cluster.stopNodes(List.of(nodeId));
+            cluster.startNodes(List.of(nodeId));
+            cluster.waitUntilServing(List.of(nodeId), timeout);
         }
     }
 }

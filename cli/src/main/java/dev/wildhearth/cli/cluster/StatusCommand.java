@@ -4,26 +4,28 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.wildhearth.cli.DirectoryOption;
-import dev.wildhearth.cluster.log.LogStatus;
-import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
-import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.NodeConfig;
-import dev.wildhearth.runtime.node.NodeRuntime;
 import java.io.PrintWriter;
-import java.nio.file.Files;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Optional;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "status", description = "Reports the state of every node, and whether the world is fully replicated.")
+@Command(
+        name = "status",
+        description =
+                "Reports the state of every node, whether edits are being saved, and whether the world is fully replicated.")
 final class StatusCommand implements Runnable {
-    private static final String ROW_FORMAT = "%-16s %-12s %-7s %-8s %-12s %s%n";
+    private static final Duration LOG_TIMEOUT = Duration.ofSeconds(15);
+    private static final String ROW_FORMAT = "%-16s %-20s %-7s %-8s %-12s %-22s %-12s %s%n";
 
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
@@ -35,48 +37,41 @@ final class StatusCommand implements Runnable {
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
             ClusterConfig config = cluster.getConfig();
-            List<NodeStatus> statuses = cluster.fetchStatuses(config.getAllNodes());
-            Optional<LogStatus> logStatus = fetchLogStatus(cluster, statuses);
+            ClusterHealth health = cluster.fetchHealth(LOG_TIMEOUT);
             if (printsJson) {
-                printJson(config, statuses, logStatus);
+                printJson(config, health);
             } else {
-                printTable(config, statuses);
-                directoryOption
-                        .getOutput()
-                        .println("World: "
-                                + logStatus
-                                        .map(StatusCommand::describeReplication)
-                                        .orElse("replication is unknown"));
+                printTable(config, health.statuses());
+                printSummary(config, health);
             }
         }
     }
 
-    /** The result is empty without a commit log leader, or without the administrator's credential. */
-    private static Optional<LogStatus> fetchLogStatus(Cluster cluster, List<NodeStatus> statuses) {
-        if (statuses.stream().noneMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
-                || !Files.exists(cluster.getDirectory().getCredentialFile(NodeRuntime.ADMIN_ID))) {
-            return Optional.empty();
+    private void printSummary(ClusterConfig config, ClusterHealth health) {
+        PrintWriter output = directoryOption.getOutput();
+
+        health.listWarnings().forEach(warning -> output.println("Warning: " + warning));
+        health.statuses()
+                .forEach(status ->
+                        status.problems().forEach(problem -> output.printf("Problem: %s: %s%n", status.id(), problem)));
+        List<String> savingFailures = health.listSavingFailures();
+        if (savingFailures.isEmpty()) {
+            output.println("Edits: being saved");
         }
-        try {
-            return Optional.of(AdminSession.open(cluster).fetchLogStatus());
-        } catch (ClusterException _) {
-            return Optional.empty();
+        savingFailures.forEach(reason -> output.println("Edits are not being saved: " + reason));
+        List<String> defects = health.listReplicationDefects();
+        if (!defects.isEmpty()) {
+            output.println("World: degraded: " + String.join("; ", defects));
+        } else {
+            output.println(
+                    health.logStatus().isPresent() ? "World: fully replicated" : "World: replication is unknown");
         }
     }
 
-    private static String describeReplication(LogStatus status) {
-        return status.isFullyReplicated()
-                ? "fully replicated"
-                : "%d partitions are under-replicated, and %d are blocked"
-                        .formatted(
-                                status.underReplicatedPartitionCount(),
-                                status.blockedPartitions().size());
-    }
-
-    private void printJson(ClusterConfig config, List<NodeStatus> statuses, Optional<LogStatus> logStatus) {
+    private void printJson(ClusterConfig config, ClusterHealth health) {
         ObjectNode document = JsonNodeFactory.instance.objectNode();
         ArrayNode entries = document.putArray("nodes");
-        for (NodeStatus status : statuses) {
+        for (NodeStatus status : health.statuses()) {
             NodeConfig node = config.getNode(status.id());
             ObjectNode entry = entries.addObject()
                     .put("id", node.id().toString())
@@ -95,25 +90,40 @@ final class StatusCommand implements Runnable {
                     .put("leader", status.leader())
                     .put("host", node.host().name())
                     .put("zone", node.host().zone())
-                    .put("operations_url", node.getOperationsUri().toString());
+                    .put("operations_url", node.getOperationsUri().toString())
+                    .put("retiring", config.isRetiring(node.id()))
+                    .put("version", status.version().orElse(null))
+                    .put(
+                            "certificate_expiration",
+                            status.certificateExpiration()
+                                    .map(Instant::toString)
+                                    .orElse(null));
+            status.problems().forEach(entry.putArray("problems")::add);
+            status.warnings().forEach(entry.putArray("warnings")::add);
             if (node.id().role() == Role.GATEWAY) {
                 entry.put("player_url", node.getPlayerUri().toString());
             }
         }
-        logStatus.ifPresentOrElse(
-                status -> document.putObject("world")
-                        .put("fully_replicated", status.isFullyReplicated())
-                        .put("under_replicated_partition_count", status.underReplicatedPartitionCount())
-                        .put(
-                                "blocked_partition_count",
-                                status.blockedPartitions().size()),
-                () -> document.putNull("world"));
+        document.put("saving_edits", health.listSavingFailures().isEmpty());
+        health.listSavingFailures().forEach(document.putArray("saving_failures")::add);
+        health.listWarnings().forEach(document.putArray("warnings")::add);
+        health.logStatus()
+                .ifPresentOrElse(
+                        status -> document.putObject("world")
+                                .put(
+                                        "fully_replicated",
+                                        health.listReplicationDefects().isEmpty())
+                                .put("under_replicated_partition_count", status.underReplicatedPartitionCount())
+                                .put(
+                                        "blocked_partition_count",
+                                        status.blockedPartitions().size()),
+                        () -> document.putNull("world"));
         directoryOption.getOutput().println(document.toPrettyString());
     }
 
     private void printTable(ClusterConfig config, List<NodeStatus> statuses) {
         PrintWriter output = directoryOption.getOutput();
-        output.printf(ROW_FORMAT, "ID", "STATE", "LEADER", "PID", "ZONE", "ADDRESS");
+        output.printf(ROW_FORMAT, "ID", "STATE", "LEADER", "PID", "ZONE", "ADDRESS", "VERSION", "CERTIFICATE");
         for (NodeStatus status : statuses) {
             NodeConfig node = config.getNode(status.id());
             String pid = status.pid().isPresent() ? Long.toString(status.pid().getAsLong()) : "-";
@@ -124,7 +134,11 @@ final class StatusCommand implements Runnable {
                     status.leader() ? "yes" : "-",
                     pid,
                     node.host().zone(),
-                    node.getAddress());
+                    node.getAddress(),
+                    status.version().orElse("-"),
+                    status.certificateExpiration()
+                            .map(time -> "until " + time.truncatedTo(ChronoUnit.SECONDS))
+                            .orElse("-"));
         }
     }
 }

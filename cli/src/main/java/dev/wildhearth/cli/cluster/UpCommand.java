@@ -3,6 +3,8 @@ package dev.wildhearth.cli.cluster;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterInitializer;
+import dev.wildhearth.launcher.CommandLock;
 import dev.wildhearth.launcher.ConsoleProcess;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -10,7 +12,6 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import java.io.PrintWriter;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
 import picocli.CommandLine.Command;
@@ -54,9 +55,7 @@ final class UpCommand implements Runnable {
     public void run() {
         ClusterDirectory directory = directoryOption.getDirectory();
         PrintWriter output = directoryOption.getOutput();
-        if (!Files.exists(directory.getConfigFile())) {
-            InitCommand.initializeCluster(directoryOption, layout);
-        } else if (layout.hasAnyOption()) {
+        if (!tryInitializeCluster(directory) && layout.hasAnyOption()) {
             throw new ConfigurationException(
                     "the options of `cluster init` apply only to a new directory; omit them, and edit "
                             + directory.getConfigFile());
@@ -70,7 +69,10 @@ final class UpCommand implements Runnable {
                         "no node has both an address of this machine and a key in %s; use `cluster init --config` or --host"
                                 .formatted(directory.root()));
             }
-            cluster.startNodes(nodeIds);
+            try (var _ = CommandLock.acquire(directory)) {
+                cluster.startNodes(nodeIds);
+                cluster.waitUntilStarted(nodeIds, timeout);
+            }
             if (!skipsWait) {
                 cluster.waitUntilServing(nodeIds, timeout);
             }
@@ -81,8 +83,22 @@ final class UpCommand implements Runnable {
             output.println("Certificate for clients: " + directory.getTrustedCertificatesFile());
             var console = new ConsoleProcess(directory);
             if (!skipsConsole && console.hasCredential()) {
-                output.println("Console: " + console.startInBackground(consolePort));
+                try (var _ = CommandLock.acquire(directory)) {
+                    output.println("Console: " + console.startInBackground(consolePort));
+                }
             }
         }
+    }
+
+    private boolean tryInitializeCluster(ClusterDirectory directory) {
+        if (directory.hasCompleteConfig()) {
+            return false;
+        }
+        ClusterConfig config = layout.buildConfig(directory);
+        boolean isInitialized = ClusterInitializer.tryInitializeCluster(directory, config);
+        if (isInitialized) {
+            InitCommand.printSummary(directoryOption, config);
+        }
+        return isInitialized;
     }
 }

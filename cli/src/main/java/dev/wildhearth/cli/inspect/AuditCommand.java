@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.inspect;
 
 import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cli.ThrottledPrinter;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.launcher.AdminSession;
@@ -72,7 +73,10 @@ public final class AuditCommand implements Callable<Integer> {
                     endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli(),
                     player == null ? 0 : player.getPlayerId(),
                     Optional.ofNullable(area));
-            printResult(new AuditSearch(session, query, limit).findEntries(), directoryOption.getOutput());
+            var progress = new ThrottledPrinter(directoryOption.getErrorOutput());
+            printResult(
+                    new AuditSearch(session, query, limit).findEntries(progress::printIfDue),
+                    directoryOption.getOutput());
         }
         return CommandLine.ExitCode.OK;
     }

@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,10 +47,19 @@ final class AuditSearch {
         this.limit = limit;
     }
 
-    Result findEntries() {
+    /** {@code onProgress} receives a description after each page. */
+    Result findEntries(Consumer<String> onProgress) {
         var trimTimes = new TreeSet<Instant>();
-        for (int partition : selectPartitions()) {
-            long trimmedPosition = session.readAuditTrail(partition, query, this::addRecord);
+        int[] partitions = selectPartitions();
+        for (int index = 0; index < partitions.length; index++) {
+            int partition = partitions[index];
+            int partitionNumber = index + 1;
+            long trimmedPosition = session.readAuditTrail(
+                    partition,
+                    query,
+                    this::addRecord,
+                    () -> onProgress.accept("Searching partition %d of %d: match_count=%d"
+                            .formatted(partitionNumber, partitions.length, matchCount)));
             if (trimmedPosition > 0) {
                 trimTimes.add(findOldestRetainedTime(partition, trimmedPosition));
             }

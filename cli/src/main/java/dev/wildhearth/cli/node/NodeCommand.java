@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.SystemdUnits;
 import dev.wildhearth.runtime.NodeId;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -24,9 +26,16 @@ public final class NodeCommand implements Runnable {
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
             ClusterSettings.validateSections(cluster);
-            String command = cluster.prepareNode(requireNonNull(nodeId)).stream()
+            NodeId id = cluster.getConfig().getNode(requireNonNull(nodeId)).id();
+            var units = new SystemdUnits(cluster.getDirectory());
+            Optional<String> ownUnit = SystemdUnits.findOwnUnit(id);
+            ownUnit.ifPresent(unit -> units.recordUnit(id, unit));
+            String command = cluster.prepareNode(id).stream()
                     .map(argument -> "'" + argument.replace("'", "'\\''") + "'")
                     .collect(Collectors.joining(" "));
+            if (ownUnit.isEmpty()) {
+                units.removeUnit(id);
+            }
             directoryOption.getOutput().println("exec " + command);
         }
     }

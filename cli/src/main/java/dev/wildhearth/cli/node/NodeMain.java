@@ -13,6 +13,7 @@ import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.runtime.os.LoopPinner;
+import dev.wildhearth.runtime.transport.NameResolution;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.PrintWriter;
@@ -37,6 +38,7 @@ public final class NodeMain {
     /** Takes {@code DIR ID [--pin-event-loops] [--quiet] [--stop-on-eof]}. A quiet node logs only to its file. */
     public static void main(String[] arguments) {
         Locale.setDefault(Locale.ROOT);
+        NameResolution.disableCache();
         try {
             runNode(
                     new ClusterDirectory(Path.of(arguments[0])),

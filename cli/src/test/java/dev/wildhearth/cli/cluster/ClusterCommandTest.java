@@ -5,11 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.wildhearth.cli.CommandResult;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.HostConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterCommandTest {
     @TempDir
@@ -40,6 +49,57 @@ class ClusterCommandTest {
         runCommand(root, "node --id worker-9").assertFailure("id=worker-9");
 
         assertThat(root.resolve("cluster.yaml")).hasContent(expectedFile);
+    }
+
+    @Test
+    void initializesOnceForConcurrentCommands() {
+        List<CompletableFuture<CommandResult>> results = IntStream.range(0, 4)
+                .mapToObj(index -> CompletableFuture.supplyAsync(
+                        () -> runCommand(root, "cluster init --base-port 7000 --set world.seed=" + index),
+                        Thread.ofPlatform()::start))
+                .toList();
+
+        List<Integer> exitCodes =
+                results.stream().map(result -> result.join().exitCode()).toList();
+
+        assertThat(exitCodes).containsExactlyInAnyOrder(0, 1, 1, 1);
+        try (var cluster = new Cluster(new ClusterDirectory(root))) {
+            assertThat(cluster.getWorldSettings().seed()).isEqualTo(exitCodes.indexOf(0));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"s3://bucket/day", "backup@host:/backups/day", "~/day"})
+    void refusesOutputThatIsNoLocalPath(String output) {
+        runCommand(root, "backup create --output " + output).assertFailure("expected a local path", output);
+    }
+
+    @Test
+    void namesZoneWithMajority() {
+        assertThat(runCommand(root, "cluster init --base-port 7000 --zones 2").assertSuccess())
+                .contains("role=commitlog zone=zone-0");
+        assertThat(runCommand(root, "cluster status").assertSuccess())
+                .contains("role=commitlog zone=zone-0", "Edits are not being saved");
+        assertThat(runCommand(root, "cluster add --role lock --host local-0").assertSuccess())
+                .contains("role=lock zone=zone-0");
+        assertThat(runCommand(root, "cluster remove --id lock-1 --timeout 1ms").output())
+                .contains("role=lock zone=zone-0 ids=[lock-0, lock-2, lock-3]");
+    }
+
+    @Test
+    void explainsWhyNoNodeIsSelected() {
+        var admin = new ClusterDirectory(root.resolve("admin"));
+        runCommand(admin.root(), "cluster init --base-port 7000").assertSuccess();
+        runCommand(admin.root(), "cluster export", "--output", root.resolve("exports"))
+                .assertSuccess();
+        admin.saveConfig(
+                admin.loadConfig().withHost(new HostConfig("empty", "127.0.0.1", "", "", "zone-0", List.of())));
+
+        for (String command : List.of(
+                "cluster restart", "cluster restart --host local-0", "cluster down", "cluster down --id lock-0")) {
+            runCommand(admin.root(), command).assertFailure("no node is selected", "from exports");
+        }
+        runCommand(admin.root(), "cluster down --host empty").assertFailure("no node is selected", "host=empty");
     }
 
     @Test

@@ -160,6 +160,9 @@ public final class LockClient implements LockSession {
         long nowNanos = context.loop().getMonotonicNanos();
         if (isClosing) {
             sessionConnection.send(new SessionProtocol.Close(processId));
+        } else if (prober.isStalled()) {
+            // This worker can commit nothing. Without renewals, its areas and leases go to workers that can.
+            nextRequestNanos = nowNanos;
         } else if (stream.isPresent()) {
             nextRequestNanos = nowNanos + termNanos / RENEWALS_PER_TERM;
             isRenewalUnanswered = true;
@@ -215,6 +218,7 @@ public final class LockClient implements LockSession {
     private void extendSession(SessionProtocol.Renewed renewed) {
         if (isCurrent(renewed.sessionId())) {
             isRenewalUnanswered = false;
+            prober.recordRenewal(isValid());
             validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
             listener.onSessionRenewed();
         }

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Confirms pipelined probes. A probe goes to the majority that confirmed the previous one, and to the other replicas
@@ -20,8 +22,11 @@ import org.jspecify.annotations.Nullable;
  * cannot complete a majority with a replica that knows of the removal.
  */
 final class MajorityProber {
+    private static final Logger LOGGER = LoggerFactory.getLogger(MajorityProber.class);
     private static final long MIN_HEDGE_DELAY_NANOS = Duration.ofMillis(5).toNanos();
     private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(25).toNanos();
+
+    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
 
     /** The number of samples over which the round trip is averaged. */
     private static final int SMOOTHING_SAMPLE_COUNT = 16;
@@ -36,6 +41,11 @@ final class MajorityProber {
     private long confirmedNumber;
     private boolean isClosed;
 
+    /** The start of the current wait for a confirmation, during all of which the session was valid. */
+    private long waitStartNanos;
+
+    private boolean isStalled;
+
     /** One unconfirmed probe at a time is timed. */
     private long timedNumber;
 
@@ -48,6 +58,9 @@ final class MajorityProber {
     }
 
     long sendProbe() {
+        if (confirmedNumber == lastNumber) {
+            waitStartNanos = context.loop().getMonotonicNanos();
+        }
         lastNumber++;
         if (timedNumber <= confirmedNumber) {
             timedNumber = lastNumber;
@@ -58,6 +71,29 @@ final class MajorityProber {
             sendLastProbe(preferredReplicas);
         }
         return lastNumber;
+    }
+
+    /**
+     * Records a renewal, which proves that the lock service has a majority. If probes stay unconfirmed in spite of that,
+     * this worker cannot reach the majority.
+     *
+     * @param wasSessionValid whether the previous renewal was still in effect
+     */
+    void recordRenewal(boolean wasSessionValid) {
+        long nowNanos = context.loop().getMonotonicNanos();
+        if (!wasSessionValid) {
+            waitStartNanos = nowNanos;
+        } else if (!isStalled && confirmedNumber < lastNumber && nowNanos - waitStartNanos > STALL_TIMEOUT_NANOS) {
+            isStalled = true;
+            LOGGER.error(
+                    "no majority of lock replicas answers probes, so this worker gives up its areas until one does: replicas={}",
+                    replicas);
+        }
+    }
+
+    /** Returns whether {@link #recordRenewal} has found a stall. The next confirmation ends it. */
+    boolean isStalled() {
+        return isStalled;
     }
 
     /** Connects to every replica in the topology, so that a hedged probe needs no handshake. */
@@ -135,6 +171,8 @@ final class MajorityProber {
             }
             preferredReplicas = respondents;
             confirmedNumber = lowestNumber;
+            waitStartNanos = context.loop().getMonotonicNanos();
+            isStalled = false;
             if (confirmedNumber == lastNumber) {
                 cancelHedge();
             }

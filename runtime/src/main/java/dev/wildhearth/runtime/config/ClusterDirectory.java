@@ -30,6 +30,16 @@ public record ClusterDirectory(Path root) {
         DurableFiles.replaceFile(getConfigFile(), YamlComments.copyComments(oldText, config.toYaml()));
     }
 
+    /** Returns the file that exists from the start of `cluster init` to its end. */
+    public Path getInitializationMarkerFile() {
+        return root.resolve("initializing");
+    }
+
+    /** Returns whether the directory has a cluster file that is not from an interrupted `cluster init`. */
+    public boolean hasCompleteConfig() {
+        return Files.exists(getConfigFile()) && !Files.exists(getInitializationMarkerFile());
+    }
+
     /** Returns the record of the {@code world} section with which the cluster was created. */
     public Path getWorldIdentityFile() {
         return root.resolve("world-identity");
@@ -79,7 +89,7 @@ public record ClusterDirectory(Path root) {
 
     /** Returns the plug-ins that an export brings along. They are installed only if there is no plug-in directory. */
     public Path getInitialPluginDirectory() {
-        return root.resolve("bootstrap/plugins");
+        return getBootstrapRoot().resolve("plugins");
     }
 
     /** Returns the jars of game plug-ins, in the order in which workers load them. */
@@ -98,9 +108,14 @@ public record ClusterDirectory(Path root) {
         return root.resolve("data/" + nodeId);
     }
 
+    /** Returns the parent of every node's initial state. */
+    public Path getBootstrapRoot() {
+        return root.resolve("bootstrap");
+    }
+
     /** Returns the initial state of a founding replica. It exists only until the node's first start. */
     public Path getBootstrapDirectory(NodeId nodeId) {
-        return root.resolve("bootstrap/" + nodeId);
+        return getBootstrapRoot().resolve(nodeId.toString());
     }
 
     /** Returns the file whose presence means that a host runs its nodes from an export of this directory. */
@@ -115,6 +130,11 @@ public record ClusterDirectory(Path root) {
     /** Returns the file that `cluster restart` locks to claim the turn of {@code nodeId}. */
     public Path getRestartLockFile(NodeId nodeId) {
         return root.resolve("data/" + nodeId + ".restart");
+    }
+
+    /** Returns the file that names the systemd unit which last ran {@code nodeId}. */
+    public Path getUnitFile(NodeId nodeId) {
+        return root.resolve("data/" + nodeId + ".unit");
     }
 
     /** Returns the nodes whose data directories have ever been locked. */
@@ -179,12 +199,17 @@ public record ClusterDirectory(Path root) {
                                 dataDirectory)));
         try {
             Path bootstrapDirectory = getBootstrapDirectory(nodeId);
+            Path movingDirectory = DurableFiles.getHiddenSibling(bootstrapDirectory, ".moving");
             if (Files.exists(bootstrapDirectory) && DurableFiles.isAbsentOrEmpty(dataDirectory)) {
                 // The operator's copy to this host may still be only in the page cache.
                 DurableFiles.syncRecursively(bootstrapDirectory);
-                DurableFiles.moveDirectory(bootstrapDirectory, dataDirectory);
+                DurableFiles.renameDirectory(bootstrapDirectory, movingDirectory);
             }
-            DurableFiles.deleteRecursively(bootstrapDirectory);
+            // A move to another volume takes many steps. This name tells the next start to complete it.
+            if (Files.exists(movingDirectory)) {
+                DurableFiles.moveDirectory(movingDirectory, dataDirectory);
+            }
+            DurableFiles.deleteAtomically(bootstrapDirectory);
             DurableFiles.createDirectories(dataDirectory);
             return lock;
         } catch (RuntimeException e) {

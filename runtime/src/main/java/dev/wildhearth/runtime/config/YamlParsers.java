@@ -23,7 +23,11 @@ public final class YamlParsers {
 
     /** Returns a parser that also refuses duplicate keys. It is not thread-safe. */
     public static Yaml createParser() {
-        var options = new LoaderOptions();
+        return createParser(new LoaderOptions());
+    }
+
+    /** Like {@link #createParser()}, with the limits of {@code options}. */
+    public static Yaml createParser(LoaderOptions options) {
         options.setAllowDuplicateKeys(false);
         var dumperOptions = new DumperOptions();
         return new Yaml(

@@ -20,7 +20,14 @@ import java.util.stream.Stream;
 
 /** File operations whose results survive a power loss. Failures throw {@link UncheckedIOException}. */
 public final class DurableFiles {
+    private static final ScopedValue<Runnable> STEP_OBSERVER = ScopedValue.newInstance();
+
     private DurableFiles() {}
+
+    /** Runs {@code action}, and calls {@code observer} at each of its steps. Crash tests copy the files there. */
+    public static void runWithStepObserver(Runnable observer, Runnable action) {
+        ScopedValue.where(STEP_OBSERVER, observer).run(action);
+    }
 
     public static String readText(Path file) {
         try {
@@ -51,8 +58,10 @@ public final class DurableFiles {
             try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
                 contents.transferTo(Channels.newOutputStream(channel));
                 channel.force(true);
+                Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+            } finally {
+                Files.deleteIfExists(temporaryFile);
             }
-            Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             syncPath(directory);
         } catch (IOException e) {
             throw createFailure("write", file, e);
@@ -90,11 +99,47 @@ public final class DurableFiles {
         if (!Files.isDirectory(source)) {
             copyFile(source, target);
         } else if (!Files.exists(target)) {
-            Path temporaryDirectory = target.resolveSibling("." + target.getFileName() + ".tmp");
+            Path temporaryDirectory = getHiddenSibling(target, ".tmp");
             createDirectories(temporaryDirectory);
             listDirectory(source).forEach(entry -> copyEntry(entry, temporaryDirectory.resolve(entry.getFileName())));
             renameDirectory(temporaryDirectory, target);
         }
+    }
+
+    /** Atomically creates {@code target} with the files of {@code source}: hard links where possible, or else copies. */
+    public static void linkDirectory(Path source, Path target) {
+        Path temporaryDirectory = getHiddenSibling(target, ".tmp");
+        deleteRecursively(temporaryDirectory);
+        linkEntry(source, temporaryDirectory);
+        syncRecursively(temporaryDirectory);
+        renameDirectory(temporaryDirectory, target);
+    }
+
+    private static void linkEntry(Path source, Path target) {
+        if (Files.isDirectory(source)) {
+            createDirectories(target);
+            listDirectory(source).forEach(entry -> linkEntry(entry, target.resolve(entry.getFileName())));
+        } else {
+            try {
+                Files.createLink(target, source.toRealPath());
+            } catch (IOException _) {
+                copyFile(source, target);
+            }
+        }
+    }
+
+    /** Deletes {@code directory} if it exists. After a crash it is whole or absent, and the next call removes the rest. */
+    public static void deleteAtomically(Path directory) {
+        Path remainder = getHiddenSibling(directory, ".deleted");
+        deleteRecursively(remainder);
+        if (Files.exists(directory)) {
+            renameDirectory(directory, remainder);
+            deleteRecursively(remainder);
+        }
+    }
+
+    public static Path getHiddenSibling(Path path, String suffix) {
+        return path.resolveSibling("." + path.getFileName() + suffix);
     }
 
     /** Atomically renames a directory within one file system. It fails if {@code target} has any entry. */
@@ -125,6 +170,7 @@ public final class DurableFiles {
             try (Stream<Path> descendants = Files.walk(path)) {
                 for (Path descendant : descendants.toList().reversed()) {
                     Files.delete(descendant);
+                    reportStep();
                 }
                 syncPath(getParent(path));
             } catch (IOException e) {
@@ -171,7 +217,14 @@ public final class DurableFiles {
         return requireNonNull(path.toAbsolutePath().getParent());
     }
 
+    private static void reportStep() {
+        if (STEP_OBSERVER.isBound()) {
+            STEP_OBSERVER.get().run();
+        }
+    }
+
     static void syncPath(Path path) throws IOException {
+        reportStep();
         try (var channel = FileChannel.open(path)) {
             channel.force(true);
         }

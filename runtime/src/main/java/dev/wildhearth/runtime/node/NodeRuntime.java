@@ -105,7 +105,7 @@ public final class NodeRuntime implements Closeable {
         loop.execute(() -> {
             try {
                 result.complete(task.call());
-            } catch (Exception e) {
+            } catch (Exception | LinkageError e) {
                 result.completeExceptionally(e);
             }
         });

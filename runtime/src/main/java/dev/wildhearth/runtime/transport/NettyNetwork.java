@@ -22,6 +22,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -45,6 +46,7 @@ public final class NettyNetwork implements Network {
     private final Interceptor interceptor;
     private final SocketGroup sockets;
     private final BlockingExecutor resolver;
+    private final Map<String, CompletableFuture<InetAddress>> lookupsByHost = new HashMap<>();
     private final Map<String, Listener<?, ?>> listenersByProtocol = new HashMap<>();
 
     public NettyNetwork(
@@ -103,11 +105,33 @@ public final class NettyNetwork implements Network {
         if (literalAddress != null) {
             openChannel(socket, literalAddress, node.getPort());
         } else {
+            var _ = lookUpHost(host)
+                    .whenComplete((address, failure) -> loop.runCallback(() -> {
+                        if (failure == null) {
+                            openChannel(socket, address, node.getPort());
+                        } else {
+                            socket.fail(failure.toString());
+                        }
+                    }));
+        }
+    }
+
+    /** Attempts share a running lookup, so a slow name occupies one resolver thread and builds up no queue. */
+    private CompletableFuture<InetAddress> lookUpHost(String host) {
+        return lookupsByHost.computeIfAbsent(host, _ -> {
+            var lookup = new CompletableFuture<InetAddress>();
             resolver.submit(
                     () -> InetAddress.getAllByName(host)[0],
-                    address -> openChannel(socket, address, node.getPort()),
-                    failure -> socket.fail(failure.toString()));
-        }
+                    address -> {
+                        lookupsByHost.remove(host, lookup);
+                        lookup.complete(address);
+                    },
+                    failure -> {
+                        lookupsByHost.remove(host, lookup);
+                        lookup.completeExceptionally(failure);
+                    });
+            return lookup;
+        });
     }
 
     private void openChannel(FrameSocket socket, InetAddress address, int port) {

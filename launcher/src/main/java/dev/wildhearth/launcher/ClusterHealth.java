@@ -1,0 +1,138 @@
+package dev.wildhearth.launcher;
+
+import dev.wildhearth.cluster.log.LogStatus;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * One observation of a whole cluster, and what follows from it.
+ *
+ * @param logStatus empty without a commit log leader, or without the administrator's credential
+ */
+public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Optional<LogStatus> logStatus) {
+    /** Returns the reasons for which some or all edits are not being saved. */
+    public List<String> listSavingFailures() {
+        var reasons = new ArrayList<String>();
+        for (Role role : Quorums.REPLICA_ROLES) {
+            if (!hasMajority(role, Set.of())) {
+                reasons.add("the %s group has no majority: %s".formatted(role, describeUnsettledNodes(role)));
+            } else if (streamStatuses(role).noneMatch(NodeStatus::leader)) {
+                reasons.add("the %s group has no leader".formatted(role));
+            }
+        }
+        for (Role role : List.of(Role.WORKER, Role.GATEWAY)) {
+            if (streamStatuses(role).noneMatch(status -> status.state() == NodeStatus.State.SERVING)) {
+                reasons.add("no %s is serving: %s".formatted(role, describeUnsettledNodes(role)));
+            } else {
+                streamStatuses(role)
+                        .filter(status -> status.state() == NodeStatus.State.FAILING)
+                        .forEach(status -> reasons.add(status.describeState()));
+            }
+        }
+        logStatus.ifPresent(status -> reasons.addAll(listPartitionFailures(status)));
+        return reasons;
+    }
+
+    /** Returns the reasons for which the world has fewer working copies than it should. */
+    public List<String> listReplicationDefects() {
+        var reasons = new ArrayList<String>();
+        logStatus
+                .filter(status -> !status.isFullyReplicated())
+                .ifPresent(status -> reasons.add("%d partitions are under-replicated, and %d are blocked"
+                        .formatted(
+                                status.underReplicatedPartitionCount(),
+                                status.blockedPartitions().size())));
+        Stream.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE)
+                .flatMap(this::streamStatuses)
+                .filter(status -> !status.state().isSettled())
+                .forEach(status -> reasons.add(status.id() + " is " + status.state()));
+        return reasons;
+    }
+
+    /** Returns what an operator should fix, although it stops no edit now. */
+    public List<String> listWarnings() {
+        var warnings = new ArrayList<>(Quorums.listZoneWarnings(topology));
+        statuses.forEach(status -> status.warnings().forEach(warning -> warnings.add(status.id() + ": " + warning)));
+        var nodesByVersion = new TreeMap<String, List<NodeId>>();
+        statuses.forEach(status -> status.version()
+                .ifPresent(version -> nodesByVersion
+                        .computeIfAbsent(version, _ -> new ArrayList<>())
+                        .add(status.id())));
+        if (nodesByVersion.size() > 1) {
+            warnings.add("nodes run different versions: ids_by_version=" + nodesByVersion);
+        }
+        return warnings;
+    }
+
+    /** Describes each group that has a majority now, and would have none without {@code stoppedNodes}. */
+    public List<String> listBrokenQuorums(Set<NodeId> stoppedNodes) {
+        return Quorums.REPLICA_ROLES.stream()
+                .filter(role -> hasMajority(role, Set.of()) && !hasMajority(role, stoppedNodes))
+                .map(role -> {
+                    List<NodeId> replicas = topology.getNodes(role).stream()
+                            .filter(stoppedNodes::contains)
+                            .toList();
+                    return "role=%s ids=%s zones=%s %s"
+                            .formatted(
+                                    role,
+                                    replicas,
+                                    replicas.stream()
+                                            .map(topology::getZone)
+                                            .distinct()
+                                            .toList(),
+                                    describeUnsettledNodes(role))
+                            .strip();
+                })
+                .toList();
+    }
+
+    private List<String> listPartitionFailures(LogStatus status) {
+        var reasons = new ArrayList<String>();
+        Set<NodeId> answeringStores = streamStatuses(Role.CHUNKSTORE)
+                .filter(NodeStatus::hasAnswered)
+                .map(NodeStatus::id)
+                .collect(Collectors.toSet());
+        long offlineCount = status.partitionMap().assignments().stream()
+                .filter(assignment -> Collections.disjoint(assignment.servingStores(), answeringStores))
+                .count();
+        if (offlineCount > 0) {
+            reasons.add("partitions have no running store: partition_count=" + offlineCount);
+        }
+        if (!status.blockedPartitions().isEmpty()) {
+            reasons.add("partitions are blocked until their stores flush: partition_count="
+                    + status.blockedPartitions().size());
+        }
+        return reasons;
+    }
+
+    private boolean hasMajority(Role role, Set<NodeId> excludedNodes) {
+        long listedCount = streamStatuses(role)
+                .filter(status ->
+                        status.state() != NodeStatus.State.STANDBY && status.state() != NodeStatus.State.RETIRED)
+                .count();
+        long servingCount = streamStatuses(role)
+                .filter(status -> status.state() == NodeStatus.State.SERVING && !excludedNodes.contains(status.id()))
+                .count();
+        return servingCount > 0 && servingCount >= Quorums.computeMajority((int) listedCount);
+    }
+
+    private String describeUnsettledNodes(Role role) {
+        return streamStatuses(role)
+                .filter(status -> !status.state().isSettled())
+                .map(NodeStatus::describeState)
+                .collect(Collectors.joining(", "));
+    }
+
+    private Stream<NodeStatus> streamStatuses(Role role) {
+        return statuses.stream().filter(status -> status.id().role() == role);
+    }
+}

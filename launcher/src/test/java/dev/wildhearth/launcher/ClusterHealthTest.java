@@ -1,0 +1,108 @@
+package dev.wildhearth.launcher;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ClusterHealthTest {
+    private final Map<String, NodeStatus.State> statesById = new HashMap<>();
+    private final Map<String, String> versionsById = new HashMap<>();
+    private ClusterConfig config = createConfig(3);
+
+    @Test
+    void reportsNothingForHealthyCluster() {
+        assertThat(List.of(
+                        observeHealth().listSavingFailures(),
+                        observeHealth().listReplicationDefects(),
+                        observeHealth().listWarnings()))
+                .allMatch(List::isEmpty);
+    }
+
+    @Test
+    void reportsFailingMinorityAsDefectAndFailingMajorityAsOutage() {
+        statesById.put("commitlog-1", NodeStatus.State.FAILING);
+        assertThat(observeHealth().listSavingFailures()).isEmpty();
+        assertThat(observeHealth().listReplicationDefects()).containsExactly("commitlog-1 is failing");
+
+        statesById.put("commitlog-2", NodeStatus.State.DOWN);
+        assertThat(observeHealth().listSavingFailures())
+                .singleElement()
+                .asString()
+                .contains("commitlog group has no majority", "disk is full", "commitlog-2 is down");
+    }
+
+    @Test
+    void reportsMissingLeaderFailingWorkerAndStoppedStore() {
+        statesById.putAll(Map.of(
+                "lock-0",
+                NodeStatus.State.DOWN,
+                "worker-1",
+                NodeStatus.State.FAILING,
+                "chunkstore-2",
+                NodeStatus.State.DOWN));
+
+        assertThat(observeHealth().listSavingFailures())
+                .containsExactly("the lock group has no leader", "worker-1 is failing: disk is full");
+        assertThat(observeHealth().listReplicationDefects()).contains("chunkstore-2 is down");
+    }
+
+    @Test
+    void namesVersionsOfHalfUpgradedCluster() {
+        versionsById.put("worker-1", "0.2.0");
+
+        assertThat(observeHealth().listWarnings())
+                .singleElement()
+                .asString()
+                .contains("different versions", "0.2.0=[worker-1]");
+    }
+
+    @Test
+    void namesZoneWithMajority() {
+        config = createConfig(2);
+
+        assertThat(observeHealth().listWarnings()).hasSize(2).allMatch(warning -> warning.contains("zone=zone-0"));
+        assertThat(observeHealth().listBrokenQuorums(getHostNodes("local-0"))).hasSize(2);
+        assertThat(observeHealth().listBrokenQuorums(getHostNodes("local-1"))).isEmpty();
+    }
+
+    @Test
+    void countsOnlyServingReplicasTowardsMajority() {
+        statesById.put("lock-1", NodeStatus.State.RECOVERING);
+        assertThat(observeHealth().listBrokenQuorums(getHostNodes("local-2")))
+                .singleElement()
+                .asString()
+                .contains("role=lock", "zones=[zone-2]", "lock-1 is recovering");
+
+        statesById.put("lock-0", NodeStatus.State.DOWN);
+        assertThat(observeHealth().listBrokenQuorums(getHostNodes("local-2"))).isEmpty();
+    }
+
+    private Set<NodeId> getHostNodes(String name) {
+        return Set.copyOf(config.getHost(name).getNodeIds());
+    }
+
+    private ClusterHealth observeHealth() {
+        return new ClusterHealth(
+                config,
+                config.getAllNodes().stream()
+                        .map(nodeId -> NodeStatuses.createStatus(
+                                nodeId,
+                                statesById.getOrDefault(nodeId.toString(), NodeStatus.State.SERVING),
+                                versionsById.getOrDefault(nodeId.toString(), "0.1.0"),
+                                false))
+                        .toList(),
+                Optional.empty());
+    }
+
+    private static ClusterConfig createConfig(int zoneCount) {
+        return new ClusterSpec(3, 3, 2, 2, zoneCount, 7000, false, Map.of()).createConfig(Path.of("cluster.yaml"));
+    }
+}
