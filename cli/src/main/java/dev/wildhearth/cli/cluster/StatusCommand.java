@@ -42,12 +42,12 @@ final class StatusCommand implements Runnable {
                 printJson(config, health);
             } else {
                 printTable(config, health.statuses());
-                printSummary(config, health);
+                printSummary(health);
             }
         }
     }
 
-    private void printSummary(ClusterConfig config, ClusterHealth health) {
+    private void printSummary(ClusterHealth health) {
         PrintWriter output = directoryOption.getOutput();
 
         health.listWarnings().forEach(warning -> output.println("Warning: " + warning));

@@ -19,6 +19,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -121,6 +123,7 @@ class SeveralHostsIT {
     @Test
     void restartsReplicasOfThreeHostsInTurn() {
         List<NodeId> replicas = admin.getConfig().getNodes(Role.LOCK);
+        Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
         CompletableFuture<?>[] restarts = replicas.stream()
                 .map(replica -> CompletableFuture.runAsync(
                         () -> runCommand(
@@ -136,8 +139,9 @@ class SeveralHostsIT {
         for (NodeId replica : replicas) {
             DurableFiles.readText(HOSTS.get(replica.index()).getDirectory().getLogFile(replica))
                     .lines()
-                    .dropWhile(line -> !line.endsWith(": stopping"))
                     .filter(line -> line.endsWith(": stopping") || line.contains(": started: id="))
+                    .filter(line ->
+                            !Instant.parse(line.substring(0, line.indexOf(' '))).isBefore(startTime))
                     .forEach(line -> events.put(line, line.endsWith(": stopping") ? "stop" : "start"));
         }
         assertThat(events.values()).containsExactly("stop", "start", "stop", "start", "stop", "start");

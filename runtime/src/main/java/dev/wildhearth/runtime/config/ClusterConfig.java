@@ -48,7 +48,8 @@ public final class ClusterConfig implements Topology {
         this.file = file;
         binder = new SettingsBinder(file);
         Map<?, ?> fields = binder.requireType("(top level)", document, Map.class, "a mapping");
-        if (!Objects.equals(fields.get("format_version"), FORMAT_VERSION)) {
+        if (binder.requireType("format_version", fields.get("format_version"), Integer.class, "a version number")
+                != FORMAT_VERSION) {
             throw binder.createError(
                     "format_version", "expected %d: value=%s".formatted(FORMAT_VERSION, fields.get("format_version")));
         }

@@ -47,12 +47,13 @@ final class SettingsBinder {
 
     <T> T requireType(String field, @Nullable Object value, Class<T> type, String description) {
         if (!type.isInstance(value)) {
-            boolean hasLeadingZero =
-                    Number.class.isAssignableFrom(type) && String.valueOf(value).matches("[-+]?0[0-9_]+");
+            boolean isNumberAsText = Number.class.isAssignableFrom(type)
+                    && value instanceof String text
+                    && text.matches("[-+]?[0-9][0-9_.]*");
             throw createError(
                     field,
                     "expected %s%s: value=%s"
-                            .formatted(description, hasLeadingZero ? " without a leading zero" : "", value));
+                            .formatted(description, isNumberAsText ? " without a leading zero or quotes" : "", value));
         }
         return requireNonNull(type.cast(value));
     }

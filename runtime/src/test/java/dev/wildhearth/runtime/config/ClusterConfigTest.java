@@ -106,6 +106,7 @@ class ClusterConfigTest {
             mode: lease_only  | thread_count: 010    | without a leading zero           | value=010
             mode: lease_only  | thread_count: 1:30   | field worker.thread_count        | value=1:30
             mode: lease_only  | thread_count: 0b11   | field worker.thread_count        | value=0b11
+            format_version: 1 | format_version: "1"  | or quotes                        | value=1
             7000              | 07000                | field base_port                  | value=07000
             mode: lease_only  | thread_count: 1.5    | field worker.thread_count        | value=1.5
             mode: lease_only  | thread_count: 0      | field worker                     | thread_count=0
