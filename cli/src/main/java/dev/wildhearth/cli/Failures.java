@@ -26,7 +26,7 @@ public final class Failures {
             case LinkageError _
             when isNativeLibraryFailure(failure) ->
                 errorOutput.printf(
-                        "error: cannot load a native library, which is unpacked into the temporary directory; that must be writable, have free space, and not be mounted noexec. Set another with -Djava.io.tmpdir in jvm.options or WILDHEARTH_JAVA_OPTIONS: temporary_directory=%s cause=%s%n",
+                        "error: cannot load a native library; is its directory mounted noexec? A chunk store unpacks one into its data directory. Others go to the temporary directory, which -Djava.io.tmpdir sets: temporary_directory=%s cause=%s%n",
                         System.getProperty("java.io.tmpdir"),
                         (cause == null ? failure : cause).toString().replace('\n', ' '));
             case IOException _ -> errorOutput.println("error: " + failure);
