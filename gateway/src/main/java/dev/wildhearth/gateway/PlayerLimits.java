@@ -8,7 +8,7 @@ import dev.wildhearth.world.PlayerRecord;
 /**
  * One player's rate limits at this gateway. They outlast connections, and they count what the player did elsewhere:
  * the player record's epoch and last sequence number count all logins and edits in the cluster, so each login is
- * charged their advance since this gateway last read them. See journal/player-limits.md.
+ * charged their advance since this gateway last read them. See journal/gateway-limits.md.
  */
 final class PlayerLimits {
     static final int LOGINS_PER_SECOND = 1;
