@@ -125,7 +125,8 @@ public final class CommitLogServer implements Server {
         metrics.setGauges(
                 state.getFenceEntryCount(),
                 state.getPartitions().getRetainedBytes(),
-                adminService.countUnderReplicatedPartitions());
+                adminService.countUnderReplicatedPartitions(),
+                state.getHistories().listStoppedPartitions().size());
     }
 
     private void publishChanges() {
@@ -158,7 +159,7 @@ public final class CommitLogServer implements Server {
         @Override
         public void onLeadershipLost() {
             leadership.onLeadershipLost();
-            metrics.setGauges(0, 0, 0);
+            metrics.setGauges(0, 0, 0, 0);
         }
     }
 

@@ -10,6 +10,7 @@ final class LogMetrics {
     private final Metrics.Gauge fenceEntries;
     private final Metrics.Gauge retainedBytes;
     private final Metrics.Gauge underReplicatedPartitions;
+    private final Metrics.Gauge stoppedPartitions;
 
     LogMetrics(Metrics metrics) {
         acceptedBatches = metrics.getCounter("log_accepted_batches_total", "Batches accepted by this leader");
@@ -19,6 +20,8 @@ final class LogMetrics {
         retainedBytes = metrics.getGauge("log_retained_bytes", "Size of the records retained for chunk stores");
         underReplicatedPartitions =
                 metrics.getGauge("log_under_replicated_partitions", "Partitions that lack a complete serving copy");
+        stoppedPartitions =
+                metrics.getGauge("log_stopped_partitions", "Partitions whose copies disagree or have forked");
     }
 
     void countAcceptedBatch(int byteCount) {
@@ -30,9 +33,11 @@ final class LogMetrics {
         staleWrites.increment();
     }
 
-    void setGauges(int fenceEntryCount, long retainedByteCount, int underReplicatedPartitionCount) {
+    void setGauges(
+            int fenceEntryCount, long retainedByteCount, int underReplicatedPartitionCount, int stoppedPartitionCount) {
         fenceEntries.set(fenceEntryCount);
         retainedBytes.set(retainedByteCount);
         underReplicatedPartitions.set(underReplicatedPartitionCount);
+        stoppedPartitions.set(stoppedPartitionCount);
     }
 }
