@@ -6,14 +6,12 @@ import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
         name = "branches",
@@ -27,23 +25,16 @@ final class BranchesCommand implements Callable<Integer> {
     @Mixin
     private final FormatOption formatOption = new FormatOption();
 
-    @Option(
-            names = "--partition",
-            paramLabel = "NUMBER",
-            showDefaultValue = CommandLine.Help.Visibility.NEVER,
-            description = "Reports this partition instead, whether or not it is stopped. Repeatable.")
-    private List<Integer> selectedPartitions = new ArrayList<>();
+    @Mixin
+    private final PartitionOption partitionOption = new PartitionOption();
 
     @Override
     public Integer call() throws IOException {
         try (Cluster cluster = directoryOption.openCluster()) {
-            selectedPartitions.forEach(
-                    partition -> PartitionNumbers.validatePartition(partition, cluster.getWorldSettings()));
             AdminSession session = AdminSession.open(cluster);
-            Stream<Integer> partitions = selectedPartitions.isEmpty()
-                    ? session.fetchLogStatus().stoppedPartitions().stream().map(PartitionHistory.Entry::partition)
-                    : selectedPartitions.stream().distinct();
-            var report = new Report(partitions
+            IntStream stoppedPartitions =
+                    session.fetchLogStatus().stoppedPartitions().stream().mapToInt(PartitionHistory.Entry::partition);
+            var report = new Report(partitionOption.selectPartitions(session.getWorld(), stoppedPartitions).stream()
                     .map(partition -> BranchFinder.createReport(session, partition))
                     .toList());
             directoryOption.getOutput().println(formatOption.formatReport(report));

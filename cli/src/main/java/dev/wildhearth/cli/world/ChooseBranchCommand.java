@@ -48,7 +48,7 @@ final class ChooseBranchCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
-            PartitionNumbers.validatePartition(partition, cluster.getWorldSettings());
+            PartitionOption.validatePartition(partition, cluster.getWorldSettings());
             AdminSession session = AdminSession.open(cluster);
             NodeId store = validateChoice(session);
             long position = session.chooseBranch(partition, store);

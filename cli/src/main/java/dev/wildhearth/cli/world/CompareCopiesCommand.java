@@ -11,7 +11,6 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.Callable;
@@ -19,7 +18,6 @@ import java.util.stream.IntStream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 
 @Command(
         name = "compare",
@@ -42,25 +40,17 @@ final class CompareCopiesCommand implements Callable<Integer> {
     @Mixin
     private final FormatOption formatOption = new FormatOption();
 
-    @Option(
-            names = "--partition",
-            paramLabel = "NUMBER",
-            showDefaultValue = CommandLine.Help.Visibility.NEVER,
-            description = "Compares only this partition. Repeatable.")
-    private List<Integer> selectedPartitions = new ArrayList<>();
+    @Mixin
+    private final PartitionOption partitionOption = new PartitionOption();
 
     @Override
     public Integer call() throws IOException, InterruptedException {
         Report report;
         try (Cluster cluster = directoryOption.openCluster()) {
             WorldSettings world = cluster.getWorldSettings();
-            selectedPartitions.forEach(partition -> PartitionNumbers.validatePartition(partition, world));
             report = compareCopies(
                     AdminSession.open(cluster),
-                    IntStream.range(0, world.partitionCount())
-                            .boxed()
-                            .filter(partition -> selectedPartitions.isEmpty() || selectedPartitions.contains(partition))
-                            .toList());
+                    partitionOption.selectPartitions(world, IntStream.range(0, world.partitionCount())));
         }
         directoryOption.getOutput().println(formatOption.formatReport(report));
         return report.matchedPartitionCount() == report.partitionCount()
