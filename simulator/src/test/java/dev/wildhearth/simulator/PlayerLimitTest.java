@@ -127,6 +127,20 @@ class PlayerLimitTest {
         cluster.assertInvariantsHold();
     }
 
+    @Test
+    void spawnsNewPlayerInFreeSpace() {
+        Position spawn = player.getSdk().getPosition().orElseThrow();
+        cluster.saveEdit(admin, Town.installChest(spawn, 0, 0));
+
+        PlayerClient newcomer = cluster.logIn(PLAYER_ID + 1);
+
+        Position position = newcomer.getSdk().getPosition().orElseThrow();
+        cluster.waitUntil(() -> newcomer.getView().getBlock(position).isPresent());
+        assertThat(newcomer.getView().getBlock(position)).hasValue(NaturalBlocks.AIR);
+        assertThat(TestCluster.toBlockPosition(position).computeSquaredDistance(TestCluster.toBlockPosition(spawn)))
+                .isBetween(1L, 2L);
+    }
+
     private long countLeaseGrants() {
         return cluster.servers.sumMetric("worker_lease_grants_total");
     }

@@ -28,11 +28,7 @@ public sealed interface PlayerRequest {
             long clientId,
             boolean isResume,
             Optional<BlockPosition> spawnPosition)
-            implements PlayerRequest {
-        public Login(long requestId, long playerId, long expectedEpoch, long clientId, boolean isResume) {
-            this(requestId, playerId, expectedEpoch, clientId, isResume, Optional.empty());
-        }
-    }
+            implements PlayerRequest {}
 
     /** Saves the player's position, if {@code epoch} is current. */
     @Tag(2)
