@@ -69,5 +69,11 @@ sessions between restores remain a limit.
 
 ## `town-abuse.yaml`
 
-One run of ae8bad4, before the gateway's limits, kept all 14 invariants and failed no edit. It was invalid: with a load average
-of 70-118 on 32 cores, the baseline's p99 was 750-830 ms. Its ratios of 1.7-2.1 say nothing about the criterion.
+Two runs at `one_machine` size kept all 14 invariants and failed no edit. The builders saved 25 edits/s and had 88% rejected.
+Both runs were invalid: other work kept the load average above 60 on 32 cores, and the generator lagged by 50 ms. Both
+missed the ratio of 1.25, and neither separates the abusers' effect from that load. The criterion needs an idle machine.
+
+| Build | Baseline p99, ms | Ratio |
+|---|---|---|
+| ae8bad4, before the gateway's limits | 750-830 | 1.7-2.1 |
+| 1bacb52 | 390-450 | 2.5-2.9 |
