@@ -7,10 +7,12 @@ import static dev.wildhearth.protocol.Outcome.SAVED;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.edit.WorkerTrace;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.EditTrace;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
@@ -132,6 +134,16 @@ final class EditWindow {
                         });
     }
 
+    private static EditTrace.Builder convertTrace(WorkerTrace trace, long gatewayNanos) {
+        return EditTrace.newBuilder()
+                .setGatewayMicros(WorkerTrace.toMicros(gatewayNanos))
+                .setQueueMicros(trace.queueMicros())
+                .setLeaseWaitMicros(trace.leaseWaitMicros())
+                .setBatchMicros(trace.batchMicros())
+                .setProbeMicros(trace.probeMicros())
+                .setLogMicros(trace.logMicros());
+    }
+
     private final class EditRequest extends PendingRequest {
         private final long sequenceNumber;
         private final int actionId;
@@ -176,11 +188,11 @@ final class EditWindow {
                     completed.outcome().equals(Outcome.SAVED) ? Outcome.SAVED : completed.outcome();
             EditReply.Builder reply =
                     createReply(sequenceNumber, completed.outcome()).setLockWaitMicros(completed.lockWaitMicros());
+            long elapsedNanos = services.loop().getMonotonicNanos() - arrivalNanos;
+            completed.trace().ifPresent(trace -> reply.setTrace(convertTrace(trace, elapsedNanos)));
             sender.startReply(completed.position()).addEditReplies(reply);
             services.metrics().countEdit(reply.getOutcome());
-            services.metrics()
-                    .acknowledgementLatency
-                    .recordNanos(services.loop().getMonotonicNanos() - arrivalNanos);
+            services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);
         }
     }
 }

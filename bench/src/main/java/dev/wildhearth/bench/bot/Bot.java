@@ -42,6 +42,7 @@ final class Bot implements ClientListener {
     private final WildhearthClient client;
     private final SlotView inventory;
     private final ViewTimer viewTimer;
+    private final EditTracer tracer;
     private final ReconnectTimer reconnectTimer;
     private final BlockBehaviour blocks;
     private final ContainerBehaviour containers;
@@ -91,7 +92,8 @@ final class Bot implements ClientListener {
                 this);
         inventory = new SlotView(shard.population().getLayout().computeInventory(player.index()));
         reconnectTimer = new ReconnectTimer(shard, player);
-        var session = new BotSession(shard, player, client, inventory, random);
+        tracer = new EditTracer(shard);
+        var session = new BotSession(shard, player, client, inventory, tracer, random);
         blocks = new BlockBehaviour(session);
         containers = new ContainerBehaviour(session);
         trades = new TradeBehaviour(session);
@@ -193,6 +195,7 @@ final class Bot implements ClientListener {
         long nowMicros = shard.clock().getMicros();
         receivedBytes += nowMicros >= 0 ? frame.getSizeBytes() : 0;
         viewTimer.applyFrame(frame, nowMicros);
+        tracer.applyFrame(frame);
         if (isSampledViewer) {
             frame.getChunkDeltas().forEach(delta -> shard.visibility().recordDelta(player, delta, nowMicros));
         }

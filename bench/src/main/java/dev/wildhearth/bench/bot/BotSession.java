@@ -11,9 +11,16 @@ import java.util.random.RandomGenerator;
 
 /** One bot's client and inventory, through which its behaviours submit timed edits. */
 record BotSession(
-        ShardContext shard, Player player, WildhearthClient client, SlotView inventory, RandomGenerator random) {
+        ShardContext shard,
+        Player player,
+        WildhearthClient client,
+        SlotView inventory,
+        EditTracer tracer,
+        RandomGenerator random) {
     void submitEdit(ScheduledEdit edit, Action request, Consumer<EditResult> callback) {
+        long submitMicros = shard.clock().getMicros();
         client.submit(request, result -> {
+            tracer.recordTrace(edit, edit.type().getName(), submitMicros, result);
             shard.recorder().recordEdit(edit, result);
             callback.accept(result);
         });

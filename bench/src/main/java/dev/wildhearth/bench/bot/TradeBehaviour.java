@@ -96,7 +96,9 @@ final class TradeBehaviour {
                 + (long) (1e6 * Math.min(action.acceptDelaySeconds().getUpperBound(), MAX_ACCEPT_DELAY_SECONDS));
         offerEndTimesByRecipient.put(recipient.getId(), edit.scheduledMicros() + openMicros);
         offered.forEach(session.inventory()::reserveItems);
+        long submitMicros = session.shard().clock().getMicros();
         session.client().submit(Actions.offerTrade(recipient.getId(), offered, requested), result -> {
+            session.tracer().recordTrace(edit, Action.TRADE_OFFER, submitMicros, result);
             session.shard()
                     .scheduler()
                     .schedule(

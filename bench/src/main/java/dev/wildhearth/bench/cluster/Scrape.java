@@ -18,6 +18,8 @@ record Scrape(NodeId nodeId, double timeSeconds, MetricSamples metrics) {
 
     private static final String STEP_BUCKETS_METRIC = "wildhearth_machine_step_seconds_bucket";
     private static final String STEPS_METRIC = "wildhearth_machine_steps_total";
+    private static final String MESSAGES_METRIC = "wildhearth_transport_messages_total";
+    private static final String FRAMES_METRIC = "wildhearth_gateway_egress_frames_total";
 
     boolean isSameProcess(Scrape other) {
         return metrics.getSum(START_TIME_METRIC) == other.metrics.getSum(START_TIME_METRIC);
@@ -43,7 +45,28 @@ record Scrape(NodeId nodeId, double timeSeconds, MetricSamples metrics) {
                         countSteps(previous, label, "rejected"),
                         countSteps(previous, label, "failed") + countSteps(previous, label, "skipped"))));
         return new ServerSample(
-                nodeId.toString(), nodeId.role(), previous.timeSeconds, timeSeconds, values, machineSteps);
+                nodeId.toString(),
+                nodeId.role(),
+                previous.timeSeconds,
+                timeSeconds,
+                values,
+                machineSteps,
+                countSentMessages(previous));
+    }
+
+    private Map<String, Double> countSentMessages(Scrape previous) {
+        var countsByProtocol = new TreeMap<String, Double>();
+        for (MetricSamples.Sample sample : metrics.samples()) {
+            if (sample.name().equals(MESSAGES_METRIC)) {
+                countsByProtocol.computeIfAbsent(
+                        sample.labels().getOrDefault("protocol", ""),
+                        protocol ->
+                                computeIncrease(previous, MESSAGES_METRIC, "protocol", protocol, "direction", "sent"));
+            }
+        }
+        countsByProtocol.put("player", computeIncrease(previous, FRAMES_METRIC));
+        countsByProtocol.values().removeIf(count -> count == 0);
+        return countsByProtocol;
     }
 
     /** Returns the cumulative step counts by label and by upper bound in microseconds. */

@@ -75,9 +75,7 @@ public record LimitEvaluator(Measurements measurements) {
 
     /** Returns the mean rate of {@code series} in the measured phases, summed over the nodes with each key. */
     public Map<String, Double> computeRates(ServerSample.Series series, Function<ServerSample, String> getKey) {
-        Selection selection = measurements
-                .selectAll()
-                .filterSegments(segment -> segment.phase().isMeasured());
+        Selection selection = selectMeasured();
         var ratesByKey = new TreeMap<String, Double>();
         measurements.getRun().serverSamples().stream()
                 .collect(Collectors.groupingBy(getKey))
@@ -87,13 +85,32 @@ public record LimitEvaluator(Measurements measurements) {
         return ratesByKey;
     }
 
+    /** Returns the messages sent per saved edit or machine step in the measured phases, by sender's role and protocol. */
+    public Map<String, Double> computeMessagesPerEdit() {
+        Selection selection = selectMeasured();
+        double editCount = selection.sumCounts(aggregate -> aggregate.savedCount);
+        var countsByLink = new TreeMap<String, Double>();
+        for (ServerSample sample : measurements.getRun().serverSamples()) {
+            if (editCount > 0 && selection.contains(sample.getEventSeconds())) {
+                sample.sentMessagesByProtocol()
+                        .forEach((protocol, count) -> countsByLink.merge(
+                                "sender=%s protocol=%s".formatted(sample.role(), protocol),
+                                count / editCount,
+                                Double::sum));
+            }
+        }
+        return countsByLink;
+    }
+
     /** Returns the number of machine steps that failed or were skipped in the measured phases. */
     public double countMissedMachineSteps() {
+        return selectMeasured().filterClasses(SampleClass::isMachineStep).sumCounts(aggregate -> aggregate.failedCount);
+    }
+
+    private Selection selectMeasured() {
         return measurements
                 .selectAll()
-                .filterSegments(segment -> segment.phase().isMeasured())
-                .filterClasses(SampleClass::isMachineStep)
-                .sumCounts(aggregate -> aggregate.failedCount);
+                .filterSegments(segment -> segment.phase().isMeasured());
     }
 
     private Selection selectSamples(Limit limit) {

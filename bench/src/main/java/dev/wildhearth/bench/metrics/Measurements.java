@@ -6,21 +6,21 @@ import dev.wildhearth.bench.result.RunResults;
 import dev.wildhearth.bench.result.Sample;
 import dev.wildhearth.bench.result.SampleLog;
 import dev.wildhearth.bench.result.ShardSummary;
-import dev.wildhearth.bench.scenario.Action;
 import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Limit;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Metric.Latency;
-import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Merges the samples of all shards and the machine steps of all workers into histograms by time and class. */
@@ -28,10 +28,12 @@ public final class Measurements {
     private final Scenario scenario;
     private final RunRecord run;
     private final List<SampleClass> groups;
-    private final List<String> actionNames =
-            Stream.of(Action.Type.values()).map(Names::formatName).toList();
     private final NavigableMap<Double, Segment> segmentsByStart;
     private final Timeline timeline;
+
+    /** Of normal clients in the measured phases. */
+    private final Map<SampleClass, List<long[]>> tracesByClass = new TreeMap<>(SampleClass.ORDER);
+
     private final VisibilityMatcher visibility = new VisibilityMatcher();
     private final ChunkAvailability availability = new ChunkAvailability();
     private final Long2ObjectOpenHashMap<Sample.Edit> firstEditsByChunk = new Long2ObjectOpenHashMap<>();
@@ -65,6 +67,14 @@ public final class Measurements {
         return timeline;
     }
 
+    public List<LatencyBreakdown> listBreakdowns() {
+        return tracesByClass.entrySet().stream()
+                .map(entry -> LatencyBreakdown.summarizeTraces(
+                        entry.getKey().formatLabel(List.of(Limit.Dimension.GROUP, Limit.Dimension.ACTION)),
+                        entry.getValue()))
+                .toList();
+    }
+
     Scenario getScenario() {
         return scenario;
     }
@@ -80,6 +90,7 @@ public final class Measurements {
     void addSample(Sample sample, double clockDriftRatio) {
         switch (sample) {
             case Sample.Edit edit -> addEdit(edit);
+            case Sample.Trace trace -> addTrace(trace);
             case Sample.Interval interval -> addInterval(interval);
             case Sample.ChangeSaved save -> visibility.addSave(save, clockDriftRatio);
             case Sample.ChangeReceived receipt -> visibility.addReceipt(receipt, clockDriftRatio);
@@ -156,6 +167,16 @@ public final class Measurements {
         }
     }
 
+    private void addTrace(Sample.Trace trace) {
+        SampleClass sampleClass = groups.get(trace.groupIndex()).withAction(trace.action(), 0);
+        if (sampleClass.kind() == ClientKind.NORMAL
+                && findSegment(trace.scheduledMicros())
+                        .filter(segment -> segment.phase().isMeasured())
+                        .isPresent()) {
+            tracesByClass.computeIfAbsent(sampleClass, _ -> new ArrayList<>()).add(trace.stageMicros());
+        }
+    }
+
     private void addInterval(Sample.Interval interval) {
         findAggregate(interval.startMicros(), groups.get(interval.groupIndex()))
                 .ifPresent(aggregate ->
@@ -166,12 +187,9 @@ public final class Measurements {
         return edit.outcome() == Sample.Outcome.SAVED ? edit.durationMicros() : Latencies.INFINITE_MICROS;
     }
 
-    @SuppressWarnings("EnumOrdinal") // actionNames is indexed in declaration order.
     private SampleClass classifyEdit(Sample.Edit edit) {
         return groups.get(edit.groupIndex())
-                .withAction(
-                        actionNames.get(edit.action().ordinal()),
-                        edit.chunkIds().size());
+                .withAction(edit.action().getName(), edit.chunkIds().size());
     }
 
     private Optional<Aggregate> findAggregate(long timeMicros, SampleClass sampleClass) {

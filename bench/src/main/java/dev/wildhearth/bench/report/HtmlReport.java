@@ -2,6 +2,8 @@ package dev.wildhearth.bench.report;
 
 import static dev.wildhearth.bench.report.TextReport.formatNumber;
 
+import dev.wildhearth.bench.metrics.LatencyBreakdown;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -38,6 +40,7 @@ final class HtmlReport {
                 LatencyChart.drawChart(report),
                 formatClasses("Classes", Report.CLASS_METRICS, report.classes()),
                 formatClasses("Clients that limits omit", Report.OMITTED_CLIENT_METRICS, report.omittedClients()),
+                formatBreakdowns(report.latencyBreakdown()),
                 formatTable(
                         "Invariants",
                         List.of("invariant", "result"),
@@ -63,6 +66,7 @@ final class HtmlReport {
                                         String.join(" ", fault.nodes()),
                                         formatNumber(fault.startSeconds()),
                                         formatNumber(fault.endSeconds())))),
+                formatValues("Messages per edit", report.messagesPerEdit()),
                 formatValues("CPU cores", report.cpuCoresByRole()),
                 formatValues("Steal time, in cores", report.stealCoresByMachine()),
                 formatValues("Metrics", report.summary()),
@@ -78,6 +82,26 @@ final class HtmlReport {
                 heading,
                 Stream.concat(Stream.of("class"), metrics.stream()).toList(),
                 classes.stream().map(summary -> TextReport.listCells(summary, metrics)));
+    }
+
+    private static String formatBreakdowns(List<LatencyBreakdown> breakdowns) {
+        var columns = new ArrayList<>(List.of("class", "samples", "share waiting for a lease"));
+        breakdowns.stream()
+                .findFirst()
+                .ifPresent(breakdown -> columns.addAll(breakdown.medianMs().keySet()));
+        return formatTable(
+                "Latency breakdown in ms: median, slowest 1%",
+                columns, breakdowns.stream().map(breakdown -> {
+                    var cells = new ArrayList<>(List.of(
+                            breakdown.name(),
+                            String.valueOf(breakdown.sampleCount()),
+                            formatNumber(breakdown.leaseWaitFraction())));
+                    breakdown
+                            .medianMs()
+                            .forEach((stage, millis) -> cells.add(formatNumber(millis) + ", "
+                                    + formatNumber(breakdown.slowestMs().get(stage))));
+                    return cells;
+                }));
     }
 
     private static String formatValues(String heading, Map<String, Double> values) {

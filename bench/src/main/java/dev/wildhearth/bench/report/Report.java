@@ -2,6 +2,7 @@ package dev.wildhearth.bench.report;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitEvaluator;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
@@ -52,6 +53,8 @@ public record Report(
         Map<String, Double> summary,
         List<ClassSummary> classes,
         List<ClassSummary> omittedClients,
+        List<LatencyBreakdown> latencyBreakdown,
+        Map<String, Double> messagesPerEdit,
         Map<String, Double> cpuCoresByRole,
         Map<String, Double> stealCoresByMachine,
         Map<String, Long> rejectionCounts,
@@ -127,6 +130,8 @@ public record Report(
                         EnumSet.complementOf(EnumSet.of(ClientKind.NORMAL)),
                         OMITTED_CLIENT_METRICS,
                         Dimension.GROUP),
+                measurements.listBreakdowns(),
+                evaluator.computeMessagesPerEdit(),
                 cpuCores,
                 computeStealCores(evaluator, results),
                 rejectionCounts,

@@ -48,4 +48,8 @@ public sealed interface Sample {
     /** The bytes that a shard's {@code playerCount} players of one group received in the second around a time. */
     @Tag(6)
     record Traffic(long timeMicros, int groupIndex, int playerCount, long byteCount) implements Sample {}
+
+    /** The time of a sampled, saved edit or trade offer in each {@link EditStage}. */
+    @Tag(7)
+    record Trace(long scheduledMicros, int groupIndex, String action, long[] stageMicros) implements Sample {}
 }

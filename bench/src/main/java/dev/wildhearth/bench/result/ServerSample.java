@@ -3,6 +3,7 @@ package dev.wildhearth.bench.result;
 import dev.wildhearth.runtime.Role;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** One node between two scrapes: the increase of each counter, and each gauge's value at {@code endSeconds}. */
 public record ServerSample(
@@ -11,7 +12,13 @@ public record ServerSample(
         double startSeconds,
         double endSeconds,
         Map<Series, Double> values,
-        List<MachineSteps> machineSteps) {
+        List<MachineSteps> machineSteps,
+        Map<String, Double> sentMessagesByProtocol) {
+    /** The records of earlier versions have no message counts. */
+    public ServerSample {
+        sentMessagesByProtocol = Objects.requireNonNullElse(sentMessagesByProtocol, Map.of());
+    }
+
     public enum Series {
         CPU_SECONDS("process_cpu_seconds_total"),
         STEAL_SECONDS("machine_steal_seconds_total"),

@@ -19,6 +19,9 @@ public record Action(
     /** The name under which machine steps are reported. */
     public static final String MACHINE_STEP = "machine_step";
 
+    /** The name under which the stages of trade offers are reported. */
+    public static final String TRADE_OFFER = "trade_offer";
+
     /** Draws one of {@code actions} in proportion to their weights. */
     public static Optional<Action> drawAction(List<Action> actions, RandomGenerator random) {
         var weights = new double[actions.size()];
@@ -32,7 +35,13 @@ public record Action(
         CONTAINER_TRANSFER,
         CONTAINER_EXCHANGE,
         CONTAINER_WITHDRAW,
-        TRADE
+        TRADE;
+
+        private final String scenarioName = Names.formatName(this);
+
+        public String getName() {
+            return scenarioName;
+        }
     }
 
     public enum Selection {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.wildhearth.bench.Scenarios;
+import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
 import dev.wildhearth.bench.result.FaultEvent;
@@ -125,7 +126,7 @@ class ReportTest {
         assertThat(computeValue(metric + ", exclude_after_fault_s: 3")).isEqualTo(12.0 / 40);
 
         serverSamples.add(new ServerSample(
-                "lock-0", Role.LOCK, 13, 14, Map.of(ServerSample.Series.EXPIRED_SESSIONS, 1.0), List.of()));
+                "lock-0", Role.LOCK, 13, 14, Map.of(ServerSample.Series.EXPIRED_SESSIONS, 1.0), List.of(), Map.of()));
 
         assertThat(computeValue(metric + ", exclude_after_fault_s: 3")).isEqualTo(2.0 / 30);
         assertThat(computeValue(metric)).isEqualTo(12.0 / 40);
@@ -136,7 +137,7 @@ class ReportTest {
         faults.add(new FaultEvent("partition", List.of("worker-0"), 11, 25, null));
         faults.add(new FaultEvent("power_loss", List.of("worker-2"), 11, 20, null));
         serverSamples.add(new ServerSample(
-                "lock-0", Role.LOCK, 16, 17, Map.of(ServerSample.Series.EXPIRED_SESSIONS, 1.0), List.of()));
+                "lock-0", Role.LOCK, 16, 17, Map.of(ServerSample.Series.EXPIRED_SESSIONS, 1.0), List.of(), Map.of()));
         addMachineSteps("worker-1", 15, 40, 0);
         addMachineSteps("worker-1", 21, 40, 0);
 
@@ -196,7 +197,8 @@ class ReportTest {
                                 20.0 - worker,
                                 ServerSample.Series.CPU_SECONDS,
                                 second < 10 ? 1 : 0.25),
-                        List.of()));
+                        List.of(),
+                        Map.of()));
             }
         }
         faults.add(new FaultEvent("kill", List.of("worker-0"), 12.5, 15.5, null));
@@ -237,6 +239,27 @@ class ReportTest {
     }
 
     @Test
+    void breaksDownMedianAndSlowestEditsAndCountsMessages() throws IOException {
+        samples.add(new Sample.Trace(5_000_000, 0, "trade", new long[] {900_000, 0, 0, 0, 0, 0, 0, 0}));
+        for (int index = 0; index < 100; index++) {
+            addEdit(15, 1, 0, Outcome.SAVED);
+            samples.add(new Sample.Trace(
+                    15_000_000, 0, "trade", new long[] {0, 1000, 0, 0, index < 2 ? 40_000 : 0, 0, 0, 3000}));
+        }
+        serverSamples.add(new ServerSample("worker-0", Role.WORKER, 12, 13, Map.of(), List.of(), Map.of("edit", 50.0)));
+
+        Report report = createReport("");
+
+        LatencyBreakdown breakdown = report.latencyBreakdown().getFirst();
+        assertThat(breakdown.name()).isEqualTo("group=first action=trade");
+        assertThat(List.of(breakdown.leaseWaitFraction(), breakdown.p99Ms(), breakdown.p99WithoutLeaseWaitMs()))
+                .containsExactly(0.02, 44.0, 4.0);
+        assertThat(breakdown.medianMs()).containsEntry("commit_log", 3.0).containsEntry("total", 4.0);
+        assertThat(breakdown.slowestMs()).containsEntry("lease_wait", 40.0).containsEntry("total", 44.0);
+        assertThat(report.messagesPerEdit()).isEqualTo(Map.of("sender=worker protocol=edit", 0.5));
+    }
+
+    @Test
     void comparesLatencyWithReferencePhase() throws IOException {
         addEdit(5, 1, 0, Outcome.SAVED);
         addEdit(15, 2, 0, Outcome.SAVED);
@@ -252,7 +275,8 @@ class ReportTest {
                     12,
                     13,
                     Map.of(ServerSample.Series.STEAL_SECONDS, 10.0, ServerSample.Series.STORE_TRANSFER_BYTES, 7.0),
-                    List.of()));
+                    List.of(),
+                    Map.of()));
         }
         assertThat(computeValue("store_transfer_bytes")).isEqualTo(14);
         assertThat(createReport("").stealCoresByMachine()).isEqualTo(Map.of("servers first", 0.5, "bots host", 0.25));
@@ -284,7 +308,7 @@ class ReportTest {
 
     private void addMachineSteps(String node, int second, long savedCount, long missedCount) {
         var steps = new ServerSample.MachineSteps("set0_chunks0", Map.of(1000L, savedCount), 0, missedCount);
-        serverSamples.add(new ServerSample(node, Role.WORKER, second, second + 1, Map.of(), List.of(steps)));
+        serverSamples.add(new ServerSample(node, Role.WORKER, second, second + 1, Map.of(), List.of(steps), Map.of()));
     }
 
     private Double computeValue(String metricAndOptions) throws IOException {

@@ -38,7 +38,8 @@ class RedundancyHistoryTest {
 
     private void addSamples(String node, int firstSecond, int endSecond, Map<Series, Double> values) {
         for (int second = firstSecond; second < endSecond; second++) {
-            samples.add(new ServerSample(node, NodeId.parse(node).role(), second - 1, second, values, List.of()));
+            samples.add(
+                    new ServerSample(node, NodeId.parse(node).role(), second - 1, second, values, List.of(), Map.of()));
         }
     }
 

@@ -122,6 +122,12 @@ class BenchIT {
                 .contains("complete_evidence");
         assertThat(report.get("unsupported")).as(output).isEmpty();
         assertThat(report.at("/summary/offer_ack_p50_ms").asDouble()).as(output).isGreaterThan(200);
+        assertThat(report.at("/latency_breakdown/0/median_ms/commit_log").asDouble())
+                .as(output)
+                .isGreaterThan(200);
+        assertThat(report.at("/messages_per_edit/sender=gateway protocol=edit").asDouble())
+                .as(output)
+                .isPositive();
         assertThat(report.at("/summary/redundancy_restored_s").asDouble())
                 .as(output)
                 .isStrictlyBetween(0.0, Double.MAX_VALUE);
