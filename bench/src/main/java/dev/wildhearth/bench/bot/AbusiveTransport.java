@@ -7,6 +7,7 @@ import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.Connection;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,8 +16,8 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections of a player who ignores the gateway's requests: it connects again after every refusal, and asks for
- * its whole view at each login. The SDK above it still numbers and resends edits, so its history can be checked.
+ * The connections of a player who ignores the gateway's requests: it disregards the request limit, connects again after every
+ * refusal, and asks for its whole view at each login. The SDK above it still numbers and resends edits, so its history can be checked.
  */
 final class AbusiveTransport implements Transport {
     /** Holds the frame, so that only a shard with such players builds it. */
@@ -125,6 +126,10 @@ final class AbusiveTransport implements Transport {
         public void onFrameReceived(ReceivedFrame frame) {
             if (frame.getOtherFields().hasDisconnect()) {
                 handler.onClose(frame.getOtherFields().getDisconnect().getMessage());
+            } else if (frame.getOtherFields().hasWelcome()) {
+                ServerFrame.Builder withoutLimit = frame.toMessage().toBuilder();
+                withoutLimit.getWelcomeBuilder().clearRequestLimit();
+                handler.onFrame(withoutLimit.build(), frame.getSizeBytes());
             } else {
                 handler.onFrameReceived(frame);
             }
