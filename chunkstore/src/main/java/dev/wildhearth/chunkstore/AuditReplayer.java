@@ -21,7 +21,13 @@ final class AuditReplayer implements PartitionTable.Listener {
     private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(2);
 
     /** Enough to overlap the round trips and cache misses of some partitions with the records of others. */
-    private static final int MAX_ACTIVE_REPLAYS = 4;
+    private static final int MAX_ACTIVE_REPLAYS = 16;
+
+    /** A page is applied in one step of the event loop. */
+    private static final int MAX_PAGE_BYTES = 128 << 10;
+
+    /** Queued records and their resources take about 30 times the size of their encoding. */
+    private static final int CACHE_BYTES_PER_PAGE_BYTE = 4096;
 
     private final StoreContext context;
     private final FeedFollower follower;
@@ -47,6 +53,8 @@ final class AuditReplayer implements PartitionTable.Listener {
         if (partition.isAssigned && partition.getPosition() == 0) {
             // The copy is empty, and ingesting rows is faster than applying the whole history.
             context.partitions().closePartition(partition);
+            // An ingestion after a header's deletion flushes the database, so a wiped store deletes all of them now.
+            context.storage().submitCommand(rows -> Partition.deleteFrom(rows, partition.index), () -> {});
         } else {
             waitingPartitions.add(partition);
             startPacer.requestRun();
@@ -92,8 +100,10 @@ final class AuditReplayer implements PartitionTable.Listener {
             } else if (hasReachedEnd || sources.isEmpty()) {
                 finishAttempt();
             } else {
-                var request = new PeerProtocol.ReadRecords(partition.index, partition.getPosition());
-                client.sendRequest(sources.element(), request, response -> {
+                int pageBytes =
+                        Math.clamp(context.settings().cacheBytes() / CACHE_BYTES_PER_PAGE_BYTE, 1, MAX_PAGE_BYTES);
+                var request = new PeerProtocol.ReadRecords(partition.index, partition.getPosition(), pageBytes);
+                client.sendBulkRequest(sources.element(), request, response -> {
                     if (response instanceof PeerProtocol.Records page && page.endPosition() > request.afterPosition()) {
                         applyPage(page);
                     } else {

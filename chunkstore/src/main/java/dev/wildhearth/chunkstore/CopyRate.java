@@ -7,10 +7,12 @@ import java.time.Duration;
  * target delay, so a copy takes the capacity that other traffic leaves, and keeps queues short.
  */
 final class CopyRate {
-    static final long MIN_BYTES_PER_SECOND = 8 << 20;
+    static final long MIN_BYTES_PER_SECOND = 16 << 20;
 
     private static final long INITIAL_BYTES_PER_SECOND = 64 << 20;
-    private static final long TARGET_DELAY_NANOS = Duration.ofMillis(5).toNanos();
+
+    /** A fifth of the limit on visibility. A busy store has a standing delay of 30 ms without any copy. */
+    private static final long TARGET_DELAY_NANOS = Duration.ofMillis(40).toNanos();
 
     /** The shortest round trip of a period shows a standing queue, and not a single pause. */
     private static final int SAMPLES_PER_PERIOD = 4;

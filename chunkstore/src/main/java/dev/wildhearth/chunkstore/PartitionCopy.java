@@ -22,6 +22,9 @@ final class PartitionCopy {
                     .filter(table -> !table.isGenerated())
                     .toList();
 
+    private static final int MIN_PAGE_BYTES = 128 << 10;
+    private static final int MAX_PAGE_BYTES = 2 << 20;
+    private static final int CACHE_BYTES_PER_PAGE_BYTE = 256;
     private static final Duration WRITE_RETRY_DELAY = Duration.ofSeconds(5);
 
     private final int index;
@@ -72,6 +75,11 @@ final class PartitionCopy {
         return transfer != null && transfer.peer.equals(peer);
     }
 
+    /** Each copy holds up to two pages. */
+    private int getPageBytes() {
+        return Math.clamp(context.settings().cacheBytes() / CACHE_BYTES_PER_PAGE_BYTE, MIN_PAGE_BYTES, MAX_PAGE_BYTES);
+    }
+
     /** The pages of one peer's snapshot. Each is requested while the previous one is written. */
     private final class Transfer {
         private final NodeId peer;
@@ -104,7 +112,7 @@ final class PartitionCopy {
                 return;
             }
             Table table = TABLES.get(tableIndex);
-            var request = new PeerProtocol.ReadRows(index, source.header().position(), table, startKey);
+            var request = new PeerProtocol.ReadRows(index, source.header().position(), table, startKey, getPageBytes());
             sendRequest(
                     request,
                     PeerProtocol.Rows.class,
@@ -155,7 +163,7 @@ final class PartitionCopy {
         }
 
         private <R> void sendRequest(PeerProtocol.Request request, Class<R> responseType, Consumer<R> onResponse) {
-            client.sendRequest(
+            client.sendBulkRequest(
                     peer,
                     request,
                     response -> guardStep(

@@ -28,8 +28,8 @@ final class PartitionManager implements PartitionTable.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionManager.class);
     private static final Duration COPY_RETRY_DELAY = Duration.ofMillis(100);
 
-    /** A small partition's copy consists of round trips and syncs, which several copies overlap. */
-    private static final int MAX_ACTIVE_COPIES = 8;
+    /** Each copy has one page in flight, and a round trip to a busy peer takes tens of milliseconds. */
+    private static final int MAX_ACTIVE_COPIES = 16;
 
     private final StoreContext context;
     private final FeedFollower follower;

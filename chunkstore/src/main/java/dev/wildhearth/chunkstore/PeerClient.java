@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.store.StoreCaller;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -20,6 +21,8 @@ final class PeerClient {
 
     private final StoreContext context;
     private final Map<NodeId, StoreCaller<PeerProtocol.Request, PeerProtocol.Response>> callers = new TreeMap<>();
+    private final Map<NodeId, ArrayDeque<StoreCaller<PeerProtocol.Request, PeerProtocol.Response>>> idleBulkCallers =
+            new TreeMap<>();
     private final Map<NodeId, Long> penaltyEndNanos = new TreeMap<>();
     private final Metrics.Counter receivedBytes;
 
@@ -45,18 +48,40 @@ final class PeerClient {
     }
 
     void sendRequest(NodeId peer, PeerProtocol.Request request, Consumer<PeerProtocol.Response> callback) {
-        callers.computeIfAbsent(
-                        peer, _ -> new StoreCaller<>(context.node(), peer, PeerProtocol.PROTOCOL, RESPONSE_TIMEOUT))
-                .sendRequest(
-                        request,
-                        response -> {
-                            receivedBytes.add(response.getPayloadBytes());
-                            callback.accept(response);
-                        },
-                        _ -> {
-                            penaltyEndNanos.put(
-                                    peer, context.getLoop().getMonotonicNanos() + FAILURE_PENALTY.toNanos());
-                            callback.accept(new PeerProtocol.Unavailable());
-                        });
+        callPeer(callers.computeIfAbsent(peer, this::createCaller), peer, request, callback);
+    }
+
+    /**
+     * Sends {@code request} on a connection that has no other. A connection's requests are answered one at a time, so a
+     * shared one would carry only one page in every two iterations of the peer's event loop.
+     */
+    void sendBulkRequest(NodeId peer, PeerProtocol.Request request, Consumer<PeerProtocol.Response> callback) {
+        var idleCallers = idleBulkCallers.computeIfAbsent(peer, _ -> new ArrayDeque<>());
+        var caller = idleCallers.isEmpty() ? createCaller(peer) : idleCallers.pop();
+        callPeer(caller, peer, request, response -> {
+            idleCallers.push(caller);
+            callback.accept(response);
+        });
+    }
+
+    private StoreCaller<PeerProtocol.Request, PeerProtocol.Response> createCaller(NodeId peer) {
+        return new StoreCaller<>(context.node(), peer, PeerProtocol.PROTOCOL, RESPONSE_TIMEOUT);
+    }
+
+    private void callPeer(
+            StoreCaller<PeerProtocol.Request, PeerProtocol.Response> caller,
+            NodeId peer,
+            PeerProtocol.Request request,
+            Consumer<PeerProtocol.Response> callback) {
+        caller.sendRequest(
+                request,
+                response -> {
+                    receivedBytes.add(response.getPayloadBytes());
+                    callback.accept(response);
+                },
+                _ -> {
+                    penaltyEndNanos.put(peer, context.getLoop().getMonotonicNanos() + FAILURE_PENALTY.toNanos());
+                    callback.accept(new PeerProtocol.Unavailable());
+                });
     }
 }

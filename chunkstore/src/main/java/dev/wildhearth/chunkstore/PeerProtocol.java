@@ -31,11 +31,11 @@ final class PeerProtocol {
 
     /** Reads a page of the snapshot at {@code position}. Answered by {@link Rows}. */
     @Tag(3)
-    record ReadRows(int partition, long position, Table table, long startKey) implements Request {}
+    record ReadRows(int partition, long position, Table table, long startKey, int maxBytes) implements Request {}
 
     /** Reads a page of the flushed audit trail. Answered by {@link Records} or {@link BrokenTrail}. */
     @Tag(10)
-    record ReadRecords(int partition, long afterPosition) implements Request {}
+    record ReadRecords(int partition, long afterPosition, int maxBytes) implements Request {}
 
     /** Like {@link ReadRecords}, for the records of one audit table as they are stored. */
     @Tag(11)

@@ -20,9 +20,6 @@ final class PeerService {
         Response runOn(AuditReader reader) throws IOException;
     }
 
-    /** The requester applies a page in one step of its event loop. */
-    private static final int RECORD_PAGE_BYTES = 128 << 10;
-
     private final StoreContext context;
     private final SnapshotRegistry snapshots;
     private final BlockingExecutor executor;
@@ -59,16 +56,15 @@ final class PeerService {
                         responder,
                         rows -> new PeerProtocol.CopyStarted(
                                 new PartitionScanner(rows, index).readHeader(), plan, status));
-            case PeerProtocol.ReadRows(int index, long position, Table table, long startKey) ->
-                scanSnapshot(partition, position, responder, rows -> readRows(rows, index, table, startKey));
-            case PeerProtocol.ReadRecords(int _, long afterPosition) ->
+            case PeerProtocol.ReadRows(int index, long position, Table table, long startKey, int maxBytes) ->
+                scanSnapshot(partition, position, responder, rows -> readRows(rows, index, table, startKey, maxBytes));
+            case PeerProtocol.ReadRecords(int _, long afterPosition, int maxBytes) ->
                 readAuditTrail(
                         partition,
                         responder,
                         reader -> reader.summary().breakPosition() > afterPosition
                                 ? new PeerProtocol.BrokenTrail()
-                                : toResponse(
-                                        reader, afterPosition, reader.readRecords(afterPosition, RECORD_PAGE_BYTES)));
+                                : toResponse(reader, afterPosition, reader.readRecords(afterPosition, maxBytes)));
             case PeerProtocol.ReadChain(int _, Table table, long afterPosition) ->
                 readAuditTrail(
                         partition,
@@ -78,13 +74,13 @@ final class PeerService {
         }
     }
 
-    private static Response readRows(RowReader rows, int index, Table table, long startKey) throws IOException {
-        List<Row> page = rows.scanRows(table, index, startKey, PartitionScanner.PAGE_BYTES);
+    private static Response readRows(RowReader rows, int index, Table table, long startKey, int maxBytes)
+            throws IOException {
+        List<Row> page = rows.scanRows(table, index, startKey, maxBytes);
         long valueBytes = page.stream().mapToLong(row -> row.value().length).sum();
         return new PeerProtocol.Rows(
                 page,
-                valueBytes < PartitionScanner.PAGE_BYTES
-                        || PartitionScanner.findNextKey(page).isEmpty());
+                valueBytes < maxBytes || PartitionScanner.findNextKey(page).isEmpty());
     }
 
     private void readAuditTrail(Partition partition, Consumer<Response> responder, TrailScan scan) {

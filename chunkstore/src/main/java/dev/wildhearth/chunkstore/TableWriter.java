@@ -93,7 +93,7 @@ final class TableWriter {
         }
         if (isFileEnd) {
             // Writes run in order, so the copy can continue before this one completes.
-            storage.submitCommand(rows -> rows.ingestFile(file), () -> storage.closeFile(file, () -> {}));
+            storage.submitCommand(rows -> rows.ingestCopiedFile(file), () -> storage.closeFile(file, () -> {}));
         } else {
             openFile = file;
         }

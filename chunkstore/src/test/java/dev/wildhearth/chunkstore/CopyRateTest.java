@@ -9,7 +9,7 @@ class CopyRateTest {
     private static final long MEBIBYTE = 1 << 20;
     private static final double STEP_SECONDS = 0.025;
     private static final double IDLE_ROUND_TRIP_SECONDS = 0.002;
-    private static final double WINDOW_BYTES = 4 << 20;
+    private static final double WINDOW_BYTES = 32 << 20;
 
     private record Result(double bytesPerSecond, double meanDelaySeconds) {}
 
@@ -25,7 +25,7 @@ class CopyRateTest {
             Result result = runLink(capacity);
 
             assertThat(result.bytesPerSecond()).isBetween(0.7 * capacity, 1.01 * capacity);
-            assertThat(result.meanDelaySeconds()).isLessThan(0.015);
+            assertThat(result.meanDelaySeconds()).isLessThan(0.06);
         }
     }
 

@@ -163,7 +163,7 @@ final class RocksDatabase implements AutoCloseable {
     }
 
     /** A file that overlaps no other goes to the last level and is never compacted. */
-    void ingestFile(RocksSortedFile file) throws RocksDBException, IOException {
+    void ingestFile(RocksSortedFile file, boolean isHiddenFromSnapshots) throws RocksDBException, IOException {
         if (hasUnflushedDeletion) {
             // Otherwise the loss of the log's end could restore an old header above the rows of a new copy.
             flushTables();
@@ -174,7 +174,9 @@ final class RocksDatabase implements AutoCloseable {
         if (!Quarantine.tryCreateLink(link, file.path)) {
             Files.copy(file.path, link);
         }
-        try (var ingestionOptions = new IngestExternalFileOptions().setMoveFiles(true);
+        try (var ingestionOptions = new IngestExternalFileOptions()
+                        .setMoveFiles(true)
+                        .setSnapshotConsistency(isHiddenFromSnapshots);
                 var batch = new WriteBatch()) {
             database.ingestExternalFile(getFamily(file.table), List.of(link.toString()), ingestionOptions);
             ContinuityChain.Extension extension = chain.new Extension();

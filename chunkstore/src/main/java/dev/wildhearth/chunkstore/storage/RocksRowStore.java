@@ -118,10 +118,19 @@ public final class RocksRowStore implements RowStore {
 
     @Override
     public void ingestFile(SortedFile file) throws IOException {
+        ingestFile(file, true);
+    }
+
+    @Override
+    public void ingestCopiedFile(SortedFile file) throws IOException {
+        ingestFile(file, false);
+    }
+
+    private void ingestFile(SortedFile file, boolean isHiddenFromSnapshots) throws IOException {
         var rocksFile = (RocksSortedFile) file;
         rocksFile.finish();
         if (!rocksFile.isEmpty()) {
-            runCommand(open -> open.ingestFile(rocksFile));
+            runCommand(open -> open.ingestFile(rocksFile, isHiddenFromSnapshots));
         }
     }
 

@@ -27,6 +27,14 @@ public interface RowStore extends RowReader, Closeable {
     /** Adds the rows of {@code file}, atomically and durably, without writing them again. The caller closes it. */
     void ingestFile(SortedFile file) throws IOException;
 
+    /**
+     * Like {@link #ingestFile}, for a partition that no snapshot is used for. Older snapshots may see the rows; a file
+     * that is hidden from them is rewritten once they are closed.
+     */
+    default void ingestCopiedFile(SortedFile file) throws IOException {
+        ingestFile(file);
+    }
+
     /** Returns a finished file of ascending {@code rows}. Any thread may call this. */
     default SortedFile buildSortedFile(Table table, int partition, List<Row> rows) throws IOException {
         SortedFile file = createSortedFile(table, partition);
