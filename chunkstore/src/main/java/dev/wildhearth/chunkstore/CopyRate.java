@@ -17,7 +17,7 @@ final class CopyRate {
     /** The shortest round trip of a period shows a standing queue, and not a single pause. */
     private static final int SAMPLES_PER_PERIOD = 4;
 
-    private static final double INCREASE_FACTOR = 1.25;
+    private static final double MAX_INCREASE = 0.25;
     private static final double DECREASE_FACTOR = 0.7;
 
     /** Keeps the rate near the throughput while something else limits that, so that a decrease takes effect at once. */
@@ -48,10 +48,11 @@ final class CopyRate {
             return;
         }
         double throughput = periodBytes * 1e9 / (nowNanos - periodStartNanos);
-        if (periodRoundTripNanos - minRoundTripNanos > TARGET_DELAY_NANOS) {
+        double delayPerTarget = (double) (periodRoundTripNanos - minRoundTripNanos) / TARGET_DELAY_NANOS;
+        if (delayPerTarget > 1) {
             bytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, (long) (bytesPerSecond * DECREASE_FACTOR));
         } else if (bytesPerSecond < throughput * MAX_RATE_PER_THROUGHPUT) {
-            bytesPerSecond = (long) (bytesPerSecond * INCREASE_FACTOR);
+            bytesPerSecond += (long) (bytesPerSecond * MAX_INCREASE * (1 - delayPerTarget));
         }
         periodRoundTripNanos = Long.MAX_VALUE;
         periodStartNanos = nowNanos;
