@@ -125,7 +125,9 @@ final class DatabaseOpener {
         try {
             // RocksDB opens most table files only when a read needs them.
             for (TableFile file : database.listTableFiles()) {
-                if (!file.hasRecordedSize()) {
+                // A compaction may have replaced the file since the listing.
+                if (!file.hasRecordedSize()
+                        && database.listTableFiles().stream().anyMatch(live -> live.getNumber() == file.getNumber())) {
                     throw new RocksDBException(
                             "a table file is missing or has the wrong size: file=" + file.path(),
                             new Status(Status.Code.Corruption, Status.SubCode.None, null));

@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore.storage;
 
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Locale;
 import org.rocksdb.Options;
@@ -30,7 +31,11 @@ record TableFile(
     }
 
     boolean hasRecordedSize() throws IOException {
-        return !Files.notExists(path) && Files.size(path) == byteCount;
+        try {
+            return Files.size(path) == byteCount;
+        } catch (NoSuchFileException _) {
+            return false;
+        }
     }
 
     String getName() {
