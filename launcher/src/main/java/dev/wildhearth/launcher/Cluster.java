@@ -2,7 +2,6 @@ package dev.wildhearth.launcher;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.NodeContext;
@@ -15,7 +14,6 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.world.WorldSettings;
 import java.io.Closeable;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
@@ -25,17 +23,13 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Controls the nodes of a cluster directory on this machine, and observes all of them. Thread-safe and blocking. */
 public final class Cluster implements Closeable {
-    private static final Logger LOGGER = LoggerFactory.getLogger(Cluster.class);
+
     private static final Duration LOG_STATUS_TIMEOUT = Duration.ofSeconds(10);
 
     private final ClusterDirectory directory;
@@ -44,13 +38,8 @@ public final class Cluster implements Closeable {
     private final SystemdUnits units;
     private final NodeLocator locator;
     private final NodeObserver observer;
+    private final AdminConnection admin;
     private @Nullable Supplier<ClusterConfig> configFile;
-
-    private @Nullable NodeRuntime adminRuntime;
-    private @Nullable FaultController faults;
-
-    /** Used only on the administrator's event loop. */
-    private @Nullable LogAdminClient logClient;
 
     /** Opens a cluster whose nodes outlive this process. */
     public Cluster(ClusterDirectory directory) {
@@ -64,6 +53,7 @@ public final class Cluster implements Closeable {
         units = new SystemdUnits(directory);
         locator = new NodeLocator(directory);
         observer = new NodeObserver(directory, this::getConfig, processes, locator);
+        admin = new AdminConnection(directory);
     }
 
     /** Opens a cluster whose nodes are killed by {@link #close}, and stop by themselves if this process dies. */
@@ -228,20 +218,7 @@ public final class Cluster implements Closeable {
 
     /** Returns empty if no commit log leader answers in time. */
     public Optional<LogStatus> fetchLogStatus() {
-        return fetchLogStatus(LOG_STATUS_TIMEOUT);
-    }
-
-    private Optional<LogStatus> fetchLogStatus(Duration timeout) {
-        var status = new CompletableFuture<Optional<LogStatus>>();
-        NodeContext context = getAdminContext();
-        context.loop().execute(() -> {
-            if (logClient == null) {
-                logClient = new LogAdminClient(context);
-            }
-            logClient.fetchStatus(result -> status.complete(Optional.of(result)));
-        });
-        return status.completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+        return admin.fetchLogStatus(LOG_STATUS_TIMEOUT);
     }
 
     /** Asks all nodes and, if the directory has the administrator's credential, the commit log's leader. */
@@ -250,8 +227,8 @@ public final class Cluster implements Closeable {
         List<NodeStatus> statuses = fetchStatuses(config.getAllNodes());
         boolean canAskLog =
                 statuses.stream().anyMatch(status -> status.id().role() == Role.COMMITLOG && status.leader())
-                        && Files.exists(directory.getCredentialFile(NodeRuntime.ADMIN_ID));
-        return new ClusterHealth(config, statuses, canAskLog ? fetchLogStatus(logTimeout) : Optional.empty());
+                        && admin.hasCredential();
+        return new ClusterHealth(config, statuses, canAskLog ? admin.fetchLogStatus(logTimeout) : Optional.empty());
     }
 
     /** Returns a context with the administrator's credential. Its objects must be used on its event loop. */
@@ -259,31 +236,20 @@ public final class Cluster implements Closeable {
         return getAdminRuntime().getContext();
     }
 
-    public synchronized NodeRuntime getAdminRuntime() {
-        if (adminRuntime == null) {
-            adminRuntime = new NodeRuntime(directory, NodeRuntime.ADMIN_ID, failure -> {
-                LOGGER.error("the administration client failed", failure);
-                Thread.ofPlatform().start(() -> Runtime.getRuntime().exit(1));
-            });
-        }
-        return adminRuntime;
+    public NodeRuntime getAdminRuntime() {
+        return admin.getRuntime();
     }
 
-    public synchronized FaultController getFaults() {
-        if (faults == null) {
-            faults = new FaultController(getAdminContext());
-        }
-        return faults;
+    public FaultController getFaults() {
+        return admin.getFaults();
     }
 
     @Override
-    public synchronized void close() {
+    public void close() {
         if (isTemporary) {
             killNodes(findRunningNodes());
         }
         observer.close();
-        if (adminRuntime != null) {
-            adminRuntime.close();
-        }
+        admin.close();
     }
 }
