@@ -49,7 +49,7 @@ Going through the steps found these faults:
 | A15 | `ProcessControlTest.signalsHolderOfLockAndNotRecordedPid` and `refusesToStopNodeOutsideItsPidNamespace` |
 | A16, concurrency | `ClusterCommandTest.initializesOnceForConcurrentCommands` |
 | Crashes | `CommandCrashTest`, `BackupTest.repeatsRestoreThatWasInterruptedAtAnyStep`, `ClusterDirectoryTest.completesInterruptedMoveOfInitialStateToAnotherVolume` |
-| C1 | `SeveralHostsIT.reportsFullDisksOfLog`, `ClusterHealthTest`, `TransportTest.servesReadinessAndMetrics`, the console's browser test |
+| C1 | `SeveralHostsIT.reportsFullDisksOfLog`, `ClusterHealthTest`, `TransportTest.servesReadinessAndMetrics`. The console's browser test has a new assertion, which was not run for lack of Chromium. |
 | C15 | `SeveralHostsIT.refusesRestartOfFollowerWhileSyncOfLeaderHangs` |
 | C4 | `ProcessControlTest.controlsSupervisedNodeThroughSystemctl` and `leavesSupervisedNodeRunningIfSystemctlFails` |
 | C6 | `JvmFlagsTest` |
