@@ -16,7 +16,7 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The connections of a player who ignores the gateway's requests: it disregards the request limit, connects again after every
+ * The connections of a player who ignores the gateway's requests: it disregards the rate limits, connects again after every
  * refusal, and asks for its whole view at each login. The SDK above it still numbers and resends edits, so its history can be checked.
  */
 final class AbusiveTransport implements Transport {
@@ -128,7 +128,7 @@ final class AbusiveTransport implements Transport {
                 handler.onClose(frame.getOtherFields().getDisconnect().getMessage());
             } else if (frame.getOtherFields().hasWelcome()) {
                 ServerFrame.Builder withoutLimit = frame.toMessage().toBuilder();
-                withoutLimit.getWelcomeBuilder().clearRequestLimit();
+                withoutLimit.getWelcomeBuilder().clearRequestLimit().clearEditLimit();
                 handler.onFrame(withoutLimit.build(), frame.getSizeBytes());
             } else {
                 handler.onFrameReceived(frame);
