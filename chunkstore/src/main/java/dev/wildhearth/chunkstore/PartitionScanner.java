@@ -27,26 +27,34 @@ record PartitionScanner(RowReader rows, int partition) {
 
     StoreAdminProtocol.CensusPage countItems(long startKey) throws IOException {
         var counter = new ItemCounter();
+        var changes = new RowCursor(rows, Table.CHANGES, partition);
         List<Row> states = rows.scanRows(Table.STATE, partition, startKey, STATE_PAGE_BYTES);
         for (Row state : states) {
-            counter.addResource(readImage(state, ABSENT, ABSENT).toResource());
+            counter.addResource(readImage(state, ABSENT, ABSENT, changes).toResource());
         }
         return new StoreAdminProtocol.CensusPage(counter.toSubtotal(), findNextKey(states));
     }
 
     StoreAdminProtocol.ExportPage exportResources(long startKey) throws IOException {
         var images = new ArrayList<ResourceImage>();
-        List<Row> states = rows.scanRows(Table.STATE, partition, startKey, STATE_PAGE_BYTES);
+        var states = new RowCursor(rows, Table.STATE, partition);
+        var terrains = new RowCursor(rows, Table.EDITED_TERRAIN, partition);
+        var customData = new RowCursor(rows, Table.CUSTOM_DATA, partition);
+        var changes = new RowCursor(rows, Table.CHANGES, partition);
+        Optional<Long> nextKey = Optional.of(startKey);
+        long stateBytes = 0;
         long byteCount = 0;
-        while (images.size() < states.size() && byteCount < PAGE_BYTES) {
-            Row state = states.get(images.size());
-            images.add(readImage(
-                    state,
-                    rows.readValue(Table.EDITED_TERRAIN, partition, state.key()),
-                    rows.readValue(Table.CUSTOM_DATA, partition, state.key())));
+        while (nextKey.isPresent() && stateBytes < STATE_PAGE_BYTES && byteCount < PAGE_BYTES) {
+            Row state = states.findRow(nextKey.get());
+            if (state == null) {
+                return new StoreAdminProtocol.ExportPage(images, Optional.empty());
+            }
+            images.add(readImage(state, terrains.readValue(state.key()), customData.readValue(state.key()), changes));
+            stateBytes += state.value().length;
             byteCount += images.getLast().getByteCount();
+            nextKey = findNextKey(List.of(state));
         }
-        return new StoreAdminProtocol.ExportPage(images, findNextKey(states.subList(0, images.size())));
+        return new StoreAdminProtocol.ExportPage(images, nextKey);
     }
 
     /** Requires rows that include the query's end position. */
@@ -66,10 +74,11 @@ record PartitionScanner(RowReader rows, int partition) {
                                 && page.endPosition() < reader.headerPosition()));
     }
 
-    private ResourceImage readImage(Row state, byte[] terrain, byte[] customData) throws IOException {
+    private static ResourceImage readImage(Row state, byte[] terrain, byte[] customData, RowCursor changes)
+            throws IOException {
         return AppendedChanges.mergeImage(
                 new ResourceImage(new ResourceId(state.key()), state.value(), terrain, customData),
-                rows.readValue(Table.CHANGES, partition, state.key()));
+                changes.readValue(state.key()));
     }
 
     /** Returns a reader of the flushed trail, unless the rows hold no complete copy. It needs no snapshot. */

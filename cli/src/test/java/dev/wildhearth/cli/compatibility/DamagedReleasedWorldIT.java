@@ -43,6 +43,7 @@ class DamagedReleasedWorldIT {
             String stop = "partition is stopped because the history has forked: partition=" + partition;
             cluster.waitForJson(
                     "world branches", report -> report.path("partitions").size() == 1);
+            assertThat(cluster.runCommand("cluster status").output()).contains(stop);
             cluster.runCommand("inspect block 0,220,0").assertFailure(stop);
             assertFirstBlocksExist(cluster, chunkId -> world.getPartition(chunkId) != partition);
             CommandResult comparison = cluster.runCommand("world compare");

@@ -1,0 +1,51 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.Table;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads one partition's rows of a table in ascending order. A scan costs less than a lookup for each key.
+ * Its batches grow, so that a short use reads little that it does not return. It blocks.
+ */
+final class RowCursor {
+    private static final int MIN_BATCH_BYTES = 1 << 10;
+    private static final int MAX_BATCH_BYTES = 128 << 10;
+    private static final byte[] ABSENT = new byte[0];
+
+    private final RowReader rows;
+    private final Table table;
+    private final int partition;
+    private final ArrayDeque<Row> batch = new ArrayDeque<>();
+    private int batchBytes = MIN_BATCH_BYTES;
+    private boolean isExhausted;
+
+    RowCursor(RowReader rows, Table table, int partition) {
+        this.rows = rows;
+        this.table = table;
+        this.partition = partition;
+    }
+
+    /** Returns the first row from {@code startKey}, which is at least that of every earlier call. */
+    @Nullable
+    Row findRow(long startKey) throws IOException {
+        while (!batch.isEmpty() && batch.element().key() < startKey) {
+            batch.remove();
+        }
+        if (batch.isEmpty() && !isExhausted) {
+            batch.addAll(rows.scanRows(table, partition, startKey, batchBytes));
+            batchBytes = Math.min(MAX_BATCH_BYTES, 4 * batchBytes);
+            isExhausted = batch.isEmpty();
+        }
+        return batch.peek();
+    }
+
+    /** Returns the value of {@code key}, or an empty array. Keys ascend as for {@link #findRow}. */
+    byte[] readValue(long key) throws IOException {
+        Row row = findRow(key);
+        return row != null && row.key() == key ? row.value() : ABSENT;
+    }
+}
