@@ -46,6 +46,14 @@ off five times, with a window near one segment. The guess was that each resend r
 with such stalls, the worst needed 5.2 s to drain and none hung, so that guess is unconfirmed. The gateway now closes a
 connection whose output has not advanced for `idle_timeout`, whatever the reason, and the client resumes elsewhere.
 
+## Bystanders
+
+**The target of 1.25 was missed** in the one run of `town-abuse.yaml`: the ratio of p99s was 18 to 19, and all 14 invariants
+held. The run was invalid, with a generator lag of 31 ms on a machine whose load average was about 50 on 32 cores. The p99 of
+single seconds was 39-51 ms just before the abuse, 340-520 in its first 3 s, 83-350 for the next 18 s, and 26-49 for 12 s.
+It then reached 1,230 while the servers' CPU use fell by more than half, which suggests a stall of the machine. The first rise
+starts with the abuse, so it is probably real. The initial bursts are a guess at its cause; no group was run alone.
+
 ## Tests
 
 | Row | Test |
