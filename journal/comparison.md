@@ -47,6 +47,8 @@ second round, but runs the generator for every edited chunk.
 The wrong guess was that SHA-256 would dominate. Reading did: states of bulk-loaded chunks have a few bytes, so each page
 of 40 chunks scanned up to 128 KiB of them. Before the cursors, `world compare` took 8.4 to 9.7 s for three copies of
 1 GB, with 7 to 9 CPU seconds on a store. The command's start-up is included; `cluster status` took 5.7 s at that load.
+With the cursors it took 8.8, 5.6 and 10.5 s, with 9.3 CPU seconds in the first run and 4.8 in the others. That is about
+200 MB per CPU second, well below the disk's speed. The rest of the read path has not been profiled.
 
 ## Simulation
 
