@@ -21,11 +21,13 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Damages the files of stopped stores, and then checks the saved blocks. */
 class StoreDamageIT {
+    private static final Pattern DAMAGED_COPY_LINE = Pattern.compile("A copy is damaged.* partition=(\\d+)");
     private static final int BLOCK_COUNT = 16;
     private static final int LOG_HEADER_BYTES = 7;
 
@@ -36,7 +38,7 @@ class StoreDamageIT {
     private Path root;
 
     @Test
-    void survivesATruncatedManifestAndThenAFlipInEveryAuditFile() throws IOException {
+    void survivesDamageToManifestAuditAndTableFiles() throws IOException {
         CommandResult.runCommand(
                         root,
                         "cluster init --set world.side_chunks=128 --set world.partition_count=8 "
@@ -48,7 +50,7 @@ class StoreDamageIT {
             WildhearthClient client = running.connectPlayer(running.issueToken(1));
             RunningCluster.saveEdit(
                     client,
-                    Actions.grantItems(List.of(Actions.createItems(Materials.BRICKS, 4 * BLOCK_COUNT)), 36, 64));
+                    Actions.grantItems(List.of(Actions.createItems(Materials.BRICKS, 5 * BLOCK_COUNT)), 36, 64));
             placeBlocks(running, client, 200);
             restartStores(cluster, stores);
             placeBlocks(running, client, 201);
@@ -57,6 +59,8 @@ class StoreDamageIT {
             truncateManifest(cluster, stores.getFirst());
             restartStores(cluster, stores);
 
+            assertThat(getMetric(cluster, stores.getFirst(), "store_damaged_copies_total"))
+                    .isPositive();
             cluster.killNodes(stores.subList(1, 3));
             assertBlocks(running, 200, 201);
             restartStores(cluster, stores);
@@ -78,9 +82,41 @@ class StoreDamageIT {
                         .isZero();
             }
             placeBlocks(running, client, 203);
-            assertBlocks(running, 200, 203);
-            assertThat(cluster.findRunningNodes()).containsAll(stores);
+
+            cluster.stopNodes(stores);
+            for (NodeId store : stores.subList(1, 3)) {
+                listFiles(cluster, store, ".*\\.sst").forEach(DurableFiles::deleteRecursively);
+            }
+            cluster.startNodes(stores);
+            keepOnlyIntactCopies(running, stores);
+
+            placeBlocks(running, client, 204);
+            cluster.killNodes(stores.subList(0, 1));
+            assertBlocks(running, 200, 204);
+            assertThat(cluster.findRunningNodes()).containsAll(stores.subList(1, 3));
         }
+    }
+
+    /** Follows the runbook for partitions of which only the first store has an intact copy. */
+    private static void keepOnlyIntactCopies(RunningCluster running, List<NodeId> stores) {
+        Cluster cluster = running.getCluster();
+        cluster.waitUntilServing(stores.subList(0, 1), RunningCluster.TIMEOUT);
+        for (NodeId store : stores.subList(1, 3)) {
+            Polling.waitUntil(
+                    () -> cluster.scrapeMetrics(store).isPresent()
+                            && getMetric(cluster, store, "store_damaged_partitions") > 0,
+                    RunningCluster.TIMEOUT,
+                    () -> "the damage was not found: store=" + store);
+        }
+        DAMAGED_COPY_LINE
+                .matcher(DurableFiles.readText(cluster.getDirectory().getLogFile(stores.get(1))))
+                .results()
+                .map(line -> line.group(1))
+                .distinct()
+                .forEach(partition -> running.runCommand(
+                                "world choose-branch --store chunkstore-0 --partition " + partition)
+                        .assertSuccess());
+        cluster.waitUntilServing(stores, RunningCluster.TIMEOUT);
     }
 
     /** Returns once the stores have flushed the blocks, which a census makes them do. */
