@@ -1,0 +1,35 @@
+# The audit trail as the long log
+
+A replay needs every delta and proof that none is missing. But machine steps must not evict players' entries (B4), and retention
+deleted a quiet partition's whole trail (E9). The options below were compared by reasoning, and only the chosen ones were built.
+
+## Two chains
+
+A record mixes players' deltas and machine steps.
+
+- Rewriting old blocks without their machine steps needs background reads and writes of the whole trail.
+- Two tables in one column family share blob files, which a few players' blocks would keep alive.
+- Chosen: two tables in two families. A machine part holds the offsets at which its runs were removed, so a reader restores the
+  record byte for byte. A replay needs both chains; a search by player reads only one.
+
+Players get a fixed three quarters of `audit_bytes`. Lending them the machines' unused share would let later machine steps evict them.
+
+Each block names the key of its predecessor, and the header names the last. Blocks of 0.1.0 have no link, so they are queried but
+never replayed, and their loss is neither visible nor repaired. A bulk load sets a position that no replay may cross. Linked blocks
+that damage removes are fetched again from a peer.
+
+## Retention
+
+Segments were cut by their own size and deleted in the order of their first block. A quiet partition had one segment, which was the
+oldest of all. Ordering by the last block alone would keep that partition's old records for ever. Now all partitions end their
+segments together, 16 times per limit, and the lowest last position goes first. Positions, unlike a store's clock, survive a copy.
+
+A copy fills blob files by partition instead of by age, so a file stayed until its newest record expired. Blob garbage collection
+would rewrite the live trail repeatedly. Instead a file has a sixteenth of a partition's share, the records get 7/8 of the limit,
+and the keys are compacted when the files exceed that. Files have at least 64 KiB, so a limit below 1 MiB per partition can be exceeded.
+
+| Row | Test |
+|---|---|
+| E9 | `AuditTrailTest.retentionDeletesOldestRecordsAcrossPartitions`, `RocksRebuildTest.auditFilesStayWithinLimitWhileCopiedRecordsExpire` |
+| B4 | `AuditTrailTest.machineStepsEvictNoPlayerRecord` |
+| Links | `CatchUpTest.blocksOfFirstFormatAreReadableButNotReplayed`, `damagedAuditBlocksAreFetchedFromPeer` |
