@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -104,10 +105,13 @@ final class ActivePlayer {
 
     void handleFrame(FrameParser.ParsedFrame parsedFrame) throws RefusalException {
         long nowNanos = services.loop().getMonotonicNanos();
-        if (limits != null) {
-            limits.chargeRequests(parsedFrame.requestCount(), nowNanos);
-        }
         ClientFrame frame = parsedFrame.frame();
+        if (limits != null && !limits.tryChargeRequests(parsedFrame.requestCount(), nowNanos)) {
+            // A client that stopped for good would never learn the outcomes of its edits.
+            throw frame.getEditsCount() > 0 || edits.hasUnansweredEdits()
+                    ? limits.createRequestRefusal(nowNanos)
+                    : RefusalException.createLimitExceeded(limits.describeRequestLimit());
+        }
         if (frame.hasMove()) {
             handleMove(frame.getMove());
         }
@@ -121,8 +125,7 @@ final class ActivePlayer {
             openContainer(position);
         }
         for (Edit edit : frame.getEditsList()) {
-            edits.handleEdit(edit, movement.getActor(), nowNanos);
-            savedPosition = movement.getActor().position();
+            savedPosition = requireNonNullElse(edits.handleEdit(edit, movement.getActor(), nowNanos), savedPosition);
         }
         if (frame.getPing()) {
             sender.startReply().setPong(true);

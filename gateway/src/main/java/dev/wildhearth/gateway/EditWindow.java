@@ -67,17 +67,25 @@ final class EditWindow {
         }
     }
 
-    void handleEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
+    /** Returns whether any edit that has arrived lacks a final outcome. */
+    boolean hasUnansweredEdits() {
+        return lastAdmitted > lastCompleted || !retriedEdits.isEmpty();
+    }
+
+    /** Returns the position at which {@code edit} is judged and which it saves, or null unless this call admits it. */
+    @Nullable
+    BlockPosition handleEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
         validateEdit(edit);
         long sequenceNumber = edit.getSequenceNumber();
         if (sequenceNumber <= lastCompleted) {
             sender.startReply().addEditReplies(createReply(sequenceNumber, outcomes[(int) (sequenceNumber % SIZE)]));
         } else if (sequenceNumber > lastAdmitted + 1) {
-            retriedEdits.recordArrival(sequenceNumber, actor, nowNanos);
+            retriedEdits.recordArrival(edit, actor, nowNanos);
             requestResend(sequenceNumber, "an earlier edit is missing: expected_sequence_number=" + (lastAdmitted + 1));
         } else if (sequenceNumber == lastAdmitted + 1) {
-            admitEdit(edit, actor, nowNanos);
+            return admitEdit(edit, actor, nowNanos);
         }
+        return null;
     }
 
     private void validateEdit(Edit edit) throws RefusalException {
@@ -97,20 +105,20 @@ final class EditWindow {
         }
     }
 
-    private void admitEdit(Edit edit, Actor currentActor, long nowNanos) {
+    private @Nullable BlockPosition admitEdit(Edit edit, Actor currentActor, long nowNanos) {
         long sequenceNumber = edit.getSequenceNumber();
         if (limits == null || limits.tryChargeEdit(sequenceNumber, nowNanos)) {
-            Actor actor = retriedEdits.takeActor(sequenceNumber, currentActor, nowNanos);
+            Actor actor = retriedEdits.takeActor(edit, currentActor, nowNanos);
             BlockPosition anchor = edit.hasAnchor() ? services.clampPosition(edit.getAnchor()) : actor.position();
             lastAdmitted++;
             requests.addRequest(new EditRequest(edit, actor, anchor.getChunkId(), nowNanos));
-        } else {
-            retriedEdits.recordArrival(sequenceNumber, currentActor, nowNanos);
-            requestResend(
-                    sequenceNumber,
-                    "too many edits: max_edits_per_second="
-                            + services.settings().maxEditsPerSecond());
+            return actor.position();
         }
+        retriedEdits.recordArrival(edit, currentActor, nowNanos);
+        requestResend(
+                sequenceNumber,
+                "too many edits: max_edits_per_second=" + services.settings().maxEditsPerSecond());
+        return null;
     }
 
     private void requestResend(long sequenceNumber, String reason) {

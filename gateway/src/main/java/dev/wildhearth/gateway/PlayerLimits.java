@@ -67,16 +67,19 @@ final class PlayerLimits {
     /** Refuses a login that is over the rate, or whose connection would start with under half of the request burst. */
     void checkLogin(long nowNanos) throws RefusalException {
         requireLoginToken(logins, nowNanos);
-        long waitNanos = requests.computeWaitNanos(requests.getCapacity() / 2, nowNanos);
-        if (waitNanos > 0) {
-            throw RefusalException.createRateLimited(describeRequestLimit(), waitNanos);
+        if (requests.getBalance(nowNanos) < requests.getCapacity() / 2) {
+            throw createRequestRefusal(nowNanos);
         }
     }
 
-    void chargeRequests(int requestCount, long nowNanos) throws RefusalException {
-        if (!requests.tryConsume(requestCount, nowNanos)) {
-            throw RefusalException.createLimitExceeded(describeRequestLimit());
-        }
+    boolean tryChargeRequests(int requestCount, long nowNanos) {
+        return requests.tryConsume(requestCount, nowNanos);
+    }
+
+    /** Returns a refusal that tells the client when the request limit admits its next login. */
+    RefusalException createRequestRefusal(long nowNanos) {
+        return RefusalException.createRateLimited(
+                describeRequestLimit(), requests.computeWaitNanos(requests.getCapacity() / 2, nowNanos));
     }
 
     boolean tryChargeEdit(long sequenceNumber, long nowNanos) {
@@ -100,7 +103,7 @@ final class PlayerLimits {
         welcome.setEditLimit(edits.toMessage(nowNanos)).setRequestLimit(requests.toMessage(nowNanos));
     }
 
-    private String describeRequestLimit() {
+    String describeRequestLimit() {
         return "too many requests: max_requests_per_second=" + settings.maxRequestsPerSecond();
     }
 

@@ -95,6 +95,35 @@ class LimitTest {
     }
 
     @Test
+    void judgesResendWithOtherContentsAtCurrentPosition() {
+        TestClient client = fixture.logIn("1");
+        client.sendEdit(2, SPAWN);
+        client.moveTo(offsetSpawn(14));
+
+        client.sendEdit(1, SPAWN);
+        client.sendEdit(2, offsetSpawn(1));
+
+        client.waitForReplies(3);
+        assertThat(fixture.workers.getFirst().receivedEdits)
+                .map(edit -> edit.actor().position())
+                .containsExactly(offsetSpawn(14), offsetSpawn(14));
+    }
+
+    @Test
+    void savesPositionOfPlayerWhoSendsOnlyDuplicateEdits() {
+        TestClient client = fixture.logIn("1");
+        client.sendEdit(1, SPAWN);
+
+        for (int offsetX = 20; offsetX <= 200; offsetX += 20) {
+            client.moveTo(offsetSpawn(offsetX));
+            client.sendEdit(1, SPAWN);
+            fixture.runMillis(1000);
+        }
+
+        assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(200));
+    }
+
+    @Test
     void keepsConnectionWithTransportKeepalivesOnly() {
         TestClient client = fixture.logIn("1");
         for (int count = 0; count < 5; count++) {
@@ -116,6 +145,20 @@ class LimitTest {
         assertRefused(
                 Disconnect.Code.LIMIT_EXCEEDED,
                 client -> IntStream.range(0, 3000).forEach(_ -> client.moveTo(SPAWN)));
+    }
+
+    @Test
+    void letsClientResumeIfItsResendsExceedRequestLimit() {
+        TestClient client = fixture.logIn("1");
+        var largeEdit = Edit.newBuilder().setSequenceNumber(2).setPayload(ByteString.copyFrom(new byte[8192]));
+
+        IntStream.range(0, 300)
+                .forEach(_ -> client.sendFrame(ClientFrame.newBuilder().addEdits(largeEdit)));
+
+        assertThat(client.waitForDisconnect()).isEqualTo(Disconnect.Code.UNAVAILABLE);
+        fixture.runMillis(client.received.getDisconnect().getRetryAfterMillis());
+        client.logIn(0).sendEdit(1, SPAWN);
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
     }
 
     @Test

@@ -5,13 +5,14 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 
-/** Counts a socket's input, before it is decrypted, while no player's limits cover it. */
+/** Counts the part of a socket's input that no player's limits cover, before it is decrypted. */
 final class InputMeter extends ChannelInboundHandlerAdapter {
     /** Enough to reach the client's close frame behind the largest message. */
     private static final int MAX_BYTES_WHILE_CLOSING = 4 * PlayerConnection.MAX_CLIENT_FRAME_BYTES;
 
     private final WebSocketGuard guard;
     private final UnauthenticatedConnections.Reservation reservation;
+    private final TlsRecordCounter recordCounter = new TlsRecordCounter();
     private volatile boolean isAuthenticated;
     private long bytesWhileClosing;
 
@@ -37,7 +38,9 @@ final class InputMeter extends ChannelInboundHandlerAdapter {
             input.release();
             context.channel().config().setAutoRead(false);
         } else {
+            int smallRecordCount = recordCounter.countSmallRecords(input);
             context.fireChannelRead(input);
+            guard.chargeSmallRecords(smallRecordCount);
         }
     }
 }

@@ -12,7 +12,8 @@ import java.util.function.LongSupplier;
 /**
  * Bounds the memory of the connections that have not presented a valid token. Above the budget, the source address that
  * uses most of it loses connections, so a flood from some addresses does not keep out the others. Within one address,
- * such as a proxy's, large connections go first, then slow ones, and then the newest. Thread-safe.
+ * such as a proxy's, large connections go first, then slow ones, and then the newest. If that address has one ordinary
+ * connection, it has merely progressed furthest, so the choice is among all addresses. Thread-safe.
  */
 final class UnauthenticatedConnections {
     /** The TLS state and the pipeline of a connection that has sent nothing. */
@@ -57,6 +58,7 @@ final class UnauthenticatedConnections {
             synchronized (UnauthenticatedConnections.this) {
                 if (source.connections.remove(this)) {
                     source.largeConnections.remove(this);
+                    allConnections.remove(this);
                     addCost(source, -BASE_COST_BYTES - COST_PER_INPUT_BYTE * inputBytes);
                 }
             }
@@ -82,6 +84,10 @@ final class UnauthenticatedConnections {
     private final Map<String, Source> sourcesByAddress = new HashMap<>();
     private final TreeSet<Source> sourcesByCost = new TreeSet<>(
             Comparator.<Source>comparingLong(source -> source.costBytes).thenComparing(source -> source.address));
+
+    /** Oldest first. */
+    private final SequencedSet<Reservation> allConnections = new LinkedHashSet<>();
+
     private long totalCostBytes;
 
     /** {@code clock} returns monotonic nanoseconds. */
@@ -95,6 +101,7 @@ final class UnauthenticatedConnections {
         Source source = sourcesByAddress.computeIfAbsent(sourceAddress, Source::new);
         var reservation = new Reservation(source, closer);
         source.connections.add(reservation);
+        allConnections.add(reservation);
         addCost(source, BASE_COST_BYTES);
         enforceBudget();
         return reservation;
@@ -106,13 +113,14 @@ final class UnauthenticatedConnections {
             return;
         }
         Source source = sourcesByCost.last();
+        SequencedSet<Reservation> candidates = source.connections.size() > 1 ? source.connections : allConnections;
         Reservation evicted;
         if (!source.largeConnections.isEmpty()) {
             evicted = source.largeConnections.getFirst();
-        } else if (clock.getAsLong() - source.connections.getFirst().openNanos >= SLOW_AGE_NANOS) {
-            evicted = source.connections.getFirst();
+        } else if (clock.getAsLong() - candidates.getFirst().openNanos >= SLOW_AGE_NANOS) {
+            evicted = candidates.getFirst();
         } else {
-            evicted = source.connections.getLast();
+            evicted = candidates.getLast();
         }
         evicted.release();
         evicted.closer.run();

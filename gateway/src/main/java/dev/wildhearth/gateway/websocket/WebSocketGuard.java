@@ -33,6 +33,12 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     /** Control frames and fragments do not reach the gateway's request limit. */
     private static final int MAX_AUXILIARY_FRAMES_PER_SECOND = 1000;
 
+    /** Some libraries write a frame's header and payload separately, and a proxy can split either. */
+    private static final int FREE_RECORDS_PER_FRAME = 4;
+
+    /** Small TLS records beyond the free ones. No other limit would count a message that is sent byte by byte. */
+    private static final int MAX_EXTRA_RECORDS_PER_SECOND = 1000;
+
     /** Each ping costs a socket write. */
     private static final int MAX_PINGS_PER_SECOND = 20;
 
@@ -43,8 +49,13 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     private final AtomicBoolean hasKeepalive = new AtomicBoolean();
     private final TokenBucket auxiliaryFrameLimit =
             new TokenBucket(MAX_AUXILIARY_FRAMES_PER_SECOND, MAX_AUXILIARY_FRAMES_PER_SECOND);
+    private final TokenBucket extraRecordLimit =
+            new TokenBucket(MAX_EXTRA_RECORDS_PER_SECOND, MAX_EXTRA_RECORDS_PER_SECOND);
     private final long startNanos = System.nanoTime();
     private boolean isClosing;
+
+    /** The frames since the last call of {@link #chargeSmallRecords}. */
+    private int frameCount;
 
     WebSocketGuard(Channel channel) {
         this.channel = channel;
@@ -57,6 +68,17 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     /** Returns whether a ping or pong has arrived since the last call. May be called on any thread. */
     boolean takeKeepalive() {
         return hasKeepalive.get() && hasKeepalive.getAndSet(false);
+    }
+
+    /** Charges the small TLS records of one read, after its frames have passed this handler. */
+    void chargeSmallRecords(int recordCount) {
+        int extraCount = recordCount - FREE_RECORDS_PER_FRAME * frameCount;
+        frameCount = 0;
+        if (extraCount > 0 && !extraRecordLimit.tryConsume(extraCount, System.nanoTime() - startNanos)) {
+            refuseInput(
+                    Disconnect.Code.LIMIT_EXCEEDED,
+                    "too many small TLS records: limit_per_second=" + MAX_EXTRA_RECORDS_PER_SECOND);
+        }
     }
 
     /** Sends a close frame after everything that is queued, and discards further input. */
@@ -107,6 +129,7 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     }
 
     private boolean admitFrame(WebSocketFrame frame) {
+        frameCount++;
         boolean isWholeMessage = frame instanceof BinaryWebSocketFrame && frame.isFinalFragment();
         if (frame instanceof TextWebSocketFrame) {
             refuseInput(Disconnect.Code.MALFORMED_REQUEST, "WebSocket messages must be binary");

@@ -36,6 +36,19 @@ class UnauthenticatedConnectionsTest {
     }
 
     @Test
+    void keepsStartedHandshakesOfMassReconnectFromManyAddresses() {
+        IntStream.range(1, CAPACITY)
+                .forEach(index -> addConnection("early" + index, 0).addInput(2000));
+
+        IntStream.range(0, 100).forEach(index -> addConnection("late" + index, 0));
+
+        assertThat(closedNames).hasSize(100).allMatch(name -> name.startsWith("late"));
+        nowNanos = UnauthenticatedConnections.SLOW_AGE_NANOS;
+        addConnection("last", 0);
+        assertThat(closedNames).hasSize(101).endsWith("early1-0");
+    }
+
+    @Test
     void countsNothingOfAuthenticatedConnections() {
         for (int index = 0; index < 100; index++) {
             UnauthenticatedConnections.Reservation reservation = addConnection("proxy", index);

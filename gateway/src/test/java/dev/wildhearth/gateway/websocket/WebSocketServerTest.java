@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
@@ -33,6 +34,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
@@ -144,29 +146,10 @@ class WebSocketServerTest {
 
     @Test
     void echoesFramesBeforeUpgradeResponseAndAfterKeyUpdates() throws IOException {
-        String request = String.join(
-                "\r\n",
-                "GET /play HTTP/1.1",
-                "Host: localhost",
-                "Upgrade: websocket",
-                "Connection: Upgrade",
-                "Sec-WebSocket-Version: 13",
-                "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
-                "\r\n");
-        try (var socket = httpClient
-                .sslContext()
-                .getSocketFactory()
-                .createSocket(InetAddress.getLoopbackAddress(), server.getPort())) {
-            socket.setSoTimeout(30_000);
-            socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        try (Socket socket = sendUpgradeRequest()) {
             socket.getOutputStream().write(HexFormat.of().parseHex("8281000000002a"));
 
-            var response =
-                    new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
-            assertThat(response.lines().takeWhile(line -> !line.isEmpty()))
-                    .first()
-                    .asString()
-                    .contains(" 101 ");
+            BufferedReader response = readUpgradeResponse(socket);
             assertThat(List.of(response.read(), response.read(), response.read()))
                     .containsExactly(0x82, 1, 0x2a);
 
@@ -176,6 +159,37 @@ class WebSocketServerTest {
                 socket.getOutputStream().write(HexFormat.of().parseHex("8281000000002b"));
                 assertThat(List.of(response.read(), response.read(), response.read()))
                         .containsExactly(0x82, 1, 0x2b);
+            }
+        }
+    }
+
+    @Test
+    void refusesMessageThatIsSentInRecordsOfOneByte() throws IOException {
+        try (Socket socket = sendUpgradeRequest()) {
+            BufferedReader response = readUpgradeResponse(socket);
+            socket.getOutputStream().write(HexFormat.of().parseHex("82feffff00000000"));
+
+            for (int count = 0; count < 20_000 && !response.ready(); count++) {
+                socket.getOutputStream().write(0);
+            }
+
+            assertThat(response.lines().collect(Collectors.joining())).contains("too many small TLS records");
+        }
+    }
+
+    @Test
+    void acceptsManyMessagesWithSeparateRecordsForHeaderAndPayload() throws IOException {
+        try (Socket socket = sendUpgradeRequest()) {
+            BufferedReader response = readUpgradeResponse(socket);
+
+            for (int count = 0; count < 5000; count++) {
+                socket.getOutputStream().write(HexFormat.of().parseHex("828100000000"));
+                socket.getOutputStream().write(0x2a);
+            }
+
+            for (int count = 0; count < 5000; count++) {
+                assertThat(List.of(response.read(), response.read(), response.read()))
+                        .containsExactly(0x82, 1, 0x2a);
             }
         }
     }
@@ -280,6 +294,35 @@ class WebSocketServerTest {
         assertThat(ServerFrame.parseFrom(receivedFrames.take()).getDisconnect().getCode())
                 .isEqualTo(expectedCode);
         assertThat(closedConnections.take()).isSameAs(openedConnections.take());
+    }
+
+    private Socket sendUpgradeRequest() throws IOException {
+        String request = String.join(
+                "\r\n",
+                "GET /play HTTP/1.1",
+                "Host: localhost",
+                "Upgrade: websocket",
+                "Connection: Upgrade",
+                "Sec-WebSocket-Version: 13",
+                "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
+                "\r\n");
+        Socket socket = httpClient
+                .sslContext()
+                .getSocketFactory()
+                .createSocket(InetAddress.getLoopbackAddress(), server.getPort());
+        socket.setSoTimeout(30_000);
+        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        return socket;
+    }
+
+    /** Returns a reader of the bytes after the response. */
+    private static BufferedReader readUpgradeResponse(Socket socket) throws IOException {
+        var response = new BufferedReader(new InputStreamReader(socket.getInputStream(), StandardCharsets.ISO_8859_1));
+        assertThat(response.lines().takeWhile(line -> !line.isEmpty()))
+                .first()
+                .asString()
+                .contains(" 101 ");
+        return response;
     }
 
     private WebSocket openSocket(String path) throws Exception {
