@@ -8,6 +8,8 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceImage;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -65,12 +67,8 @@ final class AppendedChanges {
     void applyRow(Resource resource, byte[] row) {
         byteCount = row.length;
         hasStoredRow = row.length > 0;
-        for (var reader = new ByteReader(row); reader.hasRemaining(); ) {
-            ResourceDelta delta = ResourceDelta.CODEC.read(reader);
-            if (delta.version() > resource.getVersion()) {
-                applyStoredDelta(resource, delta);
-                changesCustomData |= setsCustomData(delta);
-            }
+        for (ResourceDelta delta : decodeRow(row)) {
+            changesCustomData |= applyStoredDelta(resource, delta) && setsCustomData(delta);
         }
     }
 
@@ -105,7 +103,15 @@ final class AppendedChanges {
         return hasStoredRow;
     }
 
-    private static boolean setsCustomData(ResourceDelta delta) {
+    static List<ResourceDelta> decodeRow(byte[] row) {
+        var deltas = new ArrayList<ResourceDelta>();
+        for (var reader = new ByteReader(row); reader.hasRemaining(); ) {
+            deltas.add(ResourceDelta.CODEC.read(reader));
+        }
+        return deltas;
+    }
+
+    static boolean setsCustomData(ResourceDelta delta) {
         for (Mutation mutation : delta.mutations()) {
             if (mutation instanceof Mutation.SetCustomData) {
                 return true;
@@ -114,9 +120,14 @@ final class AppendedChanges {
         return false;
     }
 
-    private static void applyStoredDelta(Resource resource, ResourceDelta delta) {
+    /** Returns whether {@code delta} was applied, and not skipped as a repetition. */
+    static boolean applyStoredDelta(Resource resource, ResourceDelta delta) {
+        if (delta.version() <= resource.getVersion()) {
+            return false;
+        }
         try {
             resource.apply(delta);
+            return true;
         } catch (RuntimeException e) {
             throw new DecodingException("a stored delta does not fit: resourceId=%s deltaVersion=%d cause=%s"
                     .formatted(resource.getId(), delta.version(), e));

@@ -29,7 +29,7 @@ final class AuditRepairer {
         executor = context.getLoop().createBackgroundExecutor("store-audit-repair");
     }
 
-    /** {@code onDone} runs once {@code range} has no gap that a peer can fill, or its copy has been closed. */
+    /** {@code onDone} runs once {@code range} has no gap that a peer can fill, or its copy is gone. */
     void refetchRange(Damage.AuditRange range, Runnable onDone) {
         // At start-up, damage is reported before the partitions are opened.
         context.getLoop().execute(() -> {
@@ -79,7 +79,8 @@ final class AuditRepairer {
 
         private void requestRecords(AuditReader.Gap gap, ArrayDeque<NodeId> sources, int brokenTrailCount) {
             if (partition.isClosed()) {
-                onDone.run();
+                // A replay reopens the same rows.
+                refetchRange(range, onDone);
             } else if (!sources.isEmpty()) {
                 var request = new PeerProtocol.ReadChain(partition.index, range.table(), gap.afterPosition());
                 client.sendRequest(sources.remove(), request, response -> {

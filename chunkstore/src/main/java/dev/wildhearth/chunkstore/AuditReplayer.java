@@ -1,37 +1,45 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Brings copies whose next records the log has dropped up to date from a peer's audit trail, and returns them to the
- * log. A copy for which no peer has an unbroken trail is closed, so that {@link PartitionManager} replaces it.
+ * Brings copies whose next records the log has dropped up to date from a peer's audit trail, and then reopens them.
+ * A copy for which no peer has an unbroken trail is closed, so that {@link PartitionManager} replaces it.
  */
 final class AuditReplayer implements PartitionTable.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditReplayer.class);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
-    private static final Duration QUEUE_POLL_INTERVAL = Duration.ofMillis(2);
 
-    /** Enough to overlap the round trips and cache misses of some partitions with the records of others. */
+    /** Enough to overlap the round trips and writes of some partitions with the records of others. */
     private static final int MAX_ACTIVE_REPLAYS = 16;
 
-    /** A page is applied in one step of the event loop. */
-    private static final int MAX_PAGE_BYTES = 128 << 10;
+    private static final int MAX_PAGE_BYTES = 512 << 10;
 
-    /** Queued records and their resources take about 30 times the size of their encoding. */
-    private static final int CACHE_BYTES_PER_PAGE_BYTE = 4096;
+    /** Decoded records take about 10 times the size of their encoding, and a page has two chains. */
+    private static final int CACHE_BYTES_PER_PAGE_BYTE = 2048;
+
+    /** All replays together keep a quarter of the cache's size unwritten. */
+    private static final int CACHE_BYTES_PER_UNWRITTEN_BYTE = 4 * MAX_ACTIVE_REPLAYS;
 
     private final StoreContext context;
     private final FeedFollower follower;
     private final PeerClient client;
+    private final Consumer<Partition> partitionOpener;
+    private final BlockingExecutor executor;
     private final Pacer startPacer;
     private final Metrics.Counter replayedRecords;
     private final Set<Partition> activePartitions = new HashSet<>();
@@ -39,10 +47,13 @@ final class AuditReplayer implements PartitionTable.Listener {
     /** In the order of the next attempts, so that a partition without a source blocks no other. */
     private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
 
-    AuditReplayer(StoreContext context, FeedFollower follower, PeerClient client) {
+    AuditReplayer(StoreContext context, FeedFollower follower, PeerClient client, Consumer<Partition> partitionOpener) {
         this.context = context;
         this.follower = follower;
         this.client = client;
+        this.partitionOpener = partitionOpener;
+        executor = context.getLoop()
+                .createBlockingExecutor("store-replay", context.settings().threadCount());
         startPacer = new Pacer(context.getLoop(), RETRY_DELAY, this::startReplays);
         replayedRecords = context.getMetrics()
                 .getCounter("store_replayed_records_total", "Records applied from the audit trails of peers");
@@ -65,9 +76,10 @@ final class AuditReplayer implements PartitionTable.Listener {
         waitingPartitions.removeIf(Partition::isClosed);
         for (int count = waitingPartitions.size(); count > 0 && activePartitions.size() < MAX_ACTIVE_REPLAYS; count--) {
             Partition partition = waitingPartitions.remove();
-            if (partition.isAssigned) {
+            if (partition.isAssigned && (partition.isSuperseded || isFlushed(partition))) {
+                partition.isSuperseded = true;
                 activePartitions.add(partition);
-                context.getLoop().execute(new Replay(partition)::requestPage);
+                readPartition(partition, stored -> new Replay(partition, new RowReplay(stored)).requestPage());
             } else {
                 waitingPartitions.add(partition);
             }
@@ -77,71 +89,152 @@ final class AuditReplayer implements PartitionTable.Listener {
         }
     }
 
+    private boolean isFlushed(Partition partition) {
+        return follower.isIdle(partition) && partition.flushedPosition == partition.getPosition();
+    }
+
+    /** Passes on the copy that the earlier writes leave, unless {@code partition} has been closed by then. */
+    private void readPartition(Partition partition, Consumer<Partition> callback) {
+        context.storage().submitWrite(rows -> Partition.readFrom(rows, partition.index), result -> {
+            if (!releaseIfClosed(partition)) {
+                result.ifPresent(stored -> callback.accept(stored.orElseThrow()));
+            }
+        });
+    }
+
+    private boolean releaseIfClosed(Partition partition) {
+        if (partition.isClosed()) {
+            activePartitions.remove(partition);
+            startPacer.requestRun();
+        }
+        return partition.isClosed();
+    }
+
+    /** The result of applying a page. {@code changes} is empty unless a write is due. */
+    private sealed interface PageResult {
+        record Applied(List<RowChange> changes) implements PageResult {}
+
+        record MalformedPage(RuntimeException cause) implements PageResult {}
+
+        record MalformedRow(RuntimeException cause) implements PageResult {}
+    }
+
     /** One attempt, which tries each peer once. */
     private final class Replay {
         private final Partition partition;
+        private final RowReplay rowReplay;
 
         /** The first element is the current source. */
         private final ArrayDeque<NodeId> sources;
 
-        private boolean hasReachedEnd;
         private boolean hasFoundBrokenTrail;
 
-        Replay(Partition partition) {
+        Replay(Partition partition, RowReplay rowReplay) {
             this.partition = partition;
+            this.rowReplay = rowReplay;
             sources = new ArrayDeque<>(client.rankPeers(partition.index));
         }
 
         void requestPage() {
-            if (partition.isClosed()) {
-                activePartitions.remove(partition);
-            } else if (!follower.isIdle(partition)) {
-                context.getLoop().schedule(QUEUE_POLL_INTERVAL, this::requestPage);
-            } else if (hasReachedEnd || sources.isEmpty()) {
-                finishAttempt();
-            } else {
-                int pageBytes =
-                        Math.clamp(context.settings().cacheBytes() / CACHE_BYTES_PER_PAGE_BYTE, 1, MAX_PAGE_BYTES);
-                var request = new PeerProtocol.ReadRecords(partition.index, partition.getPosition(), pageBytes);
-                client.sendBulkRequest(sources.element(), request, response -> {
-                    if (response instanceof PeerProtocol.Records page && page.endPosition() > request.afterPosition()) {
-                        applyPage(page);
-                    } else {
-                        hasFoundBrokenTrail |= response instanceof PeerProtocol.BrokenTrail;
-                        sources.remove();
-                    }
-                    requestPage();
-                });
+            if (releaseIfClosed(partition)) {
+                return;
             }
+            if (sources.isEmpty()) {
+                abandonAttempt();
+                return;
+            }
+            int pageBytes = Math.clamp(context.settings().cacheBytes() / CACHE_BYTES_PER_PAGE_BYTE, 1, MAX_PAGE_BYTES);
+            var request = new PeerProtocol.ReadRecords(partition.index, rowReplay.getPosition(), pageBytes);
+            client.sendBulkRequest(sources.element(), request, response -> {
+                if (response instanceof PeerProtocol.Records page && page.endPosition() > request.afterPosition()) {
+                    long nowMillis = context.getLoop().getWallClockMillis();
+                    context.storage()
+                            .submitRead(
+                                    executor,
+                                    rows -> applyPage(rows, page, nowMillis),
+                                    result -> result.ifPresent(present -> finishPage(page, present)));
+                } else {
+                    skipSource(response instanceof PeerProtocol.BrokenTrail);
+                }
+            });
         }
 
-        private void applyPage(PeerProtocol.Records page) {
-            for (AuditRecord record : page.records()) {
-                if (!partition.isClosed()) {
-                    follower.onRecord(partition.index, record.position(), record.wallClockMillis(), record.deltas());
+        /** Runs on {@link #executor}. */
+        private PageResult applyPage(RowReader rows, PeerProtocol.Records page, long nowMillis) throws IOException {
+            List<RowReplay.DecodedRecord> records;
+            try {
+                records = page.records().stream()
+                        .map(RowReplay.DecodedRecord::decode)
+                        .toList();
+            } catch (RuntimeException e) {
+                return new PageResult.MalformedPage(e);
+            }
+            try {
+                rowReplay.applyRecords(rows, records, page.endPosition());
+            } catch (RuntimeException e) {
+                return new PageResult.MalformedRow(e);
+            }
+            long maxHeapBytes = context.settings().cacheBytes() / CACHE_BYTES_PER_UNWRITTEN_BYTE;
+            boolean isWriteDue = page.isLast() || rowReplay.estimateHeapBytes() > maxHeapBytes;
+            return new PageResult.Applied(isWriteDue ? rowReplay.drainChanges(nowMillis) : List.of());
+        }
+
+        private void finishPage(PeerProtocol.Records page, PageResult result) {
+            if (releaseIfClosed(partition)) {
+                return;
+            }
+            switch (result) {
+                case PageResult.Applied(List<RowChange> changes) -> {
+                    replayedRecords.add(page.records().size());
+                    if (changes.isEmpty()) {
+                        requestPage();
+                    } else {
+                        context.storage()
+                                .submitCommand(
+                                        rows -> rows.writeChanges(changes),
+                                        page.isLast() ? this::reopenPartition : this::requestPage);
+                    }
+                }
+                case PageResult.MalformedPage(RuntimeException cause) -> {
+                    LOGGER.error(
+                            "A peer's audit record is malformed: partition={} peer={}",
+                            partition.index,
+                            sources.element(),
+                            cause);
+                    skipSource(true);
+                }
+                case PageResult.MalformedRow(RuntimeException cause) -> {
+                    context.partitions().reportUndecodableRow(partition, cause);
+                    hasFoundBrokenTrail = false;
+                    abandonAttempt();
                 }
             }
-            if (!partition.isClosed()) {
-                follower.onWatermark(partition.index, page.endPosition());
-            }
-            replayedRecords.add(page.records().size());
-            hasReachedEnd = page.isLast();
         }
 
-        private void finishAttempt() {
-            activePartitions.remove(partition);
-            if (hasReachedEnd) {
+        private void skipSource(boolean isTrailBroken) {
+            hasFoundBrokenTrail |= isTrailBroken;
+            sources.remove();
+            requestPage();
+        }
+
+        private void reopenPartition() {
+            readPartition(partition, stored -> {
                 LOGGER.info(
-                        "Replayed a peer's audit trail: partition={} position={}",
-                        partition.index,
-                        partition.getPosition());
-                follower.resumePartition(partition);
+                        "Replayed a peer's audit trail: partition={} position={}", stored.index, stored.getPosition());
+                activePartitions.remove(partition);
+                context.partitions().closePartition(partition);
+                partitionOpener.accept(stored);
                 startReplays();
-            } else if (hasFoundBrokenTrail && partition.isAssigned) {
+            });
+        }
+
+        private void abandonAttempt() {
+            activePartitions.remove(partition);
+            if (hasFoundBrokenTrail && partition.isAssigned) {
                 LOGGER.info(
                         "No peer has the missed records, so the copy is replaced: partition={} position={}",
                         partition.index,
-                        partition.getPosition());
+                        rowReplay.getPosition());
                 context.partitions().closePartition(partition);
                 startReplays();
             } else {

@@ -184,7 +184,7 @@ final class Checkpointer implements PartitionTable.Listener {
         }
         // The rows of a closed partition may already have been deleted or replaced.
         List<Checkpoint> openCheckpoints = checkpoints.stream()
-                .filter(checkpoint -> !checkpoint.partition.isClosed())
+                .filter(checkpoint -> !checkpoint.partition.isClosed() && !checkpoint.partition.isSuperseded)
                 .toList();
         context.storage().submitWrite(rows -> writeCheckpoints(rows, openCheckpoints), deliveries -> {
             isWriting = false;

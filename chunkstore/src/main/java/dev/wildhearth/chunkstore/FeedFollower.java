@@ -74,9 +74,6 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         long catchUpPosition = -1;
         long catchUpStartNanos;
 
-        /** Until the copy has flushed this position, the log treats it as being copied, and keeps its next records. */
-        long minReportedPosition;
-
         Cursor(Partition partition) {
             this.partition = partition;
         }
@@ -132,17 +129,9 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         reportFlush(partition);
     }
 
-    /** Returns to the log after the missed records were passed to {@link #onRecord}. Requires {@link #isIdle}. */
-    void resumePartition(Partition partition) {
-        partition.isTruncated = false;
-        getCursor(partition.index).minReportedPosition = partition.getPosition();
-        checkpointer.startCheckpoint(partition, null);
-        feed.followPartition(partition.index, partition.getPosition());
-    }
-
-    /** Returns whether every event of {@code partition} is applied, and there is memory for more. */
+    /** Returns whether every event of {@code partition} is applied. */
     boolean isIdle(Partition partition) {
-        return !isPaused && getCursor(partition.index).events.isEmpty();
+        return getCursor(partition.index).events.isEmpty();
     }
 
     ComparisonLog getComparisonLog() {
@@ -154,9 +143,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     }
 
     void reportFlush(Partition partition) {
-        if (!partition.isClosed()
-                && !partition.isTruncated
-                && partition.flushedPosition >= getCursor(partition.index).minReportedPosition) {
+        if (!partition.isClosed() && !partition.isTruncated) {
             if (partition.isCounted()) {
                 feed.reportFlushed(partition.index, partition.flushedPosition);
             } else {
@@ -226,9 +213,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     @Override
     public void onTruncated(int partition) {
         admitArrivals();
-        Cursor cursor = getCursor(partition);
-        cursor.catchUpPosition = -1;
-        context.partitions().markTruncated(cursor.partition);
+        context.partitions().markTruncated(getCursor(partition).partition);
     }
 
     private Cursor getCursor(int partition) {

@@ -50,6 +50,9 @@ final class Partition {
     /** Whether the log lacks the next records. {@link AuditReplayer} then obtains them from a peer. */
     boolean isTruncated;
 
+    /** Whether a {@link RowReplay} owns the rows. This object is then outdated, and its checkpoints are discarded. */
+    boolean isSuperseded;
+
     private final TreeSet<Waiter> waiters =
             new TreeSet<>(Comparator.comparingLong(Waiter::position).thenComparingLong(Waiter::sequenceNumber));
 

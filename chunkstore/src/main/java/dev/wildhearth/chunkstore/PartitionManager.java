@@ -60,7 +60,7 @@ final class PartitionManager implements PartitionTable.Listener {
                 context.getMetrics().getCounter("store_partition_copies_total", "Partitions copied from peers");
         reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
         context.partitions().addListener(this);
-        context.partitions().addListener(new AuditReplayer(context, follower, client));
+        context.partitions().addListener(new AuditReplayer(context, follower, client, this::openPartition));
         context.partitionView().addListener(this::reconcilePartitions);
         reconcilePacer.requestRun();
     }

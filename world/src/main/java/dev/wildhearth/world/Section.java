@@ -6,10 +6,10 @@ import com.github.luben.zstd.ZstdException;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * An immutable cube of 16x16x16 blocks. Its encoding is one Zstandard frame of: the palette size, the palette (both
@@ -35,8 +35,17 @@ final class Section {
     }
 
     static Section ofBlockTypes(int[] blockTypes) {
-        int[] palette = new IntOpenHashSet(blockTypes).toIntArray();
-        Arrays.sort(palette);
+        int maxBlockType = 0;
+        for (int blockType : blockTypes) {
+            maxBlockType = Math.max(maxBlockType, blockType);
+        }
+        boolean[] isPresent = new boolean[maxBlockType + 1];
+        for (int blockType : blockTypes) {
+            isPresent[blockType] = true;
+        }
+        int[] palette = IntStream.rangeClosed(0, maxBlockType)
+                .filter(blockType -> isPresent[blockType])
+                .toArray();
         if (palette.length > MAX_PALETTE_SIZE) {
             var blocks = ByteBuffer.allocate(2 * BLOCK_COUNT).order(ByteOrder.LITTLE_ENDIAN);
             for (int blockType : blockTypes) {
@@ -44,9 +53,13 @@ final class Section {
             }
             return new Section(new int[0], blocks.array());
         }
+        byte[] paletteIndexes = new byte[maxBlockType + 1];
+        for (int index = 0; index < palette.length; index++) {
+            paletteIndexes[palette[index]] = (byte) index;
+        }
         byte[] blocks = new byte[BLOCK_COUNT];
         for (int index = 0; index < BLOCK_COUNT; index++) {
-            blocks[index] = (byte) Arrays.binarySearch(palette, blockTypes[index]);
+            blocks[index] = paletteIndexes[blockTypes[index]];
         }
         return new Section(palette, blocks);
     }
@@ -94,7 +107,9 @@ final class Section {
 
     int[] toBlockTypes() {
         int[] blockTypes = new int[BLOCK_COUNT];
-        Arrays.setAll(blockTypes, this::getBlock);
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            blockTypes[index] = getBlock(index);
+        }
         return blockTypes;
     }
 }

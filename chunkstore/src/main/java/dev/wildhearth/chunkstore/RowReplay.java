@@ -1,0 +1,195 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.audit.AuditTrail;
+import dev.wildhearth.chunkstore.comparison.DeltaValidator;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowReader;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.DeltaConflict;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Applies records directly to one partition's rows, so that many partitions can catch up on several threads. It reads
+ * custom data only for resources whose deltas change it, and leaves block compaction to a later edit. Any one thread at
+ * a time may use it, and nothing else may write the partition's resources or header meanwhile.
+ */
+final class RowReplay {
+    /** A record and its decoded deltas. */
+    record DecodedRecord(AuditRecord record, List<Step> steps) {
+        static DecodedRecord decode(AuditRecord record) {
+            var steps = new ArrayList<Step>(4);
+            for (var reader = new ByteReader(record.deltas()); reader.hasRemaining(); ) {
+                steps.add(new Step(ResourceDelta.CODEC.read(reader), reader.getOffset()));
+            }
+            return new DecodedRecord(record, steps);
+        }
+    }
+
+    record Step(ResourceDelta delta, int endOffset) implements AuditTrail.EncodedDelta {}
+
+    /** A resource since the last {@link #drainChanges}. */
+    private static final class Entry {
+        final Resource resource;
+        final boolean hasStoredState;
+        final boolean hasAppendedChanges;
+        boolean hasCustomData;
+        boolean hasChangedMachines;
+
+        Entry(Resource resource, boolean hasStoredState, boolean hasAppendedChanges) {
+            this.resource = resource;
+            this.hasStoredState = hasStoredState;
+            this.hasAppendedChanges = hasAppendedChanges;
+        }
+    }
+
+    private static final byte[] ABSENT = new byte[0];
+
+    /** Not open: only its position, trail and conflicts are used. */
+    private final Partition partition;
+
+    private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
+    private final List<RowChange> conflictChanges = new ArrayList<>();
+    private long loadedBytes;
+
+    RowReplay(Partition partition) {
+        this.partition = partition;
+    }
+
+    long getPosition() {
+        return partition.getPosition();
+    }
+
+    long estimateHeapBytes() {
+        return loadedBytes + RecordApplier.DIRTY_BYTES_PER_RECORD_BYTE * partition.auditTrail.getUnflushedBytes();
+    }
+
+    /**
+     * Applies all records up to {@code endPosition}. It may be repeated after an {@link IOException}, and throws a
+     * {@link RuntimeException} if a stored row is malformed.
+     */
+    void applyRecords(RowReader rows, List<DecodedRecord> records, long endPosition) throws IOException {
+        loadResources(rows, records);
+        for (DecodedRecord record : records) {
+            for (Step step : record.steps()) {
+                applyDelta(record.record().position(), step.delta());
+            }
+            partition.auditTrail.appendRecord(record.record(), record.steps());
+        }
+        partition.advancePosition(endPosition);
+    }
+
+    /** Returns one atomic write, which must complete before the next records are applied. */
+    List<RowChange> drainChanges(long nowMillis) {
+        var changes = new ArrayList<RowChange>();
+        for (long key : new LongAVLTreeSet(entries.keySet())) {
+            Entry entry = entries.get(key);
+            if (entry.resource.getVersion() > 0) {
+                addRows(changes, key, entry);
+            }
+        }
+        changes.addAll(conflictChanges);
+        AuditTrail.Summary audit = partition.auditTrail.drainChanges(changes, nowMillis);
+        changes.add(new PartitionHeader(getPosition(), audit).toChange(partition.index));
+        entries.clear();
+        conflictChanges.clear();
+        loadedBytes = 0;
+        return changes;
+    }
+
+    private void addRows(List<RowChange> changes, long key, Entry entry) {
+        int index = partition.index;
+        changes.add(new RowChange.Put(Table.STATE, index, key, ResourceImage.encodeState(entry.resource)));
+        if (entry.hasAppendedChanges) {
+            changes.add(new RowChange.Put(Table.CHANGES, index, key, ABSENT));
+        }
+        if (entry.hasCustomData) {
+            changes.add(
+                    new RowChange.Put(Table.CUSTOM_DATA, index, key, ResourceImage.encodeCustomData(entry.resource)));
+        }
+        if (entry.hasChangedMachines && entry.resource instanceof Chunk chunk) {
+            changes.add(new RowChange.Put(Table.MACHINES, index, key, PartitionMachines.encodeRow(chunk)));
+        }
+    }
+
+    private void applyDelta(long position, ResourceDelta delta) {
+        if (!partition.conflicts.isEmpty() && partition.conflicts.trySkipDelta(position, delta)) {
+            return;
+        }
+        Entry entry = entries.get(delta.resourceId().value());
+        if (!DeltaValidator.canApply(entry.resource, delta)) {
+            conflictChanges.add(partition.conflicts.addConflict(
+                    new DeltaConflict(delta.resourceId(), position, entry.resource.getVersion(), delta.version())));
+            return;
+        }
+        entry.resource.apply(delta);
+        for (Mutation mutation : delta.mutations()) {
+            entry.hasChangedMachines |= mutation instanceof Mutation.SetMachine;
+        }
+    }
+
+    private void loadResources(RowReader rows, List<DecodedRecord> records) throws IOException {
+        LongSortedSet missingKeys = new LongAVLTreeSet();
+        LongSortedSet customDataKeys = new LongAVLTreeSet();
+        for (DecodedRecord record : records) {
+            for (Step step : record.steps()) {
+                long key = step.delta().resourceId().value();
+                if (!entries.containsKey(key)) {
+                    missingKeys.add(key);
+                }
+                if (AppendedChanges.setsCustomData(step.delta())) {
+                    customDataKeys.add(key);
+                }
+            }
+        }
+        long[] keys = missingKeys.toLongArray();
+        int[] partitions = new int[keys.length];
+        Arrays.fill(partitions, partition.index);
+        List<byte[]> states = rows.readValues(Table.STATE, partitions, keys);
+        List<byte[]> changes = rows.readValues(Table.CHANGES, partitions, keys);
+        for (int index = 0; index < keys.length; index++) {
+            loadEntry(rows, new ResourceId(keys[index]), states.get(index), changes.get(index));
+        }
+        for (long key : customDataKeys) {
+            loadCustomData(rows, entries.get(key));
+        }
+    }
+
+    private void loadEntry(RowReader rows, ResourceId id, byte[] state, byte[] changes) throws IOException {
+        var entry = new Entry(
+                new ResourceImage(id, state, ABSENT, ABSENT).toResource(), state.length > 0, changes.length > 0);
+        List<ResourceDelta> deltas = AppendedChanges.decodeRow(changes);
+        if (deltas.stream().anyMatch(AppendedChanges::setsCustomData)) {
+            loadCustomData(rows, entry);
+        }
+        deltas.forEach(delta -> AppendedChanges.applyStoredDelta(entry.resource, delta));
+        entries.put(id.value(), entry);
+        loadedBytes += entry.resource.estimateHeapBytes();
+    }
+
+    private void loadCustomData(RowReader rows, Entry entry) throws IOException {
+        if (!entry.hasCustomData && entry.hasStoredState) {
+            ResourceId id = entry.resource.getId();
+            byte[] customData = rows.readValue(Table.CUSTOM_DATA, partition.index, id.value());
+            new ResourceImage(id, ABSENT, ABSENT, customData)
+                    .toResource()
+                    .getCustomData()
+                    .forEach((key, value) -> entry.resource.apply(new Mutation.SetCustomData(key, value)));
+            loadedBytes += customData.length;
+        }
+        entry.hasCustomData = true;
+    }
+}
