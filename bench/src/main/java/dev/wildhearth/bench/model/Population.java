@@ -94,12 +94,17 @@ public final class Population {
                 : Optional.empty();
     }
 
+    /** Returns how many of the shards have players who are not abusive. */
+    public static int countSharedShards(Scenario scenario, int shardCount) {
+        return scenario.hasAbuse() ? Math.max(1, shardCount - 1) : shardCount;
+    }
+
     /**
      * Deals the players in turn, so that every shard has the same share of each group. Abusive players get the last shard
      * to themselves, so that their traffic delays no other bot.
      */
     public List<Player> listShardPlayers(int shardIndex, int shardCount) {
-        int sharedCount = scenario.hasAbuse() ? Math.max(1, shardCount - 1) : shardCount;
+        int sharedCount = countSharedShards(scenario, shardCount);
         return players.stream()
                 .filter(player -> shardIndex
                         == (player.kind() == ClientKind.ABUSIVE ? shardCount - 1 : player.index() % sharedCount))

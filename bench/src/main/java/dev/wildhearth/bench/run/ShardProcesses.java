@@ -2,6 +2,7 @@ package dev.wildhearth.bench.run;
 
 import dev.wildhearth.bench.cluster.CpuAllocation;
 import dev.wildhearth.bench.coordination.RunDefinition;
+import dev.wildhearth.bench.model.Population;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.launcher.ClusterException;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -38,13 +40,14 @@ final class ShardProcesses implements AutoCloseable {
     void startShards(RunDefinition definition, Scenario scenario, CpuAllocation cpus) throws IOException {
         Files.writeString(output.getScenarioFile(), definition.scenario().text());
         String affinity = cpus.formatAffinity(cpus.botCpus());
-        int processCount = Math.min(definition.shardCount(), ShardSizing.computeMinProcessCount(scenario));
-        int heapMib = BASE_HEAP_MIB + (int) (HEAP_MIB_PER_PLAYER * scenario.getPlayerCount() / processCount);
-        for (int processIndex = 0; processIndex < processCount; processIndex++) {
-            List<String> shardIndexes = IntStream.iterate(
-                            processIndex, index -> index < definition.shardCount(), index -> index + processCount)
-                    .mapToObj(String::valueOf)
+        List<List<Integer>> shardsByProcess = assignShards(scenario, definition.shardCount());
+        int sharedCount = Population.countSharedShards(scenario, definition.shardCount());
+        for (int processIndex = 0; processIndex < shardsByProcess.size(); processIndex++) {
+            List<String> shardIndexes = shardsByProcess.get(processIndex).stream()
+                    .map(String::valueOf)
                     .toList();
+            int heapMib = BASE_HEAP_MIB
+                    + (int) (HEAP_MIB_PER_PLAYER * scenario.getPlayerCount() * shardIndexes.size() / sharedCount);
             List<String> command = JavaCommand.createPrefix(affinity);
             command.addAll(JavaCommand.SHARED_MACHINE_OPTIONS);
             command.addAll(List.of("-Xms" + heapMib + "m", "-Xmx" + heapMib + "m"));
@@ -99,6 +102,19 @@ final class ShardProcesses implements AutoCloseable {
     public void close() {
         processes.forEach(Process::destroyForcibly);
         DurableFiles.deleteRecursively(output.getDigestCacheFile());
+    }
+
+    /** Abusive players get their own process. In a shared one, their start deoptimizes the code of the measured bots. */
+    private static List<List<Integer>> assignShards(Scenario scenario, int shardCount) {
+        int sharedCount = Population.countSharedShards(scenario, shardCount);
+        int processCount = Math.min(sharedCount, ShardSizing.computeMinProcessCount(scenario));
+        return List.copyOf(IntStream.range(0, shardCount)
+                .boxed()
+                .collect(Collectors.groupingBy(
+                        index -> index < sharedCount ? index % processCount : processCount,
+                        TreeMap::new,
+                        Collectors.toList()))
+                .values());
     }
 
     private Path getLogFile(int processIndex) {
