@@ -17,6 +17,7 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.unix.IntegerUnixChannelOption;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
@@ -54,6 +55,14 @@ public final class WebSocketServer implements Closeable {
 
     /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
+
+    private static final ChannelOption<Integer> TCP_MAXSEG = new IntegerUnixChannelOption("TCP_MAXSEG", 6, 2);
+
+    /**
+     * A jumbo frame's payload. Larger segments, as on loopback, can exceed a slow reader's whole window, and Linux then
+     * sends only when a timer fires that backs off to two minutes. See journal/gateway-limits.md.
+     */
+    private static final int MAX_SEGMENT_BYTES = 8960;
 
     /** At least 2,048 concurrent handshakes, which is more than a second of a mass reconnect. */
     private static final long UNAUTHENTICATED_BUDGET_BYTES =
@@ -151,6 +160,7 @@ public final class WebSocketServer implements Closeable {
                     }
                 });
         if (Epoll.isAvailable()) {
+            bootstrap.option(TCP_MAXSEG, MAX_SEGMENT_BYTES);
             bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
             // The gateway's own timeout sees only the output that the kernel has not accepted.
             bootstrap.childOption(EpollChannelOption.TCP_USER_TIMEOUT, (int)

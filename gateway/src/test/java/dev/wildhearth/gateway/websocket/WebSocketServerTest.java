@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.websocket;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
@@ -12,6 +13,12 @@ import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.Credential;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -34,6 +41,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -191,6 +199,25 @@ class WebSocketServerTest {
                 assertThat(List.of(response.read(), response.read(), response.read()))
                         .containsExactly(0x82, 1, 0x2a);
             }
+        }
+    }
+
+    @Test
+    void negotiatesSegmentsThatFitSmallReceiveWindow() throws InterruptedException {
+        assumeTrue(Epoll.isAvailable());
+        var group = new MultiThreadIoEventLoopGroup(1, EpollIoHandler.newFactory());
+        try {
+            var channel = (EpollSocketChannel) new Bootstrap()
+                    .group(group)
+                    .channel(EpollSocketChannel.class)
+                    .handler(new ChannelInboundHandlerAdapter())
+                    .connect(InetAddress.getLoopbackAddress(), server.getPort())
+                    .sync()
+                    .channel();
+
+            assertThat(channel.tcpInfo().sndMss()).isBetween(1000L, 8960L);
+        } finally {
+            var _ = group.shutdownGracefully(0, 1, TimeUnit.SECONDS).sync();
         }
     }
 
