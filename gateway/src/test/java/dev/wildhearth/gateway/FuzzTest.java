@@ -68,7 +68,9 @@ class FuzzTest {
         var fixture = new GatewayFixture(seed);
         TestClient bystander = fixture.logIn("1");
         for (int round = 1; round <= 100; round++) {
-            TestClient client = fixture.createClient((1 + round) + (round % 2 == 0 ? "" : " teleport remote"));
+            // Each of the two players stays within the login rate.
+            fixture.runMillis(400);
+            TestClient client = fixture.createClient(round % 2 == 0 ? "2" : "3 teleport remote");
             client.isCheckingFrames = false;
             input.accept(client, fixture.simulation.getRandom());
             bystander.sendEdit(round, SPAWN);

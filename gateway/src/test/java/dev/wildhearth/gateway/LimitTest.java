@@ -63,6 +63,17 @@ class LimitTest {
     }
 
     @Test
+    void limitsSpeedOfMoveOutsideWorld() {
+        TestClient client = fixture.logIn("1");
+
+        client.moveTo(offsetSpawn(5000));
+
+        fixture.waitUntil(client.received::hasCorrectedPosition);
+        assertThat(client.received.getCorrectedPosition().getX() - SPAWN.x()).isBetween(59, 60);
+        assertThat(client.isClosed).isFalse();
+    }
+
+    @Test
     void judgesRetriedEditWhereItFirstArrived() {
         TestClient client = fixture.logIn("1");
         client.sendEdit(2, SPAWN);

@@ -74,6 +74,34 @@ class PlayerLimitTest {
                 .isBetween(bytesPerSecond * DURATION_SECONDS / 5, bytesPerSecond * DURATION_SECONDS);
     }
 
+    /** At the lowest rate, the fetches of abandoned connections can use all of it. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 4})
+    void loadsWholeViewAtLowestRateOnceLoginsEnd(int gatewayCount) {
+        var fixture = new GatewayFixture(
+                1,
+                gatewayCount,
+                config -> config.withField("gateway.views.sustained_snapshot_bytes_per_second", "64KiB"));
+        TestClient client = fixture.createClient("1");
+        client.hello.setViewRadiusChunks(10);
+        client.isCheckingFrames = false;
+        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
+        client.messages.clear();
+        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
+        assertThat(client.messages.stream()
+                        .mapToInt(ServerFrame::getSerializedSize)
+                        .sum())
+                .isLessThan((64 << 10) * DURATION_SECONDS);
+
+        assertThat(client.tryLogIn(0)).isTrue();
+        for (int count = 0; count < 10; count++) {
+            client.sendFrame(ClientFrame.newBuilder().setPing(true));
+            fixture.runMillis(10_000);
+        }
+
+        assertThat(client.received.getChunkSnapshotsCount()).isEqualTo(21 * 21);
+    }
+
     @Test
     void refusedLoginStatesItsDelayAndLeavesConnectionIntact() {
         var fixture = new GatewayFixture();
