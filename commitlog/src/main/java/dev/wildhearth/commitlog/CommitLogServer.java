@@ -12,6 +12,7 @@ import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.random.RandomGenerator;
 
 /** One commit log replica: it connects the state machine to consensus, the network services and the timers. */
 public final class CommitLogServer implements Server {
@@ -19,6 +20,7 @@ public final class CommitLogServer implements Server {
     private static final Duration PLANNING_PERIOD = Duration.ofMillis(500);
 
     private final PlacementView placement;
+    private final RandomGenerator random;
     private final LogMetrics metrics;
     private final LogStateMachine state;
     private final Replica replica;
@@ -53,6 +55,7 @@ public final class CommitLogServer implements Server {
             GuardPolicy guardPolicy) {
         StorePositionGuard.requireNoMarker(context.disk());
         this.placement = placement;
+        random = context.random();
         metrics = new LogMetrics(context.metrics());
         state = new LogStateMachine(world, guardPolicy, new CommandListener());
         replica = VerdictMonitor.startReplica(context, replicaFactory, state, new TermListener());
@@ -60,10 +63,10 @@ public final class CommitLogServer implements Server {
         liveness = new StoreLiveness(context.topology(), settings.storeReplacementTimeout());
         controller = new PartitionController(
                 leadership, state.getPartitions(), context.topology(), liveness, settings.maxConcurrentMoves());
-        feedService = new FeedService(context, replica, state.getPartitions());
+        var positionGuard = new StorePositionGuard(context, leadership, state);
+        feedService = new FeedService(context, replica, state, positionGuard);
         commitService = new CommitService(leadership, state);
-        progressService = new ProgressService(
-                leadership, state, liveness, new StorePositionGuard(context, leadership, state.getPartitions()));
+        progressService = new ProgressService(leadership, state, liveness, positionGuard);
         mapService = new PartitionMapService(leadership, state);
         adminService = new AdminService(leadership, state, context.topology(), liveness);
         leaderServices = List.of(commitService, progressService, mapService, adminService);
@@ -152,7 +155,7 @@ public final class CommitLogServer implements Server {
         public void onLeadershipGained() {
             progressService.clearReports();
             controller.onLeadershipGained();
-            leadership.onLeadershipGained();
+            leadership.onLeadershipGained(random.nextLong());
             updateGauges();
         }
 

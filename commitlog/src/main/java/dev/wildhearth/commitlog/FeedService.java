@@ -23,20 +23,22 @@ final class FeedService {
     private static final Duration INTERVAL_PER_STORE = Duration.ofNanos(50_000);
 
     private final Server replica;
-    private final PartitionTable partitions;
+    private final LogStateMachine state;
+    private final StorePositionGuard positionGuard;
     private final List<FeedSubscriber> subscribers = new ArrayList<>();
     private final Pacer pacer;
 
-    FeedService(NodeContext context, Server replica, PartitionTable partitions) {
+    FeedService(NodeContext context, Server replica, LogStateMachine state, StorePositionGuard positionGuard) {
         this.replica = replica;
-        this.partitions = partitions;
+        this.state = state;
+        this.positionGuard = positionGuard;
         int storeCount = context.topology().getNodes(Role.CHUNKSTORE).size();
         long intervalNanos = Math.max(MIN_INTERVAL.toNanos(), INTERVAL_PER_STORE.toNanos() * storeCount);
         pacer = new Pacer(context.loop(), Duration.ofNanos(intervalNanos), this::sendRecords);
     }
 
     ConnectionHandler<FeedRequest> acceptConnection(Connection<FeedMessage> connection) {
-        var subscriber = new FeedSubscriber(connection, partitions);
+        var subscriber = new FeedSubscriber(connection, state, positionGuard);
         if (replica.getState() == Server.State.SERVING) {
             subscribers.add(subscriber);
         } else {
@@ -46,7 +48,8 @@ final class FeedService {
             @Override
             public void onMessage(FeedRequest request) {
                 if (request instanceof FeedRequest.Follow follow
-                        && (follow.partition() < 0 || follow.partition() >= partitions.getPartitionCount())) {
+                        && (follow.partition() < 0
+                                || follow.partition() >= state.getPartitions().getPartitionCount())) {
                     LOGGER.warn("unknown partition: peer={} partition={}", connection.getPeer(), follow.partition());
                     connection.close();
                     onClose();

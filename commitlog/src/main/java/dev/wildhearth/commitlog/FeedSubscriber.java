@@ -2,6 +2,7 @@ package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.log.FeedMessage;
 import dev.wildhearth.cluster.log.FeedRequest;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.runtime.Connection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -9,6 +10,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One store's feed connection: its cursors and its flow-control credit. */
 final class FeedSubscriber {
@@ -18,9 +20,14 @@ final class FeedSubscriber {
 
     private final Connection<FeedMessage> connection;
     private final PartitionTable partitions;
+    private final IncarnationTable incarnations;
+    private final StorePositionGuard positionGuard;
 
     /** In the order in which the next message serves them. */
     private final Int2ObjectLinkedOpenHashMap<Subscription> subscriptions = new Int2ObjectLinkedOpenHashMap<>();
+
+    /** What the store had received before this connection, until the log has confirmed it. */
+    private @Nullable LogWitness unconfirmedWitness;
 
     private long followCount;
 
@@ -32,13 +39,16 @@ final class FeedSubscriber {
     private boolean isLagging;
     private boolean hasSentSinceHeartbeat;
 
-    FeedSubscriber(Connection<FeedMessage> connection, PartitionTable partitions) {
+    FeedSubscriber(Connection<FeedMessage> connection, LogStateMachine state, StorePositionGuard positionGuard) {
         this.connection = connection;
-        this.partitions = partitions;
+        this.positionGuard = positionGuard;
+        partitions = state.getPartitions();
+        incarnations = state.getIncarnations();
     }
 
     void handleRequest(FeedRequest request) {
         switch (request) {
+            case FeedRequest.ExpectHistory(LogWitness witness) -> unconfirmedWitness = witness;
             case FeedRequest.Follow(int partition, long position) -> {
                 followCount++;
                 subscriptions.put(partition, new Subscription(partition, new RecordPages.Cursor(position)));
@@ -51,6 +61,7 @@ final class FeedSubscriber {
     /** Sends one message if there is news and credit, and returns whether another could follow at once. */
     boolean sendRecords() {
         if (creditBytes > 0
+                && confirmWitness()
                 && (isLagging || sentPosition != partitions.getPosition() || sentFollowCount != followCount)) {
             sendMessage();
         }
@@ -58,10 +69,34 @@ final class FeedSubscriber {
     }
 
     void sendHeartbeatIfIdle() {
-        if (!hasSentSinceHeartbeat) {
+        if (!confirmWitness()) {
+            connection.send(createMessage(0, List.of(), List.of(), List.of()));
+        } else if (!hasSentSinceHeartbeat) {
             sendMessage();
         }
         hasSentSinceHeartbeat = false;
+    }
+
+    private boolean confirmWitness() {
+        if (unconfirmedWitness != null && positionGuard.checkWitness(connection.getPeer(), unconfirmedWitness)) {
+            unconfirmedWitness = null;
+        }
+        return unconfirmedWitness == null;
+    }
+
+    private FeedMessage createMessage(
+            long servedFollowCount,
+            List<FeedMessage.Slice> slices,
+            List<Integer> laggingPartitions,
+            List<Integer> truncatedPartitions) {
+        long position = partitions.getPosition();
+        return new FeedMessage(
+                servedFollowCount,
+                position,
+                incarnations.getIncarnation(position),
+                slices,
+                laggingPartitions,
+                truncatedPartitions);
     }
 
     private void sendMessage() {
@@ -91,7 +126,7 @@ final class FeedSubscriber {
         sentFollowCount = followCount;
         isLagging = !lagging.isEmpty();
         hasSentSinceHeartbeat = true;
-        connection.send(new FeedMessage(followCount, sentPosition, slices, laggingPartitions, truncatedPartitions));
+        connection.send(createMessage(followCount, slices, laggingPartitions, truncatedPartitions));
     }
 
     /** Reads pages round-robin, so a partition that is catching up delays no other. Leaves the rest in {@code lagging}. */

@@ -28,8 +28,10 @@ final class Leadership {
         return isAccepting;
     }
 
-    void onLeadershipGained() {
+    /** {@code incarnation} is random, and precedes every position that this leader assigns. */
+    void onLeadershipGained(long incarnation) {
         isLeader = true;
+        proposeCommand(new LogCommand.StartIncarnation(incarnation));
         proposeEpoch();
     }
 

@@ -59,6 +59,10 @@ sealed interface LogCommand {
     @Tag(30)
     record ChangePartition(LogAdminRequest.ChangePartition request) implements LogCommand {}
 
+    /** Gives the following positions a new {@linkplain dev.wildhearth.cluster.log.LogWitness incarnation}. */
+    @Tag(40)
+    record StartIncarnation(long incarnation) implements LogCommand {}
+
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}
 }

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 final class LogStateMachine implements DecidingStateMachine {
     private static final int SNAPSHOT_FORMAT_VERSION = 2;
 
-    /** The first version whose header is followed by the partitions' histories. */
+    /** The first version whose header is followed by the partitions' histories and the incarnations. */
     private static final int HISTORY_FORMAT_VERSION = 2;
 
     private static final Codec<SnapshotHeader> SNAPSHOT_HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
@@ -69,6 +69,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private final Listener listener;
     private final SessionTable sessions = new SessionTable();
     private final HistoryTable histories = new HistoryTable();
+    private final IncarnationTable incarnations = new IncarnationTable();
     private final FenceTable fences;
     private final PartitionTable partitions;
     private long epoch;
@@ -98,6 +99,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     HistoryTable getHistories() {
         return histories;
+    }
+
+    IncarnationTable getIncarnations() {
+        return incarnations;
     }
 
     PartitionTable getPartitions() {
@@ -132,6 +137,8 @@ final class LogStateMachine implements DecidingStateMachine {
                 partitions.setBudgetBytes(retentionBudgetBytes);
                 listener.onEpochStarted();
             }
+            case LogCommand.StartIncarnation(long incarnation) ->
+                incarnations.startIncarnation(partitions.getPosition() + 1, incarnation);
             case LogCommand.UpdateFences(var request) -> applyFences(request);
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
@@ -169,12 +176,14 @@ final class LogStateMachine implements DecidingStateMachine {
                 entryParts.size(),
                 floorParts.size());
         byte[] encodedHistories = histories.takeSnapshot();
+        byte[] encodedIncarnations = incarnations.takeSnapshot();
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> {
             var writer = new ByteWriter();
             writer.writeInt(SNAPSHOT_FORMAT_VERSION);
             SNAPSHOT_HEADER_CODEC.write(writer, header);
             writer.writeBytes(encodedHistories);
+            writer.writeBytes(encodedIncarnations);
             return writer.toByteArray();
         });
         parts.addAll(entryParts);
@@ -189,6 +198,7 @@ final class LogStateMachine implements DecidingStateMachine {
         int formatVersion = reader.readInt();
         SnapshotHeader header = readSnapshotHeader(reader, formatVersion);
         histories.restoreSnapshot(formatVersion < HISTORY_FORMAT_VERSION ? new byte[0] : reader.readBytes());
+        incarnations.restoreSnapshot(reader.hasRemaining() ? reader.readBytes() : new byte[0]);
         int floorStartIndex = 1 + header.entryPartCount();
         int recordStartIndex = floorStartIndex + header.floorPartCount();
         epoch = header.epoch();

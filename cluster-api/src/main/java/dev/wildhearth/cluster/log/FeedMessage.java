@@ -7,12 +7,14 @@ import java.util.List;
  *
  * @param followCount the number of this connection's {@link FeedRequest.Follow} requests that the message reflects
  * @param position the replica's applied position: the watermark of every followed partition that is not lagging
+ * @param incarnation the {@linkplain LogWitness incarnation} that assigned {@code position}
  * @param laggingPartitions partitions that have more records up to {@code position} than were sent
  * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
  */
 public record FeedMessage(
         long followCount,
         long position,
+        long incarnation,
         List<Slice> slices,
         List<Integer> laggingPartitions,
         List<Integer> truncatedPartitions) {

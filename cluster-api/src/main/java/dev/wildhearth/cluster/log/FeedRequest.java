@@ -15,4 +15,8 @@ public sealed interface FeedRequest {
     /** Permits {@code byteCount} more bytes of records. A connection starts without credit. */
     @Tag(2)
     record AddCredit(long byteCount) implements FeedRequest {}
+
+    /** Begins a connection. The replica serves no partition until its log has reached {@code witness} and agrees. */
+    @Tag(3)
+    record ExpectHistory(LogWitness witness) implements FeedRequest {}
 }

@@ -46,6 +46,7 @@ public final class RecordFeedClient implements RecordFeed {
     private final NodeContext context;
     private final Listener listener;
     private final ProgressReporter reporter;
+    private final WitnessFile witnessFile;
     private final LogAdminClient comparisonLog;
     private final FeedReplicaSelector selector;
     private final FailoverConnection<FeedRequest, FeedMessage> feed;
@@ -65,6 +66,7 @@ public final class RecordFeedClient implements RecordFeed {
         this.context = context;
         this.listener = listener;
         reporter = new ProgressReporter(context);
+        witnessFile = new WitnessFile(context);
         comparisonLog = new LogAdminClient(context);
         selector = new FeedReplicaSelector(context.nodeId().index());
         feed = new FailoverConnection<>(
@@ -209,6 +211,7 @@ public final class RecordFeedClient implements RecordFeed {
             replicaPosition = OptionalLong.empty();
             followCount = 0;
             ungrantedBytes = WINDOW_BYTES;
+            feed.send(new FeedRequest.ExpectHistory(witnessFile.getWitness()));
             subscriptions.values().forEach(RecordFeedClient.this::sendFollow);
             grantCredit();
         }
@@ -218,6 +221,7 @@ public final class RecordFeedClient implements RecordFeed {
 
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
+            witnessFile.advanceWitness(new LogWitness(message.position(), message.incarnation()));
             for (FeedMessage.Slice slice : message.slices()) {
                 ungrantedBytes += slice.records().length;
                 deliverSlice(message, slice);

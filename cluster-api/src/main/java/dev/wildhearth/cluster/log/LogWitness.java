@@ -1,0 +1,10 @@
+package dev.wildhearth.cluster.log;
+
+/**
+ * A committed log position, and the incarnation of the log that assigned it. Each leader begins an incarnation with a
+ * random id, so a log that has lost the position and assigned it again has another incarnation there.
+ */
+public record LogWitness(long position, long incarnation) {
+    /** Every log agrees with this witness. */
+    public static final LogWitness NONE = new LogWitness(0, 0);
+}

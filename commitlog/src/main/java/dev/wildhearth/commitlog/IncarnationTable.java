@@ -1,0 +1,54 @@
+package dev.wildhearth.commitlog;
+
+import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/** Replicated: the {@linkplain LogWitness incarnation} that assigned each position, for the latest incarnations. */
+final class IncarnationTable {
+    /** Stands for the incarnation of a position that precedes the table. */
+    private static final long UNKNOWN_INCARNATION = 0;
+
+    private static final int MAX_INCARNATION_COUNT = 4096;
+    private static final Codec<List<LogWitness>> CODEC = Codecs.createListCodec(Codecs.derive(LogWitness.class));
+
+    private final NavigableMap<Long, Long> incarnationsByFirstPosition = new TreeMap<>();
+
+    /** Replaces the previous incarnation if that one has assigned no position. */
+    void startIncarnation(long firstPosition, long incarnation) {
+        incarnationsByFirstPosition.put(firstPosition, incarnation);
+        if (incarnationsByFirstPosition.size() > MAX_INCARNATION_COUNT) {
+            incarnationsByFirstPosition.pollFirstEntry();
+        }
+    }
+
+    /** Requires that the log has reached {@code position}. */
+    long getIncarnation(long position) {
+        Map.Entry<Long, Long> entry = incarnationsByFirstPosition.floorEntry(position);
+        return entry == null ? UNKNOWN_INCARNATION : entry.getValue();
+    }
+
+    /** Requires that the log has reached the position of {@code witness}. */
+    boolean contradictsWitness(LogWitness witness) {
+        long incarnation = getIncarnation(witness.position());
+        return incarnation != UNKNOWN_INCARNATION && incarnation != witness.incarnation();
+    }
+
+    byte[] takeSnapshot() {
+        return CODEC.encode(incarnationsByFirstPosition.entrySet().stream()
+                .map(entry -> new LogWitness(entry.getKey(), entry.getValue()))
+                .toList());
+    }
+
+    /** An empty {@code snapshot} holds no incarnation. */
+    void restoreSnapshot(byte[] snapshot) {
+        incarnationsByFirstPosition.clear();
+        if (snapshot.length > 0) {
+            CODEC.decode(snapshot).forEach(first -> startIncarnation(first.position(), first.incarnation()));
+        }
+    }
+}
