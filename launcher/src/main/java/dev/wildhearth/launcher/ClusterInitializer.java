@@ -59,7 +59,8 @@ public final class ClusterInitializer {
         }
         new ClusterKeys(directory).createKeys(config);
         long instanceId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-        Quorums.REPLICA_ROLES.forEach(role -> bootstrapGroup(directory, instanceId, config.getNodes(role)));
+        // A restored cluster file may list a retiring replica whose host is gone, and a first start needs every voter.
+        Quorums.REPLICA_ROLES.forEach(role -> bootstrapGroup(directory, instanceId, config.getTargetNodes(role)));
         var newWorld = new WorldSettings(
                 world.seed(),
                 world.generatorVersion(),

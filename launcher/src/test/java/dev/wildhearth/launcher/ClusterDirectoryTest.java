@@ -107,6 +107,18 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void givesRetiringReplicaNoVoteInNewCluster(@TempDir Path newRoot) {
+        var editor = new NodeListEditor(directory);
+        NodeId addedId = editor.addNode(Role.LOCK, directory.loadConfig().getHost("local-0"));
+        editor.retireNodes(List.of(REPLICA_ID));
+
+        ClusterDirectory newDirectory = ClusterInitializer.initializeCluster(newRoot, directory.loadConfig());
+
+        assertThat(newDirectory.getBootstrapDirectory(addedId)).isNotEmptyDirectory();
+        assertThat(newDirectory.getBootstrapDirectory(REPLICA_ID)).doesNotExist();
+    }
+
+    @Test
     void retiresAuthorityOnlyAfterRenewal() {
         var keys = new ClusterKeys(directory);
         Path externalFile = directory.getPlayerCredentialFile(NodeId.parse("gateway-0"));
