@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.consensus.storage.AnonymousFormat;
+import dev.wildhearth.consensus.storage.EntryDigest;
 import dev.wildhearth.consensus.storage.GroupIdentity;
+import dev.wildhearth.consensus.storage.LogRecord;
+import dev.wildhearth.consensus.storage.Operation;
 import dev.wildhearth.consensus.storage.ReplicaDirectory;
 import dev.wildhearth.consensus.storage.ReplicaStore;
 import dev.wildhearth.consensus.storage.Snapshot;
@@ -14,6 +17,8 @@ import dev.wildhearth.simulation.SimulatedNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +108,20 @@ class IdentityTest {
         group.commitCommands(1);
     }
 
+    /** The logs share no index, and the group has fewer peers than a majority of the foreign one. */
+    @Test
+    void refusesAnonymousDirectoryOfLargerForeignGroup() throws IOException {
+        var foreignGroup = SimulatedGroup.startServing(2, 5);
+        foreignGroup.commitCommands(600);
+        stopAndRewriteFiles(foreignGroup);
+        var group = SimulatedGroup.startServing(3);
+
+        assertRefused(
+                group,
+                List.of(group.waitForLeader()),
+                foreignGroup.getNodes().getFirst().getDisk().copyImage());
+    }
+
     @Test
     void setsAsideDirectoryThatIsTooOldToCompare() throws IOException {
         var group = SimulatedGroup.startServing(3);
@@ -115,6 +134,55 @@ class IdentityTest {
         group.waitUntilConverged();
 
         assertThat(laggingNode.getDisk().listFiles()).anyMatch(name -> name.startsWith("raft-unverified-"));
+    }
+
+    /** The peers' first entry is before, within or after the deposed leader's uncommitted ones. */
+    @ParameterizedTest
+    @ValueSource(ints = {110, 140, 180, 300})
+    void startsDeposedLeaderWithUncommittedEntries(int laterCommandCount) throws IOException {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode deposedLeader = group.waitForLeader();
+        group.simulation.getNetwork().isolateNode(deposedLeader.getId());
+        for (int count = 0; count < 100; count++) {
+            group.getService(deposedLeader).proposeCommand(50);
+            group.simulation.runFor(Duration.ofMillis(2));
+        }
+        deposedLeader.crash();
+        group.commitCommands(laterCommandCount);
+        group.simulation.getNetwork().heal();
+        stopAndRewriteFiles(group);
+
+        group.getNodes().forEach(group::startNode);
+
+        group.waitUntilConverged();
+        assertThat(group.history.getSize()).isEqualTo(5 + laterCommandCount);
+    }
+
+    @Test
+    void samplesOldEntriesOfLongLog() throws IOException {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode node = group.getNodes().getFirst();
+        node.crash();
+        node.getDisk().wipe();
+        ReplicaStore store = ReplicaStore.open(node.start(), group.identity, Integer.MAX_VALUE)
+                .store();
+        store.saveTermVote(new LogRecord.TermVote(1, Optional.empty()));
+        store.appendEntries(LongStream.rangeClosed(1, 200_000)
+                .mapToObj(index -> new LogRecord.Entry(index, 1, new Operation.Commands(List.of())))
+                .toList());
+        group.simulation.waitUntil(() -> !store.hasPendingWrites(), SimulatedGroup.TIMEOUT);
+        node.crash();
+        AnonymousFormat.rewriteFiles(node.getDisk(), group.identity);
+
+        List<EntryDigest> digests = ReplicaDirectory.inspectFiles(node.getDisk(), group.identity)
+                .anonymousLog()
+                .orElseThrow()
+                .getDigests();
+
+        assertThat(digests)
+                .hasSizeLessThan(10_000)
+                .extracting(EntryDigest::index)
+                .contains(64L, 100_032L, 199_999L, 200_000L);
     }
 
     @Test

@@ -8,6 +8,7 @@ import dev.wildhearth.simulation.SimulatedNode;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -69,6 +70,49 @@ class MembershipTest {
         group.startNode(oldNode);
 
         waitUntil(group, () -> group.isInState(oldNode, State.RETIRED));
+    }
+
+    /** Two of the previous four voters are cut off at each step of a growth, and the other two are then rolled back. */
+    @Test
+    void keepsCommandsOfGrowingGroupWhenTwoDisksAreRolledBack() {
+        int checkedCount = 0;
+        boolean wasComplete = false;
+        for (int stepCount = 0; !wasComplete; stepCount++) {
+            var group = SimulatedGroup.startServing(3);
+            SimulatedNode leader = group.waitForLeader();
+            List<SimulatedNode> followers = group.getFollowers();
+            List<SimulatedNode> newNodes = List.of(group.addNode(), group.addNode());
+            List<SimulatedNode> lostNodes = List.of(leader, followers.getFirst());
+            List<SimulatedNode> staleNodes = List.of(followers.getLast(), newNodes.getFirst());
+            group.startNode(newNodes.getFirst());
+            waitUntil(group, () -> group.isInState(newNodes.getFirst(), State.SERVING));
+            var oldImages =
+                    lostNodes.stream().map(node -> node.getDisk().copyImage()).toList();
+            group.startNode(newNodes.getLast());
+            group.simulation.runFor(CRASH_INTERVAL.multipliedBy(5L * stepCount));
+            wasComplete = group.isInState(newNodes.getLast(), State.SERVING);
+
+            staleNodes.forEach(node -> group.simulation.getNetwork().isolateNode(node.getId()));
+            group.simulation.runFor(Duration.ofMillis(100));
+            group.getService(leader).proposeCommand(50);
+            group.simulation.runFor(Duration.ofSeconds(1));
+            if (group.isInState(newNodes.getLast(), State.SERVING)) {
+                checkedCount++;
+                lostNodes.forEach(SimulatedNode::losePower);
+                IntStream.range(0, 2)
+                        .forEach(index -> lostNodes.get(index).getDisk().restoreImage(oldImages.get(index)));
+                newNodes.getLast().pause();
+                group.simulation.getNetwork().heal();
+                lostNodes.forEach(group::startNode);
+                group.simulation.runFor(OBSERVATION_PERIOD);
+                assertThat(group.getLeaders()).as("stepCount=%d", stepCount).isEmpty();
+                newNodes.getLast().resume();
+            }
+            group.simulation.getNetwork().heal();
+
+            group.waitUntilConverged();
+        }
+        assertThat(checkedCount).isPositive();
     }
 
     @Test

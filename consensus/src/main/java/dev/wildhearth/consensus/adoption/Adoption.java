@@ -68,7 +68,7 @@ final class Adoption {
     private void requestSummaries() {
         if (++pollCount % POLLS_PER_WARNING == 0) {
             LOGGER.warn(
-                    "The data directory names no world, and waits for a majority of replicas with the same log: peers={}",
+                    "The data directory names no world, and waits for a majority of replicas with the same log; see \"Disks and data\" in the runbook: peers={}",
                     rule.describePeers());
         }
         listReplicas().stream()

@@ -3,8 +3,8 @@ package dev.wildhearth.consensus.adoption;
 import dev.wildhearth.consensus.storage.AnonymousLog;
 import dev.wildhearth.consensus.storage.EntryDigest;
 import dev.wildhearth.runtime.NodeId;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -17,7 +17,7 @@ final class AdoptionRule {
         UNDECIDED,
         /** The log shares entries with an identified replica, or with a majority. */
         ADOPT,
-        /** The log is behind a majority and shares no index with it, so it has nothing that they need. */
+        /** The log is behind a majority and shares no committed index with it, so it has nothing that they need. */
         SET_ASIDE,
         REFUSE
     }
@@ -27,7 +27,7 @@ final class AdoptionRule {
         RELATED,
         /** Entries with the same index and term differ. */
         CONFLICTING,
-        /** No index is in both logs, and the peer's ends later. */
+        /** The peer's log ends later, and has compacted all that this one may have committed. */
         PEER_IS_AHEAD,
         UNRELATED,
         PEER_IS_EMPTY
@@ -35,18 +35,21 @@ final class AdoptionRule {
 
     private record Comparison(boolean isIdentified, Relation relation) {}
 
-    private final Map<Long, EntryDigest> digestsByIndex = new HashMap<>();
+    private final NavigableMap<Long, EntryDigest> digestsByIndex = new TreeMap<>();
     private final Map<NodeId, Comparison> comparisons = new TreeMap<>();
     private final long lastIndex;
+    /** Of the listed replicas, one of which may be a learner. */
+    private final int listedMajority;
+    /** Of the log's own voters too. They alone could be those of a smaller foreign group. */
     private final int majority;
 
-    /** The log's own voters could be those of a smaller foreign group, so {@code listedCount} counts too. */
     AdoptionRule(AnonymousLog log, int listedCount) {
         log.getDigests().forEach(digest -> digestsByIndex.put(digest.index(), digest));
         // The first entry is the same in every world.
         digestsByIndex.remove(1L);
         lastIndex = log.getLastIndex();
-        majority = Math.max(log.getVoters().size(), listedCount - 1) / 2 + 1;
+        listedMajority = (listedCount - 1) / 2 + 1;
+        majority = Math.max(log.getVoters().size() / 2 + 1, listedMajority);
     }
 
     void recordSummary(NodeId peer, LogSummary summary) {
@@ -63,7 +66,7 @@ final class AdoptionRule {
         if (relatedCount + 1 >= majority || countIdentifiedPeers(relation -> relation == Relation.RELATED) > 0) {
             return Decision.ADOPT;
         }
-        if (countIdentifiedPeers(relation -> relation != Relation.PEER_IS_EMPTY) < majority) {
+        if (countIdentifiedPeers(relation -> relation != Relation.PEER_IS_EMPTY) < listedMajority) {
             return Decision.UNDECIDED;
         }
         return countIdentifiedPeers(relation -> relation == Relation.UNRELATED) > 0
@@ -87,10 +90,14 @@ final class AdoptionRule {
         boolean hasMatch = false;
         boolean hasOverlap = false;
         long peerLastIndex = 0;
+        // Only then can the entries that both logs share precede those that the peer still has.
+        boolean hasPeerCompactedMore =
+                summary.digests().stream().allMatch(remote -> digestsByIndex.lowerKey(remote.index()) != null);
         for (EntryDigest remote : summary.digests()) {
             peerLastIndex = Math.max(peerLastIndex, remote.index());
             EntryDigest local = digestsByIndex.get(remote.index());
-            hasOverlap |= local != null;
+            // A deposed leader's log ends with uncommitted entries, which its peers have replaced in a later term.
+            hasOverlap |= local != null && !(hasPeerCompactedMore && local.term() < remote.term());
             if (local != null && local.term() == remote.term()) {
                 if (local.checksum() != remote.checksum()) {
                     return Relation.CONFLICTING;

@@ -62,8 +62,30 @@ final class FollowerSet {
 
     /** Returns the highest position that a quorum has reached, where the leader is at {@code localPosition}. */
     long findQuorumPosition(long localPosition, ToLongFunction<FollowerProgress> getPosition) {
+        return findQuorumPosition(voters, localPosition, getPosition);
+    }
+
+    /**
+     * Returns the highest index that is stored widely enough to commit. A promotion also needs a quorum of the previous
+     * voters: three of five may be only two of the previous four, and once those two disks are rolled back, the four
+     * would elect a leader without the fifth.
+     */
+    long findQuorumIndex(long durableIndex) {
+        long quorumIndex = findQuorumPosition(durableIndex, FollowerProgress::getMatchIndex);
+        List<NodeId> committedVoters = raft.core().getCommittedMembership().voters();
+        boolean isPromoting = !committedVoters.isEmpty()
+                && voters.size() == committedVoters.size() + 1
+                && voters.containsAll(committedVoters);
+        return isPromoting
+                ? Math.min(
+                        quorumIndex, findQuorumPosition(committedVoters, durableIndex, FollowerProgress::getMatchIndex))
+                : quorumIndex;
+    }
+
+    private long findQuorumPosition(
+            List<NodeId> group, long localPosition, ToLongFunction<FollowerProgress> getPosition) {
         List<Quorum.Acknowledgement> acknowledgements = new ArrayList<>();
-        for (NodeId voter : voters) {
+        for (NodeId voter : group) {
             FollowerProgress follower = followers.get(voter);
             acknowledgements.add(
                     follower == null

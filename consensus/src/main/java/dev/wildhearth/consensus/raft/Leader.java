@@ -205,7 +205,7 @@ final class Leader {
         if (isSliceScheduled) {
             return;
         }
-        long quorumIndex = followers.findQuorumPosition(durableIndex, FollowerProgress::getMatchIndex);
+        long quorumIndex = followers.findQuorumIndex(durableIndex);
         long commitIndex = core.getCommitIndex();
         if (quorumIndex < firstIndex || quorumIndex <= commitIndex) {
             return;

@@ -9,13 +9,18 @@ import java.util.TreeMap;
 
 /** What a log with segments of format version 1, which name no world, shows about its origin. */
 public final class AnonymousLog {
+    /** A segment can hold a million entries. Before the last ones, only every {@link #SAMPLE_PERIOD}th is kept. */
+    private static final int DENSE_ENTRY_COUNT = 4096;
+
+    private static final int SAMPLE_PERIOD = 64;
+
     private final NavigableMap<Long, EntryDigest> digests = new TreeMap<>();
     private List<NodeId> voters = List.of();
     private long lastIndex;
 
     private AnonymousLog() {}
 
-    /** Reads every entry that is still in a segment, even if a snapshot covers it. Changes no file. */
+    /** Reads the entries that are still in a segment, even if a snapshot covers them. Changes no file. */
     static AnonymousLog readLog(Disk disk, GroupIdentity identity) throws IOException {
         var result = new AnonymousLog();
         try (var log = new WriteAheadLog(disk, identity, Integer.MAX_VALUE)) {
@@ -42,6 +47,9 @@ public final class AnonymousLog {
             digests.tailMap(entry.index()).clear();
             digests.put(entry.index(), EntryDigest.of(entry));
             lastIndex = entry.index();
+            if ((lastIndex - DENSE_ENTRY_COUNT) % SAMPLE_PERIOD != 0) {
+                digests.remove(lastIndex - DENSE_ENTRY_COUNT);
+            }
             if (entry.operation() instanceof Membership membership) {
                 voters = membership.voters();
             }
