@@ -242,6 +242,8 @@ class CustomDataTest {
     @Test
     void keepsTerrainInCacheThatCustomDataFills() {
         startCluster(PartitionCheck.PROBE, 8 * LARGE_BYTES);
+        // The logins have read the terrain of the spawn.
+        chunkReads.clear();
 
         for (int chunkIndex = 1; chunkIndex < 40; chunkIndex++) {
             incrementCounter(0, 0, BLOCK);
