@@ -18,6 +18,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,67 @@ class CatchUpTest {
                         .boxed()
                         .toList());
         cluster.assertMatchesLog(store);
+    }
+
+    @Test
+    void replayContinuesFromAppendedChanges() throws IOException {
+        storeLargeChunks();
+        List<ResourceId> chunkIds = IntStream.range(0, 4)
+                .mapToObj(index -> ResourceId.ofChunk(index, 90))
+                .toList();
+        for (int index = 0; index < chunkIds.size(); index++) {
+            cluster.log.commitEdit(chunkIds.get(index), createMutation(index / 2 == 0, "flushed"));
+        }
+        cluster.flushAndTruncateLog();
+        assertThat(store.rows.readValue(
+                        Table.CHANGES,
+                        StoreCluster.WORLD.getPartition(chunkIds.getFirst()),
+                        chunkIds.getFirst().value()))
+                .isNotEmpty();
+        store.node.crash();
+        for (int index = 0; index < chunkIds.size(); index++) {
+            cluster.log.commitEdit(chunkIds.get(index), createMutation(index % 2 == 0, "missed"));
+        }
+        missEdits(10);
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric(COPY_COUNT)).isZero();
+    }
+
+    @Test
+    void replayResumesAfterCrashes() {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        missEdits(2500);
+
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            store.restartOn(store.rows);
+            cluster.waitUntil(() -> store.getMetric("store_replayed_records_total") > 400);
+            assertThat(store.server.getState()).isEqualTo(Server.State.RECOVERING);
+        }
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric(COPY_COUNT)).isZero();
+        assertThat(cluster.readAuditPositions(store, AuditQuery.ALL))
+                .hasSize(2600)
+                .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void replayedDeltaThatDoesNotFitLeadsToReplacement() throws IOException {
+        ResourceId playerId = ResourceId.ofPlayer(1);
+        cluster.commitRandomEdits(300);
+        cluster.flushAndTruncateLog();
+        missEdits(300);
+        store.rows.writeChanges(List.of(new RowChange.Put(
+                Table.STATE, StoreCluster.WORLD.getPartition(playerId), playerId.value(), new byte[0])));
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric(COPY_COUNT)).isEqualTo(1);
     }
 
     @Test
@@ -165,6 +227,10 @@ class CatchUpTest {
         assertThat(cluster.readAuditPositions(store, AuditQuery.ofPositions(0, 3000)))
                 .isEqualTo(LongStream.rangeClosed(1, 3000).boxed().toList());
         assertThat(store.getMetric(COPY_COUNT)).isZero();
+    }
+
+    private static Mutation createMutation(boolean setsCustomData, String key) {
+        return setsCustomData ? new Mutation.SetCustomData(key, new byte[8]) : new Mutation.SetBlock(key.length(), 9);
     }
 
     private static List<Row> readBlocks(StoreCluster.Store peer, Table table, int partition) throws IOException {
