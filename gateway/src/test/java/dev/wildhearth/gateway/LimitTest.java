@@ -5,6 +5,7 @@ import static dev.wildhearth.gateway.GatewayFixture.offsetSpawn;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.UnknownFieldSet;
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
@@ -156,6 +157,19 @@ class LimitTest {
         assertRefused(
                 Disconnect.Code.LIMIT_EXCEEDED,
                 client -> IntStream.range(0, 3000).forEach(_ -> client.moveTo(SPAWN)));
+    }
+
+    @Test
+    void refusesFrameOfManyUnknownFieldsBeforeAndAfterLogin() {
+        UnknownFieldSet.Builder fields = UnknownFieldSet.newBuilder();
+        IntStream.range(20_000, 52_000).forEach(number -> fields.mergeVarintField(number, 1));
+        ClientFrame.Builder frame = ClientFrame.newBuilder().setUnknownFields(fields.build());
+        TestClient anonymous = fixture.createClient("").openConnection(0);
+
+        assertRefused(Disconnect.Code.LIMIT_EXCEEDED, client -> client.sendFrame(frame));
+        anonymous.sendFrame(frame);
+
+        assertThat(anonymous.waitForDisconnect()).isEqualTo(Disconnect.Code.LIMIT_EXCEEDED);
     }
 
     @Test
