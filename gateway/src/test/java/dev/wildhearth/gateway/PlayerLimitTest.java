@@ -56,21 +56,9 @@ class PlayerLimitTest {
     @ValueSource(ints = {1, 4})
     void limitsSnapshotsOfPlayerWhoLogsInAgain(int gatewayCount) {
         int bytesPerSecond = 256 << 10;
-        var fixture = new GatewayFixture(
-                1,
-                gatewayCount,
-                config -> config.withField("gateway.views.sustained_snapshot_bytes_per_second", "256KiB"));
-        TestClient client = fixture.createClient("1");
-        client.hello.setViewRadiusChunks(8);
-        client.isCheckingFrames = false;
-        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
-        client.messages.clear();
+        GatewayFixture fixture = createFixture(gatewayCount, bytesPerSecond);
 
-        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
-
-        assertThat(client.messages.stream()
-                        .mapToInt(ServerFrame::getSerializedSize)
-                        .sum())
+        assertThat(measureBytesOfRepeatedLogins(fixture, fixture.createClient("1"), 8))
                 .isBetween(bytesPerSecond * DURATION_SECONDS / 5, bytesPerSecond * DURATION_SECONDS);
     }
 
@@ -78,20 +66,10 @@ class PlayerLimitTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 4})
     void loadsWholeViewAtLowestRateOnceLoginsEnd(int gatewayCount) {
-        var fixture = new GatewayFixture(
-                1,
-                gatewayCount,
-                config -> config.withField("gateway.views.sustained_snapshot_bytes_per_second", "64KiB"));
+        int bytesPerSecond = 64 << 10;
+        GatewayFixture fixture = createFixture(gatewayCount, bytesPerSecond);
         TestClient client = fixture.createClient("1");
-        client.hello.setViewRadiusChunks(10);
-        client.isCheckingFrames = false;
-        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
-        client.messages.clear();
-        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
-        assertThat(client.messages.stream()
-                        .mapToInt(ServerFrame::getSerializedSize)
-                        .sum())
-                .isLessThan((64 << 10) * DURATION_SECONDS);
+        assertThat(measureBytesOfRepeatedLogins(fixture, client, 10)).isLessThan(bytesPerSecond * DURATION_SECONDS);
 
         assertThat(client.tryLogIn(0)).isTrue();
         for (int count = 0; count < 10; count++) {
@@ -218,6 +196,24 @@ class PlayerLimitTest {
 
         assertThat(forgers.stream().filter(forger -> forger.isClosed).count())
                 .isLessThan(4 * Authenticator.MAX_SUBMITTED_REQUESTS);
+    }
+
+    private static GatewayFixture createFixture(int gatewayCount, int snapshotBytesPerSecond) {
+        return new GatewayFixture(
+                1,
+                gatewayCount,
+                config -> config.withField(
+                        "gateway.views.sustained_snapshot_bytes_per_second", (snapshotBytesPerSecond >> 10) + "KiB"));
+    }
+
+    /** Returns the bytes received in a second period of logins. The first period uses up the burst. */
+    private static int measureBytesOfRepeatedLogins(GatewayFixture fixture, TestClient client, int viewRadiusChunks) {
+        client.hello.setViewRadiusChunks(viewRadiusChunks);
+        client.isCheckingFrames = false;
+        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
+        client.messages.clear();
+        repeatLogins(fixture, client, () -> fixture.runMillis(2000));
+        return client.messages.stream().mapToInt(ServerFrame::getSerializedSize).sum();
     }
 
     /** Logs in at each gateway in turn, as often as they allow, and runs {@code session} after each login. */
