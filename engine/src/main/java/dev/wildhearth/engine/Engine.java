@@ -21,7 +21,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs game rules, and turns every way in which one can fail into a rejection that changes nothing. */
+/**
+ * Runs game rules, and turns every way in which one can fail into a rejection that changes nothing. Only an {@link
+ * OutOfMemoryError} reaches the caller, because it need not be the rule's fault.
+ */
 public final class Engine {
     /** Limit on the transaction operations of one run. It ends a rule that loops without terminating. */
     public static final int MAX_ACCESS_COUNT = 2_000_000;
@@ -46,25 +49,30 @@ public final class Engine {
         return world;
     }
 
-    /** Decodes and authorizes an action. If either fails, the edit needs only the player record, and is rejected. */
-    public PreparedEdit prepareAction(Actor actor, long sequenceNumber, int actionId, byte[] payload) {
+    /**
+     * Decodes and authorizes an action. If either fails, the edit needs only the player record, and is rejected.
+     *
+     * @param isIsolated whether the edit may have blocked another worker; see {@link IsolatableRule}
+     */
+    public PreparedEdit prepareAction(
+            Actor actor, long sequenceNumber, int actionId, byte[] payload, boolean isIsolated) {
         return prepareEdit(
                 ResourceId.ofPlayer(actor.playerId()),
                 actor.hasPermission(Actor.ADMIN_PERMISSION) ? QuotaLedger.NO_PAYER : actor.playerId(),
                 resources -> bindRule(
-                        rules.getAction(actionId),
+                        selectForm(rules.getAction(actionId), isIsolated),
                         payload,
                         () -> actor,
                         resources,
                         workingSet -> new ActionContext(workingSet, actor, sequenceNumber)));
     }
 
-    public PreparedEdit prepareMachineStep(BlockPosition position, Machine machine, long tick) {
+    public PreparedEdit prepareMachineStep(BlockPosition position, Machine machine, long tick, boolean isIsolated) {
         return prepareEdit(
                 position.getChunkId(),
                 QuotaLedger.NO_PAYER,
                 resources -> bindRule(
-                        rules.getMachine(machine.ruleId()),
+                        selectForm(rules.getMachine(machine.ruleId()), isIsolated),
                         machine.configuration().clone(),
                         null,
                         resources,
@@ -85,10 +93,15 @@ public final class Engine {
                 new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
                 return workingSet.commit();
             }
+        } catch (OutOfMemoryError e) {
+            throw e;
         } catch (Throwable e) {
             failure = e;
         }
         workingSet.rollBack();
+        if (failure instanceof RuleNotReadyException) {
+            return new ExecutionResult.Deferred();
+        }
         // A rule that catches the signal for a missing resource is restarted all the same.
         return failure == null || workingSet.isIncomplete()
                 ? new ExecutionResult.Incomplete()
@@ -105,6 +118,8 @@ public final class Engine {
         var workingSet = new WorkingSet(world, edit.getResources(), environment);
         try {
             edit.applyRule(workingSet);
+        } catch (OutOfMemoryError e) {
+            throw e;
         } catch (Throwable _) {
             // The run that follows reports the failure, unless the state has changed by then.
         }
@@ -118,14 +133,25 @@ public final class Engine {
         try {
             var resources = new ResourceSet(world, ownResourceId);
             return new PreparedEdit(resources, payerId, ruleBinder.apply(resources));
+        } catch (OutOfMemoryError e) {
+            throw e;
         } catch (Throwable e) {
-            ExecutionResult.Rejected rejection = describeFailure(e);
+            RuntimeException failure = e instanceof RuleNotReadyException notReady ? notReady : convertFailure(e);
             return new PreparedEdit(new ResourceSet(world, ownResourceId), payerId, _ -> {
-                throw rejection.isFault()
-                        ? new RuleFaultException(rejection.reason())
-                        : new RejectionException(rejection.reason());
+                throw failure;
             });
         }
+    }
+
+    private RejectionException convertFailure(Throwable failure) {
+        ExecutionResult.Rejected rejection = describeFailure(failure);
+        return rejection.isFault()
+                ? new RuleFaultException(rejection.reason())
+                : new RejectionException(rejection.reason());
+    }
+
+    private static <P, T extends Transaction> Rule<P, T> selectForm(Rule<P, T> rule, boolean isIsolated) {
+        return isIsolated && rule instanceof IsolatableRule<P, T> isolatable ? isolatable.getIsolatedRule() : rule;
     }
 
     private static <P, T extends Transaction> Consumer<WorkingSet> bindRule(

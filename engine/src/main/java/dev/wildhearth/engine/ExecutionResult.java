@@ -29,4 +29,7 @@ public sealed interface ExecutionResult {
 
     /** The rule used a resource that was not available. It has been added to the edit's set. */
     record Incomplete() implements ExecutionResult {}
+
+    /** The rule cannot run yet. The edit has no outcome, and must be prepared again later. */
+    record Deferred() implements ExecutionResult {}
 }

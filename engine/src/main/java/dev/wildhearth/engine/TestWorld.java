@@ -16,8 +16,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** An in-memory world for testing rules. It uses the production engine and terrain, and needs no cluster. */
 public final class TestWorld {
@@ -63,7 +65,8 @@ public final class TestWorld {
     /** Runs a player's edit. */
     public Outcome runAction(Actor actor, int actionId, byte[] payload) {
         createPlayer(actor.playerId());
-        return executeEdit(engine.prepareAction(actor, ++lastSequenceNumber, actionId, payload));
+        long sequenceNumber = ++lastSequenceNumber;
+        return executeEdit(() -> engine.prepareAction(actor, sequenceNumber, actionId, payload, false));
     }
 
     /** Runs {@code body} as a transaction, to arrange a test. A rejection fails the test. */
@@ -73,7 +76,7 @@ public final class TestWorld {
                 new ResourceSet(WorldSettings.DEFAULTS, origin.getChunkId()),
                 QuotaLedger.NO_PAYER,
                 workingSet -> body.accept(new MachineContext(workingSet, origin, tick)));
-        Outcome outcome = executeEdit(edit);
+        Outcome outcome = executeEdit(() -> edit);
         if (!outcome.equals(Outcome.SAVED)) {
             throw new AssertionError("transaction was rejected: reason=" + outcome.reason());
         }
@@ -122,14 +125,17 @@ public final class TestWorld {
         for (int blockIndex : chunk.getMachines().keySet().toIntArray()) {
             Machine machine = chunk.getMachine(blockIndex);
             if (machine != null && machine.schedule().getNextTick(tick - 1) == tick) {
-                outcomes.add(executeEdit(engine.prepareMachineStep(
-                        BlockPosition.ofBlockIndex(chunk.getId(), blockIndex), machine, tick)));
+                var position = BlockPosition.ofBlockIndex(chunk.getId(), blockIndex);
+                outcomes.add(executeEdit(() -> engine.prepareMachineStep(position, machine, tick, false)));
             }
         }
     }
 
-    private Outcome executeEdit(PreparedEdit edit) {
-        ExecutionResult result = engine.executeEdit(edit, environment);
+    private Outcome executeEdit(Supplier<PreparedEdit> preparation) {
+        ExecutionResult result;
+        while ((result = engine.executeEdit(preparation.get(), environment)) instanceof ExecutionResult.Deferred) {
+            LockSupport.parkNanos(Machine.Schedule.TICK_DURATION.toNanos());
+        }
         if (result instanceof ExecutionResult.Applied applied) {
             applied.changes().forEach(change -> change.resource().advanceVersion(change.mutations()));
         }

@@ -152,7 +152,7 @@ class EngineTest {
             transaction.getActorInventory().addItems(STONES);
             assertThatThrownBy(() -> transaction.getBlock(POSITION)).isInstanceOf(RejectionException.class);
         };
-        PreparedEdit edit = engine.prepareAction(ACTOR, 1, ACTION_ID, new byte[0]);
+        PreparedEdit edit = engine.prepareAction(ACTOR, 1, ACTION_ID, new byte[0], false);
 
         assertThat(engine.executeEdit(edit, new SingleResourceEnvironment(player)))
                 .isEqualTo(new ExecutionResult.Incomplete());

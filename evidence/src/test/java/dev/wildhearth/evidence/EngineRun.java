@@ -105,7 +105,8 @@ final class EngineRun implements Environment {
                         actor,
                         sequenceNumber,
                         action.actionId(),
-                        action.payload().toByteArray()),
+                        action.payload().toByteArray(),
+                        false),
                 this);
         List<ResourceChange> changes =
                 execution instanceof ExecutionResult.Applied applied ? applied.changes() : new ArrayList<>();
@@ -125,7 +126,7 @@ final class EngineRun implements Environment {
             if (resource instanceof Chunk chunk) {
                 chunk.getMachines().forEach((index, machine) -> {
                     var step = engine.prepareMachineStep(
-                            BlockPosition.ofBlockIndex(chunk.getId(), index), machine, position);
+                            BlockPosition.ofBlockIndex(chunk.getId(), index), machine, position, false);
                     if (engine.executeEdit(step, this)
                             instanceof ExecutionResult.Applied(List<ResourceChange> changes, long _, long _)) {
                         commitChanges(new ResourceDelta.Cause(0, 1, machine.ruleId(), changes.size()), changes);

@@ -61,7 +61,7 @@ final class ActivePlayer {
         epoch = playerRecord.getEpoch();
         movement = login.movement();
         limits = login.limits();
-        edits = new EditWindow(services, playerRecord, limits, requests, sender, onRefused);
+        edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, onRefused);
         Actor actor = movement.getActor();
         savedPosition = actor.position();
 

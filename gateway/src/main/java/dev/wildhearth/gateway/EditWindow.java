@@ -41,6 +41,9 @@ final class EditWindow {
     /** The last {@code SIZE} outcomes up to {@code lastCompleted}, by sequence number modulo {@code SIZE}. */
     private final Outcome[] outcomes = new Outcome[SIZE];
 
+    /** An earlier connection may have sent the edits up to this sequence number to a worker. */
+    private final long lastResumed;
+
     private long lastCompleted;
 
     /** The edits after {@code lastCompleted}, up to this sequence number, are in {@code requests}. */
@@ -49,6 +52,7 @@ final class EditWindow {
     EditWindow(
             GatewayServices services,
             PlayerRecord player,
+            boolean isResume,
             @Nullable PlayerLimits limits,
             RequestQueue requests,
             FrameSender sender,
@@ -62,6 +66,7 @@ final class EditWindow {
         this.limits = limits;
         lastCompleted = player.getLastSequenceNumber();
         lastAdmitted = lastCompleted;
+        lastResumed = isResume ? lastCompleted + SIZE : 0;
         for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
             outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();
         }
@@ -171,7 +176,15 @@ final class EditWindow {
         @Override
         protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
             return new PlayerRequest.Edit(
-                    requestId, actor, epoch, sequenceNumber, actionId, payload, routingChunk, wasRedirected);
+                    requestId,
+                    actor,
+                    epoch,
+                    sequenceNumber,
+                    actionId,
+                    payload,
+                    routingChunk,
+                    wasRedirected,
+                    wasUnanswered() || sequenceNumber <= lastResumed);
         }
 
         @Override

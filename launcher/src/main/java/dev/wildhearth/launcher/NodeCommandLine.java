@@ -55,6 +55,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
             // These carry the full load only once they are compiled, so a backlog grows while their compilers wait.
             command.add("-XX:CompilerThreadPriority=0");
         }
+        if (nodeId.role() == Role.WORKER) {
+            // A worker rejects the edit whose rule has exhausted the heap, and then replaces its own process.
+            command.add("-XX:-ExitOnOutOfMemoryError");
+        }
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");
         }

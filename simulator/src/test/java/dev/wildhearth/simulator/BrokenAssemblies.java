@@ -150,7 +150,8 @@ final class BrokenAssemblies {
                         edit.actionId(),
                         edit.payload(),
                         edit.anchorChunk(),
-                        edit.isRedirected())
+                        edit.isRedirected(),
+                        edit.wasUnanswered())
                 : request;
     }
 

@@ -76,7 +76,12 @@ final class ActionRule {
         if (declaredEdit == null) {
             long startNanos = loop.getMonotonicNanos();
             declaredEdit = rules.getEngine()
-                    .prepareAction(request.actor(), request.sequenceNumber(), request.actionId(), request.payload());
+                    .prepareAction(
+                            request.actor(),
+                            request.sequenceNumber(),
+                            request.actionId(),
+                            request.payload(),
+                            request.wasUnanswered());
             cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
         }
         return declaredEdit;

@@ -273,6 +273,7 @@ final class ActionTask extends PlayerTask {
                 }
                 commitOutcome(player, new ArrayList<>(), new Outcome(Outcome.Status.REJECTED, reason));
             }
+            case ExecutionResult.Deferred() -> onAborted();
             case ExecutionResult.Incomplete() -> {
                 return false;
             }

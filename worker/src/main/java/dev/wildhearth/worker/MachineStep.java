@@ -66,7 +66,10 @@ final class MachineStep extends PendingEdit {
         }
         preparedMachine = machine;
         scheduled.label = machine.label();
-        edit = context.rules().getEngine().prepareMachineStep(scheduled.getPosition(), machine, tick);
+        edit = context.rules()
+                .getEngine()
+                .prepareMachineStep(
+                        scheduled.getPosition(), machine, tick, !scheduled.hasRun || scheduled.faultCount > 0);
         return false;
     }
 
@@ -99,10 +102,15 @@ final class MachineStep extends PendingEdit {
             when applied.changes().isEmpty() -> finishStep(getMetrics().idle());
             case ExecutionResult.Applied applied -> commitChanges(machine, applied.changes());
             case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
+            case ExecutionResult.Deferred() -> {
+                finishStep(getMetrics().skipped());
+                return true;
+            }
             case ExecutionResult.Incomplete() -> {
                 return false;
             }
         }
+        scheduled.hasRun = true;
         if (result instanceof ExecutionResult.Rejected(String reason, boolean isFault) && isFault) {
             context.suspensions().recordFault(scheduled, machine, reason, false);
         } else {

@@ -14,6 +14,9 @@ final class ScheduledMachine {
 
     boolean isCancelled;
 
+    /** The first step here is isolated, because the area may have moved from a worker that this machine blocked. */
+    boolean hasRun;
+
     /** The steps that have failed since the last one that did not. */
     int faultCount;
 

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,27 +62,24 @@ public final class NodeMain {
         ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(node.id()));
         Logging.startNodeLogging(directory.getLogFile(node.id()), !flags.contains("--quiet"));
 
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltAfterFailure(failure));
+        var replacement = new ProcessReplacement(flags);
+        Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> failureHandler.accept(failure));
         var runtime = new NodeRuntime(
                 directory,
                 node.id(),
                 newConfig -> ClusterSettings.validateConfig(directory, newConfig),
-                NodeMain::haltAfterFailure);
+                failureHandler);
         runtime.getFileMonitor()
                 .startSyncing(() ->
                         directory.listCopiedFiles(node.id(), settings.tokens().getKeySetFiles()));
-        var replacement = new ProcessReplacement(flags);
         Server server = runtime.submitTask(new ServerFactory(
-                        directory,
-                        settings,
-                        runtime.getContext(),
-                        runtime.getFileMonitor(),
-                        replacement::requestReplacement)::createServer)
+                        directory, settings, runtime.getContext(), runtime.getFileMonitor(), replacement)::createServer)
                 .join();
         runtime.bindPorts(server);
         Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server), "shutdown"));
         if (node.id().role() == Role.WORKER) {
-            replacement.startThread(() -> handOverWork(runtime, server));
+            replacement.startThreads(() -> handOverWork(runtime, server));
         }
         LOGGER.info(
                 "started: id={} pid={} address={}",
@@ -122,8 +120,11 @@ public final class NodeMain {
     }
 
     /** Skips the handover, because the node's state can no longer be trusted. */
-    private static void haltAfterFailure(Throwable failure) {
+    private static void haltAfterFailure(Throwable failure, ProcessReplacement replacement) {
         try {
+            if (failure instanceof OutOfMemoryError error) {
+                replacement.onOutOfMemory(error);
+            }
             LOGGER.error("terminating after an unexpected exception", failure);
             Logging.stopLogging();
             System.err.println("fatal: " + failure);

@@ -28,7 +28,7 @@ record ServerFactory(
         ClusterSettings settings,
         NodeContext context,
         FileMonitor fileMonitor,
-        Runnable onThreadBlocked) {
+        ProcessReplacement replacement) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ServerFactory.class);
 
     /** Must be called on the node's event loop. */
@@ -75,7 +75,9 @@ record ServerFactory(
                 directory, directory.getTemporaryDirectory(context.nodeId()).resolve("plugins"));
         plugins.startServing(context);
         LOGGER.info("loading plug-ins: jars={}", plugins.getJars());
-        return assembly.createWorker(settings.worker(), PluginLoader.loadRules(plugins.getFiles(), onThreadBlocked));
+        return assembly.createWorker(
+                settings.worker(),
+                PluginLoader.loadRules(plugins.getFiles(), replacement.getBlockingRuleIds(), replacement));
     }
 
     private Server createChunkStore(ServerAssembly assembly)

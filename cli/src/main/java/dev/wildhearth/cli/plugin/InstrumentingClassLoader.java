@@ -24,12 +24,12 @@ import java.util.jar.Manifest;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Loads plug-in jars, adding a call of {@link RuleWatchdog#checkAbort} to every method entry and backward branch. */
+/** Loads plug-in jars, adding a call of {@link RuleTimer#checkAbort} to every method entry and backward branch. */
 final class InstrumentingClassLoader extends URLClassLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(InstrumentingClassLoader.class);
 
     InstrumentingClassLoader(List<URL> jars) {
-        super(jars.toArray(URL[]::new), RuleWatchdog.class.getClassLoader());
+        super(jars.toArray(URL[]::new), RuleTimer.class.getClassLoader());
     }
 
     @Override
@@ -92,7 +92,7 @@ final class InstrumentingClassLoader extends URLClassLoader {
         }
 
         private static void insertCheck(CodeBuilder builder) {
-            builder.invokestatic(ClassDesc.of(RuleWatchdog.class.getName()), "checkAbort", ConstantDescs.MTD_void);
+            builder.invokestatic(ClassDesc.of(RuleTimer.class.getName()), "checkAbort", ConstantDescs.MTD_void);
         }
     }
 }

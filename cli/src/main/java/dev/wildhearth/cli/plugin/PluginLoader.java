@@ -16,19 +16,21 @@ import java.util.List;
 import java.util.Optional;
 import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.Set;
 
 /** Finds the game's plug-ins, and limits the run time of the rules that come from plug-in jars. */
 public final class PluginLoader {
     private PluginLoader() {}
 
     /** Registers the rules of all plug-ins. A plug-in that cannot be loaded or registered is an error that names the jars. */
-    public static RuleRegistry loadRules(List<Path> jars, Runnable onThreadBlocked) throws IOException {
+    public static RuleRegistry loadRules(List<Path> jars, Set<Integer> blockingRuleIds, RuleFaultListener listener)
+            throws IOException {
         var urls = new ArrayList<URL>();
         for (Path jar : jars) {
             urls.add(jar.toUri().toURL());
         }
         try {
-            return new RuleRegistry(loadPlugins(urls, onThreadBlocked));
+            return new RuleRegistry(loadPlugins(urls, blockingRuleIds, listener));
         } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
             throw new ConfigurationException(
                     "cannot load the plug-ins: files=%s cause=%s%s"
@@ -43,28 +45,38 @@ public final class PluginLoader {
     /**
      * Returns the plug-ins of the class path and of {@code jars}. Their rules must all be called by one thread.
      *
-     * @param onThreadBlocked called when a rule that has timed out cannot be ended
+     * @param blockingRuleIds the rules that never run on that thread, because they have blocked it before
      */
-    public static List<GamePlugin> loadPlugins(List<URL> jars, Runnable onThreadBlocked) {
+    public static List<GamePlugin> loadPlugins(
+            List<URL> jars, Set<Integer> blockingRuleIds, RuleFaultListener listener) {
         var classLoader = new InstrumentingClassLoader(jars);
-        var watchdog = new RuleWatchdog(onThreadBlocked);
+        var watchdog = new RuleWatchdog(listener);
+        if (!jars.isEmpty()) {
+            watchdog.start();
+        }
         var plugins = new ArrayList<GamePlugin>();
         for (GamePlugin plugin : ServiceLoader.load(GamePlugin.class, classLoader)) {
             boolean isFromJar = classLoader.equals(plugin.getClass().getClassLoader());
-            plugins.add(isFromJar ? registry -> plugin.registerRules(new TimingRegistry(registry, watchdog)) : plugin);
+            plugins.add(
+                    isFromJar
+                            ? registry -> plugin.registerRules(new TimingRegistry(registry, watchdog, blockingRuleIds))
+                            : plugin);
         }
         return plugins;
     }
 
-    private record TimingRegistry(GameRegistry registry, RuleWatchdog watchdog) implements GameRegistry {
+    private record TimingRegistry(GameRegistry registry, RuleWatchdog watchdog, Set<Integer> blockingRuleIds)
+            implements GameRegistry {
         @Override
         public void addAction(int ruleId, Rule<?, ActionTransaction> rule) {
-            registry.addAction(ruleId, new TimeLimitedRule<>(ruleId, rule, ActionTransaction.class, watchdog));
+            registry.addAction(
+                    ruleId, new TimeLimitedRule<>(rule, ActionTransaction.class, createGuard(ruleId), false));
         }
 
         @Override
         public void addMachine(int ruleId, Rule<?, MachineTransaction> rule) {
-            registry.addMachine(ruleId, new TimeLimitedRule<>(ruleId, rule, MachineTransaction.class, watchdog));
+            registry.addMachine(
+                    ruleId, new TimeLimitedRule<>(rule, MachineTransaction.class, createGuard(ruleId), false));
         }
 
         @Override
@@ -75,6 +87,10 @@ public final class PluginLoader {
         @Override
         public Optional<Recipe> findRecipe(String name) {
             return registry.findRecipe(name);
+        }
+
+        private RuleGuard createGuard(int ruleId) {
+            return new RuleGuard(ruleId, watchdog, blockingRuleIds.contains(ruleId));
         }
     }
 }

@@ -1,109 +1,67 @@
 package dev.wildhearth.cli.plugin;
 
-import dev.wildhearth.api.RejectionException;
-import java.time.Duration;
-import java.util.Arrays;
-import java.util.concurrent.Callable;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/**
- * Runs plug-in code on a {@link RuleThread} while the caller waits, and gives up on it after 500 ms. A thread cannot be
- * stopped from outside, so instrumented code polls {@link #checkAbort}, and an interrupt ends blocking calls. A thread
- * that reacts to neither is left behind. Time is counted in checks, so that a pause of the whole process does not count
- * against a rule.
- *
- * <p>Loading and initializing classes has its own, longer timeout. It can take that long on a worker that has just
- * started, and a class whose initializer has thrown stays unusable until the process exits.
- */
-public final class RuleWatchdog {
-    private static final Logger LOGGER = LoggerFactory.getLogger(RuleWatchdog.class);
-    private static final long CHECK_PERIOD_NANOS = Duration.ofMillis(50).toNanos();
+/** What all plug-in rules of a worker share: the threads that run them, and a thread that checks their timers. */
+final class RuleWatchdog {
+    private static final int MAX_RESERVE_BYTES = 32 << 20;
 
-    /** With {@link #ABORT_CHECKS} well below a session term, so that the worker keeps its leases. */
-    private static final int TIMEOUT_CHECKS = 10;
-
-    private static final int ABORT_CHECKS = 2;
-    private static final int LOADING_TIMEOUT_CHECKS = 100;
-
-    /** An aborted thread that still runs after this time is assumed never to end. */
-    private static final Duration BLOCKED_TIMEOUT = Duration.ofSeconds(5);
-
-    /** A call has timed out. {@code thread} may still be running it. */
-    static final class RuleTimeoutException extends Exception {
-        private static final long serialVersionUID = 1;
-
-        final transient Thread thread;
-
-        private RuleTimeoutException(Thread thread, StackTraceElement[] stack) {
-            this.thread = thread;
-            setStackTrace(stack);
-        }
-    }
-
-    private final Runnable onThreadBlocked;
+    private final RuleFaultListener listener;
+    private final RuleTimer eventLoopTimer;
+    private final List<RuleThread> threads = new CopyOnWriteArrayList<>();
     private @Nullable RuleThread currentThread;
 
-    /** {@code onThreadBlocked} is called, on another thread, when only replacing the process can end a rule. */
-    RuleWatchdog(Runnable onThreadBlocked) {
-        this.onThreadBlocked = onThreadBlocked;
+    /** Released when a rule exhausts the heap, so that its edit can be rejected even if it retains all that it took. */
+    @SuppressWarnings("UnusedVariable")
+    private volatile byte @Nullable [] heapReserve;
+
+    RuleWatchdog(RuleFaultListener listener) {
+        this.listener = listener;
+        eventLoopTimer = new RuleTimer(listener::onEventLoopBlocked);
     }
 
-    /** Throws if the current thread's rule has timed out. Only instrumented code calls this. */
-    public static void checkAbort() {
-        if (Thread.currentThread() instanceof RuleThread thread
-                && thread.isAborted
-                && (thread.abortsClassLoading || !thread.isLoadingClass())) {
-            throw new RejectionException("rule timed out");
-        }
+    void start() {
+        heapReserve = new byte[Math.clamp(Runtime.getRuntime().maxMemory() / 16, 0, MAX_RESERVE_BYTES)];
+        Thread.ofPlatform().name("rule-watchdog").daemon().start(this::checkTimers);
     }
 
-    /** Returns the ended call. A timeout replaces the call's own result, because the rule may have caught the abort. */
-    <R> RuleThread.Call<R> runCall(Callable<R> body) throws RuleTimeoutException {
-        if (currentThread == null) {
-            currentThread = new RuleThread();
+    RuleTimer getEventLoopTimer() {
+        return eventLoopTimer;
+    }
+
+    /** Returns a thread that has no call in progress. */
+    RuleThread getIdleThread() {
+        if (currentThread == null || currentThread.isAbandoned()) {
+            currentThread = new RuleThread(new RuleTimer(_ -> listener.onProcessDamaged()));
             currentThread.start();
+            threads.add(currentThread);
         }
-        RuleThread thread = currentThread;
-        RuleThread.Call<R> call = thread.startCall(body);
-        if (awaitCall(thread, call, TIMEOUT_CHECKS)) {
-            thread.abortsClassLoading = false;
-            return call;
-        }
-        var timeout = new RuleTimeoutException(thread, thread.getStackTrace());
-        currentThread = null;
-        thread.isAborted = true;
-        thread.interrupt();
-        if (!awaitCall(thread, call, ABORT_CHECKS)) {
-            Thread.ofPlatform().name("rule-watchdog").daemon().start(() -> watchAbandonedThread(thread));
-        }
-        throw timeout;
+        return currentThread;
     }
 
-    private static boolean awaitCall(RuleThread thread, RuleThread.Call<?> call, int maxCheckCount) {
-        int checkCount = 0;
-        int loadingCheckCount = 0;
-        while (!call.awaitEnd(CHECK_PERIOD_NANOS)) {
-            if (!thread.abortsClassLoading && thread.isLoadingClass()) {
-                thread.abortsClassLoading = ++loadingCheckCount >= LOADING_TIMEOUT_CHECKS;
-            } else if (++checkCount >= maxCheckCount) {
-                return false;
-            }
-        }
-        return true;
+    /** Such a thread may hold a lock, or be initializing a class, for which any other rule would wait. */
+    boolean hasAbandonedThread() {
+        return threads.size() > (currentThread == null || currentThread.isAbandoned() ? 0 : 1);
     }
 
-    private void watchAbandonedThread(RuleThread thread) {
-        try {
-            if (!thread.join(BLOCKED_TIMEOUT)) {
-                LOGGER.error(
-                        "a game rule ignores its abort, so this worker will be replaced: stack={}",
-                        Arrays.stream(thread.getStackTrace()).limit(32).toList());
-                onThreadBlocked.run();
+    void onHeapExhausted() {
+        heapReserve = null;
+        listener.onProcessDamaged();
+    }
+
+    private void checkTimers() {
+        while (true) {
+            LockSupport.parkNanos(RuleTimer.CHECK_PERIOD.toNanos());
+            try {
+                eventLoopTimer.checkCall();
+                threads.removeIf(thread -> !thread.isAlive());
+                threads.forEach(thread -> thread.timer.checkCall());
+            } catch (OutOfMemoryError _) {
+                // The rule that is filling the heap gets this error too, and is rejected.
             }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
         }
     }
 }

@@ -10,11 +10,13 @@ import dev.wildhearth.world.Outcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -27,7 +29,7 @@ class PluginLoaderTest {
     private static final int FAULTY_RULE_ID = 1000;
     private static final int CORRECT_RULE_ID = 1001;
 
-    /** The faulty rule runs the statement while it decodes an empty payload, or else after it has created an item. */
+    /** The faulty rule runs the statement as it decodes 0 bytes, or with 1 byte after it has created an item. */
     private static final String SOURCE = """
             import dev.wildhearth.api.*;
             import dev.wildhearth.world.*;
@@ -35,6 +37,9 @@ class PluginLoaderTest {
             public class TestPlugin implements GamePlugin {
                 record CreateItem(boolean isFaulty) implements Rule<ItemStack, ActionTransaction> {
                     public ItemStack decodePayload(byte[] payload) {
+                        if (payload.length == 2) {
+                            throw new RejectionException("harmless");
+                        }
                         runStatement(isFaulty && payload.length == 0);
                         return ItemStack.of(1, 1);
                     }
@@ -68,25 +73,83 @@ class PluginLoaderTest {
     @TempDir
     private Path directory;
 
-    private final CompletableFuture<Boolean> isThreadBlocked = new CompletableFuture<>();
+    private final RecordingFaultListener faults = new RecordingFaultListener();
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
+    static List<String> listEndlessStatements() {
+        return List.of(
                 "while (true) {}",
                 "while (true) { try { while (true) {} } catch (Throwable e) {} }",
                 "countLeaves(100);",
                 "class Table { static { countLeaves(100); } } new Table();",
                 "java.util.stream.Stream.iterate(1, value -> value).anyMatch(value -> value == 0);",
-                "Thread.sleep(Long.MAX_VALUE);"
-            })
+                "Thread.sleep(Long.MAX_VALUE);");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listEndlessStatements")
     void rejectsAndSuspendsOnlyTheRuleThatDoesNotTerminate(String statement) throws IOException {
         TestWorld world = loadPlugin(statement);
+        finishInitialCalls(world);
 
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
                 .isEqualTo("rule timed out: ruleId=1000");
 
         assertThat(Thread.currentThread().isInterrupted()).isFalse();
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule is suspended");
+        assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
+        assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listEndlessStatements")
+    void rejectsIsolatedCallThatDoesNotTerminate(String statement) throws IOException {
+        TestWorld world = loadPlugin(statement);
+        // An initializer times out while the edit is deferred, so a later attempt finds the rule suspended.
+        String expectedReason = statement.contains("static") ? "rule is suspended after a timeout" : "rule timed out";
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                .isEqualTo(expectedReason + ": ruleId=1000");
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule is suspended");
+        assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
+        assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void runsRuleOnCallingThreadUnlessItHasBlockedBefore(boolean hasBlocked) throws IOException {
+        TestWorld world = loadPlugin(
+                "if (Thread.currentThread().getName().equals(\"plugin-rules\")) { throw new AssertionError(); }",
+                hasBlocked ? Set.of(FAULTY_RULE_ID) : Set.of());
+        finishInitialCalls(world);
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                .isEqualTo(hasBlocked ? "rule failed: exception=AssertionError" : "");
+    }
+
+    @Test
+    void reportsRuleThatBlocksTheCallingThread() throws IOException {
+        TestWorld world = loadPlugin("synchronized (\"wildhearth test lock\") {}");
+        finishInitialCalls(world);
+        var outcome = new CompletableFuture<Outcome>();
+
+        synchronized (LOCK) {
+            Thread.ofPlatform().start(() -> outcome.complete(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1])));
+            assertThat(faults.blockingRuleId.join()).isEqualTo(FAULTY_RULE_ID);
+        }
+
+        assertThat(outcome.join().reason()).isEqualTo("rule timed out: ruleId=1000");
+        assertThat(world.countPlayerItems(1, 1)).isZero();
+    }
+
+    @Test
+    void rejectsAndSuspendsRuleThatExhaustsTheHeap() throws IOException {
+        TestWorld world = loadPlugin("System.out.print(new long[Integer.MAX_VALUE].length);");
+
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                .isEqualTo("rule exhausted the heap: ruleId=1000");
+
+        assertThat(faults.isProcessDamaged).isDone();
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule is suspended");
         assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
         assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
@@ -102,9 +165,9 @@ class PluginLoaderTest {
             assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
                     .startsWith("rule is suspended");
             assertThat(world.runAction(ACTOR, CORRECT_RULE_ID, new byte[1])).isEqualTo(Outcome.SAVED);
-            assertThat(isThreadBlocked.join()).isTrue();
+            assertThat(faults.isProcessDamaged.join()).isTrue();
             ruleThread = Thread.getAllStackTraces().keySet().stream()
-                    .filter(thread -> thread instanceof RuleThread rule && rule.isAborted)
+                    .filter(thread -> thread instanceof RuleThread rule && rule.isAbandoned())
                     .findAny()
                     .orElseThrow();
         }
@@ -143,10 +206,21 @@ class PluginLoaderTest {
         assertThat(markerFile).exists();
     }
 
+    /** Runs the faulty rule without its statement until its calls are no longer isolated. */
+    private static void finishInitialCalls(TestWorld world) {
+        for (int count = 0; count < RuleGuard.INITIAL_ISOLATED_CALL_COUNT; count++) {
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[2]).reason())
+                    .isEqualTo("harmless");
+        }
+    }
+
     private TestWorld loadPlugin(String statement) throws IOException {
+        return loadPlugin(statement, Set.of());
+    }
+
+    private TestWorld loadPlugin(String statement, Set<Integer> blockingRuleIds) throws IOException {
         Path jar = PluginJars.buildJar(directory, "TestPlugin", SOURCE.replace("STATEMENT", statement));
-        return new TestWorld(
-                PluginLoader.loadPlugins(List.of(jar.toUri().toURL()), () -> isThreadBlocked.complete(true))
-                        .toArray(GamePlugin[]::new));
+        return new TestWorld(PluginLoader.loadPlugins(List.of(jar.toUri().toURL()), blockingRuleIds, faults)
+                .toArray(GamePlugin[]::new));
     }
 }

@@ -15,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -79,7 +80,7 @@ public class Plugin implements GamePlugin, Rule<String, ActionTransaction> {
         installJar("bank.jar", buildJar("bank", "first"));
         installJar("shop.jar", buildJar("shop", "first"));
 
-        assertThatThrownBy(() -> PluginLoader.loadRules(copyJars().getFiles(), () -> {}))
+        assertThatThrownBy(() -> PluginLoader.loadRules(copyJars().getFiles(), Set.of(), new RecordingFaultListener()))
                 .hasMessageContainingAll("files=[bank.jar, shop.jar]", "ruleId=1000");
     }
 
@@ -114,7 +115,9 @@ public class Plugin implements GamePlugin, Rule<String, ActionTransaction> {
 
     private TestWorld startWorld() throws IOException {
         return new TestWorld(PluginLoader.loadPlugins(
-                        List.of(copyJars().getFiles().getFirst().toUri().toURL()), () -> {})
+                        List.of(copyJars().getFiles().getFirst().toUri().toURL()),
+                        Set.of(),
+                        new RecordingFaultListener())
                 .toArray(GamePlugin[]::new));
     }
 

@@ -5,9 +5,7 @@ import static dev.wildhearth.cli.RunningCluster.saveEdit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
-import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
@@ -16,17 +14,11 @@ import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
-import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.ContainerSpec;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -54,19 +46,11 @@ class RuleFaultsIT {
             }
             """;
 
-    private static RunningCluster cluster;
+    private static PluginCluster cluster;
 
     @BeforeAll
     static void startCluster(@TempDir Path directory) throws IOException {
-        Path root = directory.resolve("cluster");
-        CommandResult.runCommand(
-                        root,
-                        "cluster init --workers 2 --gateways 1 --set jvm.options.worker=[-Xmx200m] "
-                                + String.join(" ", TestClusters.OPTIONS))
-                .assertSuccess();
-        DurableFiles.copyFile(
-                PluginJars.buildJar(directory, "BlockingPlugin", SOURCE), root.resolve("plugins/blocking.jar"));
-        cluster = new RunningCluster(root);
+        cluster = new PluginCluster(directory, "BlockingPlugin", SOURCE);
     }
 
     @AfterAll
@@ -76,7 +60,7 @@ class RuleFaultsIT {
 
     @Test
     void rejectsEditThatBlocksItsThreadAndReplacesOnlyThatWorker() {
-        WildhearthClient player = cluster.connectPlayer(cluster.issueToken(1));
+        WildhearthClient player = cluster.connectPlayer(1);
 
         EditResult result = awaitResult(player.submitAsync(new Action(BLOCKING_ACTION_ID, ByteString.EMPTY, null)));
 
@@ -84,20 +68,21 @@ class RuleFaultsIT {
         Polling.waitUntil(
                 () -> {
                     saveEdit(player, Actions.grantItems(List.of(), 0, 0));
-                    return countLogLines("started: id=") == 3;
+                    return cluster.countLogLines("started: id=") == 3;
                 },
                 RunningCluster.TIMEOUT,
                 () -> "no worker was replaced");
-        cluster.getCluster().waitUntilServing(listWorkers(), RunningCluster.TIMEOUT);
+        cluster.waitUntilReplaced();
         saveEdit(player, GRANT);
-        assertThat(countLogLines("playerId=1 sequenceNumber=1 actionId=1000")).isOne();
-        assertThat(countLogLines("acquireUninterruptibly")).isEqualTo(2);
-        assertThat(countLogLines("replacing this process")).isOne();
+        assertThat(cluster.countLogLines("playerId=1 sequenceNumber=1 actionId=1000"))
+                .isOne();
+        assertThat(cluster.countLogLines("acquireUninterruptibly")).isEqualTo(2);
+        assertThat(cluster.countLogLines("replacing this process")).isOne();
     }
 
     @Test
     void suspendsAndRemovesConveyorThatExceedsTheHeap() {
-        WildhearthClient admin = cluster.connectPlayer(cluster.issueToken(2));
+        WildhearthClient admin = cluster.connectPlayer(2);
         List<Position> containers = IntStream.range(0, 256)
                 .mapToObj(index -> Actions.createPosition(index % 16 * 16, 230, index / 16 * 16))
                 .toList();
@@ -122,28 +107,11 @@ class RuleFaultsIT {
                         .build()));
 
         Polling.waitUntil(
-                () -> countLogLines("suspending a machine that keeps failing: position=(0,240,0)") > 0,
+                () -> cluster.countLogLines("suspending a machine that keeps failing: position=(0,240,0)") > 0,
                 RunningCluster.TIMEOUT,
                 () -> "machine was not suspended");
         saveEdit(admin, Actions.breakBlock(machine));
         assertThat(cluster.getCluster().findRunningNodes())
                 .containsAll(cluster.getCluster().getLocalNodes());
-    }
-
-    private static List<NodeId> listWorkers() {
-        return cluster.getCluster().getConfig().getNodes(Role.WORKER);
-    }
-
-    private static long countLogLines(String text) {
-        long lineCount = 0;
-        for (NodeId workerId : listWorkers()) {
-            try (Stream<String> lines =
-                    Files.lines(cluster.getCluster().getDirectory().getLogFile(workerId))) {
-                lineCount += lines.filter(line -> line.contains(text)).count();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        }
-        return lineCount;
     }
 }

@@ -39,6 +39,7 @@ public sealed interface PlayerRequest {
      *
      * @param anchorChunk the chunk by which the gateway routed the edit
      * @param isRedirected whether a worker chose {@code anchorChunk}, in which case none redirects the edit again
+     * @param wasUnanswered whether a worker may have received the edit and then stopped, perhaps because of its rule
      */
     @Tag(3)
     record Edit(
@@ -49,7 +50,8 @@ public sealed interface PlayerRequest {
             int actionId,
             byte[] payload,
             ResourceId anchorChunk,
-            boolean isRedirected)
+            boolean isRedirected,
+            boolean wasUnanswered)
             implements PlayerRequest {
         @Override
         public long playerId() {

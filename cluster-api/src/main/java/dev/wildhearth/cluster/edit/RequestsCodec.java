@@ -52,6 +52,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
         writer.writeBytes(edit.payload());
         writer.writeLong(edit.anchorChunk().value());
         writer.writeBoolean(edit.isRedirected());
+        writer.writeBoolean(edit.wasUnanswered());
     }
 
     private static PlayerRequest readAbbreviatedEdit(ByteReader reader, @Nullable PlayerRequest previous) {
@@ -66,6 +67,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 reader.readInt(),
                 reader.readBytes(),
                 new ResourceId(reader.readLong()),
+                reader.readBoolean(),
                 reader.readBoolean());
     }
 }

@@ -47,6 +47,7 @@ class RequestsCodecTest {
                 20 + number,
                 new byte[number],
                 ResourceId.ofChunk(number, 7),
-                number == 2);
+                number == 2,
+                number % 2 == 1);
     }
 }

@@ -12,6 +12,7 @@ public abstract class PendingRequest {
 
     ResourceId anchorChunk;
     boolean isRedirected;
+    boolean wasUnanswered;
 
     /** Identifies the request in its {@link RequestRouter}. */
     long key;
@@ -30,6 +31,11 @@ public abstract class PendingRequest {
 
     protected PendingRequest(ResourceId anchorChunk) {
         this.anchorChunk = anchorChunk;
+    }
+
+    /** Returns whether a worker has failed or timed out while it had this request. */
+    protected final boolean wasUnanswered() {
+        return wasUnanswered;
     }
 
     /** Creates one transmission, which is routed by {@code routingChunk}. */

@@ -85,6 +85,7 @@ public final class RequestQueue {
 
     void onLinkFailed(WorkerLink link) {
         if (link.equals(worker) && !sent.isEmpty()) {
+            markUnansweredRequests();
             resendAfterBackoff();
         }
     }
@@ -94,6 +95,7 @@ public final class RequestQueue {
         if (worker != null && !worker.isLive()) {
             worker = null;
             cancelBackoff();
+            markUnansweredRequests();
             requeueSentRequests();
         }
         sendRequests();
@@ -101,6 +103,7 @@ public final class RequestQueue {
 
     void checkProgress() {
         if (!sent.isEmpty() && ++stalledCheckCount >= RESEND_TIMEOUT_CHECKS) {
+            markUnansweredRequests();
             resendAfterBackoff();
         } else if (stalledCheckCount >= ADMISSION_CHECKS && sent.size() >= windowSize) {
             windowSize = Math.min(MAX_WINDOW_SIZE, 2 * windowSize);
@@ -141,6 +144,10 @@ public final class RequestQueue {
             stalledCheckCount = 0;
             first.onFinalReply(first.finalReply);
         }
+    }
+
+    private void markUnansweredRequests() {
+        sent.forEach(request -> request.wasUnanswered = true);
     }
 
     private void resendAfterBackoff() {

@@ -1,0 +1,143 @@
+package dev.wildhearth.cli.plugin;
+
+import dev.wildhearth.engine.RuleFaultException;
+import dev.wildhearth.engine.RuleNotReadyException;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Runs the calls of one plug-in rule. A call that times out or exhausts the heap is rejected, and the rule is then
+ * suspended, so that repeated requests cannot occupy the worker.
+ *
+ * <p>A call normally runs on the event loop, which it can block for good. An isolated call runs on a {@link RuleThread},
+ * which can be abandoned, and takes tens of microseconds longer. It is used wherever blocking is likely. An edit that has
+ * blocked one worker is therefore rejected by the next, and that outcome answers every resend.
+ */
+final class RuleGuard {
+    /** A rule's first calls are isolated. They initialize its classes, and expose a rule that always blocks. */
+    static final int INITIAL_ISOLATED_CALL_COUNT = 100;
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RuleGuard.class);
+    private static final Duration SUSPENSION_TIME = Duration.ofSeconds(30);
+
+    /** A rule whose class loading outlasts so many calls times out, so that no edit is deferred for ever. */
+    private static final int MAX_DEFERRAL_COUNT = 20;
+
+    /** Code of the rule. */
+    interface Call<A, R, E extends Exception> {
+        @Nullable
+        R runWith(A argument) throws E;
+    }
+
+    private final int ruleId;
+    private final RuleWatchdog watchdog;
+    private long remainingIsolatedCallCount;
+    private int deferralCount;
+    private boolean isSuspended;
+    private long suspendedUntilNanos;
+    private volatile boolean hasExhaustedHeap;
+
+    /** The rule does not run while this thread lives, so it holds at most one. */
+    private @Nullable RuleThread abandonedThread;
+
+    /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
+    RuleGuard(int ruleId, RuleWatchdog watchdog, boolean hasBlocked) {
+        this.ruleId = ruleId;
+        this.watchdog = watchdog;
+        remainingIsolatedCallCount = hasBlocked ? Long.MAX_VALUE : INITIAL_ISOLATED_CALL_COUNT;
+    }
+
+    <A, R, E extends Exception> @Nullable R runCall(
+            boolean isIsolated, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
+        requireRunnable();
+        if (isIsolated || remainingIsolatedCallCount > 0 || watchdog.hasAbandonedThread()) {
+            remainingIsolatedCallCount--;
+            return runOnRuleThread(argumentType, argument, call);
+        }
+        RuleTimer timer = watchdog.getEventLoopTimer();
+        try {
+            return runTimed(timer, argument, call);
+        } catch (RuleFaultException e) {
+            suspendAfterTimeout(timer);
+            throw e;
+        }
+    }
+
+    private void requireRunnable() {
+        if (hasExhaustedHeap) {
+            throw new RuleFaultException("rule is suspended after exhausting the heap: ruleId=" + ruleId);
+        }
+        if (abandonedThread != null) {
+            boolean isAlive = abandonedThread.isAlive();
+            if (isAlive && !abandonedThread.timer.hasTimedOut()) {
+                throw new RuleNotReadyException();
+            }
+            suspendAfterTimeout(abandonedThread.timer);
+            abandonedThread = isAlive ? abandonedThread : null;
+        }
+        if (isSuspended && System.nanoTime() - suspendedUntilNanos < 0) {
+            throw new RuleFaultException("rule is suspended after a timeout: ruleId=" + ruleId);
+        }
+        isSuspended = false;
+    }
+
+    /** A timeout replaces the call's own result, because the rule may have caught the abort. */
+    @SuppressWarnings("Finally")
+    private <A, R, E extends Exception> @Nullable R runTimed(RuleTimer timer, A argument, Call<A, R, E> call) throws E {
+        timer.startCall(ruleId);
+        try {
+            return call.runWith(argument);
+        } catch (OutOfMemoryError e) {
+            watchdog.onHeapExhausted();
+            hasExhaustedHeap = true;
+            LOGGER.error("a game rule has exhausted the heap, so this worker will be replaced: ruleId={}", ruleId, e);
+            throw new RuleFaultException("rule exhausted the heap: ruleId=" + ruleId);
+        } finally {
+            if (!timer.tryFinishCall()) {
+                throw createTimeoutFault();
+            }
+        }
+    }
+
+    private <A, R, E extends Exception> @Nullable R runOnRuleThread(
+            Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
+        RuleThread thread = watchdog.getIdleThread();
+        var access = new RevocableAccess();
+        A revocableArgument = argumentType.isInterface() ? access.wrapTarget(argumentType, argument) : argument;
+        var task = new FutureTask<R>(() -> runTimed(thread.timer, revocableArgument, call));
+        boolean hasEnded = thread.tryRunCall(task);
+        access.revokeAccess();
+        suspendAfterTimeout(thread.timer);
+        if (hasEnded) {
+            return task.state() == FutureTask.State.SUCCESS ? task.resultNow() : rethrowFailure(task.exceptionNow());
+        }
+        abandonedThread = thread;
+        if (!thread.timer.hasTimedOut() && ++deferralCount <= MAX_DEFERRAL_COUNT) {
+            throw new RuleNotReadyException();
+        }
+        throw createTimeoutFault();
+    }
+
+    private void suspendAfterTimeout(RuleTimer timer) {
+        if (timer.hasTimedOut()) {
+            isSuspended = true;
+            suspendedUntilNanos = System.nanoTime() + SUSPENSION_TIME.toNanos();
+        }
+        if (timer.hasIgnoredAbort()) {
+            remainingIsolatedCallCount = Long.MAX_VALUE;
+        }
+    }
+
+    private RuleFaultException createTimeoutFault() {
+        return new RuleFaultException("rule timed out: ruleId=" + ruleId);
+    }
+
+    /** Throws {@code failure} as the call would have on this thread. */
+    @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+    private static <R, F extends Throwable> R rethrowFailure(Throwable failure) throws F {
+        throw (F) failure;
+    }
+}

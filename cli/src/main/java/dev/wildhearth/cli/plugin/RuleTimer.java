@@ -1,0 +1,138 @@
+package dev.wildhearth.cli.plugin;
+
+import dev.wildhearth.api.RejectionException;
+import java.lang.constant.ConstantDescs;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Times one call of plug-in code after another, and aborts one that runs for 500 ms. A thread cannot be stopped from
+ * outside, so instrumented code polls {@link #checkAbort}, and an interrupt ends blocking calls. Time is counted in
+ * checks, so that a pause of the whole process does not count against a rule.
+ *
+ * <p>Loading and initializing classes has its own, longer timeout. It can take that long on a worker that has just
+ * started, and a class whose initializer has thrown stays unusable until the process exits.
+ */
+public final class RuleTimer {
+    static final Duration CHECK_PERIOD = Duration.ofMillis(50);
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(RuleTimer.class);
+    private static final int TIMEOUT_CHECKS = 10;
+
+    /** An abort that works has ended the call by then. It is well below a session term. */
+    private static final int OVERDUE_CHECKS = TIMEOUT_CHECKS + 3;
+
+    /** A call that has ignored its abort until then is assumed never to end. */
+    private static final int BLOCKED_CHECKS = TIMEOUT_CHECKS + 100;
+
+    private static final int LOADING_TIMEOUT_CHECKS = 100;
+    private static final List<RuleTimer> ABORTING_TIMERS = new CopyOnWriteArrayList<>();
+
+    private final IntConsumer onBlocked;
+    private volatile @Nullable Thread abortedThread;
+    private volatile boolean abortsClassLoading;
+    private @Nullable Thread callThread;
+    private int ruleId;
+    private int checkCount;
+    private int loadingCheckCount;
+
+    /** {@code onBlocked} receives the id of a rule that ignores its abort. */
+    RuleTimer(IntConsumer onBlocked) {
+        this.onBlocked = onBlocked;
+    }
+
+    /** Throws if the current thread's rule has timed out. Only instrumented code calls this. */
+    public static void checkAbort() {
+        if (!ABORTING_TIMERS.isEmpty()) {
+            throwIfAborted();
+        }
+    }
+
+    synchronized void startCall(int newRuleId) {
+        callThread = Thread.currentThread();
+        ruleId = newRuleId;
+        checkCount = 0;
+        loadingCheckCount = 0;
+    }
+
+    /** Returns false if the call has timed out. No interrupt of this timer remains or follows. */
+    synchronized boolean tryFinishCall() {
+        callThread = null;
+        if (abortedThread != null) {
+            abortedThread = null;
+            ABORTING_TIMERS.remove(this);
+            var _ = Thread.interrupted();
+        }
+        return !hasTimedOut();
+    }
+
+    /** Refers to the latest call, also after its end. */
+    synchronized boolean hasTimedOut() {
+        return checkCount > TIMEOUT_CHECKS;
+    }
+
+    /** Returns whether the latest call went on after its abort. */
+    synchronized boolean hasIgnoredAbort() {
+        return checkCount >= OVERDUE_CHECKS;
+    }
+
+    /** Returns whether a call is in progress and, with its class loading, has outlasted the timeout and an abort. */
+    synchronized boolean isOverdue() {
+        return callThread != null && checkCount + loadingCheckCount >= OVERDUE_CHECKS;
+    }
+
+    /** Must be called once in each {@link #CHECK_PERIOD}. */
+    synchronized void checkCall() {
+        Thread thread = callThread;
+        if (thread == null) {
+            return;
+        }
+        // Reading a stack pauses its thread, so the first check, which also samples short calls, does not.
+        if (checkCount > 0 && loadingCheckCount < LOADING_TIMEOUT_CHECKS && isLoadingClass(thread)) {
+            loadingCheckCount++;
+            return;
+        }
+        if (++checkCount <= TIMEOUT_CHECKS) {
+            return;
+        }
+        abortsClassLoading = loadingCheckCount == LOADING_TIMEOUT_CHECKS;
+        if (abortedThread == null) {
+            LOGGER.warn("aborting a game rule that has timed out: ruleId={} stack={}", ruleId, listFrames(thread));
+            abortedThread = thread;
+            ABORTING_TIMERS.add(this);
+        }
+        thread.interrupt();
+        if (checkCount == BLOCKED_CHECKS) {
+            LOGGER.error(
+                    "a game rule ignores its abort, so this worker will be replaced: ruleId={} stack={}",
+                    ruleId,
+                    listFrames(thread));
+            onBlocked.accept(ruleId);
+        }
+    }
+
+    private static void throwIfAborted() {
+        Thread thread = Thread.currentThread();
+        for (RuleTimer timer : ABORTING_TIMERS) {
+            if (thread.equals(timer.abortedThread) && (timer.abortsClassLoading || !isLoadingClass(thread))) {
+                throw new RejectionException("rule timed out");
+            }
+        }
+    }
+
+    private static boolean isLoadingClass(Thread thread) {
+        return Arrays.stream(thread.getStackTrace())
+                .anyMatch(frame -> frame.getMethodName().equals(ConstantDescs.CLASS_INIT_NAME)
+                        || frame.getClassName().equals(ClassLoader.class.getName()));
+    }
+
+    private static List<StackTraceElement> listFrames(Thread thread) {
+        return Arrays.stream(thread.getStackTrace()).limit(32).toList();
+    }
+}

@@ -1,0 +1,10 @@
+package dev.wildhearth.engine;
+
+/** The rule is still initializing its classes. The run ends with {@link ExecutionResult.Deferred}. */
+public final class RuleNotReadyException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    public RuleNotReadyException() {
+        super(null, null, false, false);
+    }
+}
