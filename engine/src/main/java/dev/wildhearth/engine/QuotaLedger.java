@@ -47,6 +47,10 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
     /** Refunds come first, so that a player at the quota can move a machine or container. */
     void settleInstallations() {
         List<WorkingSet.UndoEntry> originals = workingSet.listReplacedInstallations();
+        if (originals.isEmpty()) {
+            return;
+        }
+        originals = originals.stream().filter(original -> !keepsRate(original)).toList();
         for (WorkingSet.UndoEntry original : originals) {
             var chunk = (Chunk) original.resource();
             if (original.inverse() instanceof SetMachine(int blockIndex, Optional<Machine> machine)) {
@@ -62,12 +66,29 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
         }
     }
 
+    /** A new configuration keeps the charge, so a player does not pay for using a machine that another installed. */
+    private static boolean keepsRate(WorkingSet.UndoEntry original) {
+        if (!(original.inverse() instanceof SetMachine previous)) {
+            return false;
+        }
+        return previous.machine()
+                .map(QuotaLedger::computeStepsPerMinute)
+                .equals(Optional.ofNullable(((Chunk) original.resource()).getMachine(previous.blockIndex()))
+                        .map(QuotaLedger::computeStepsPerMinute));
+    }
+
+    private static int computeStepsPerMinute(Machine machine) {
+        return Math.max(
+                MIN_STEPS_PER_MINUTE,
+                Math.ceilDiv(TICKS_PER_MINUTE, machine.schedule().periodTicks()));
+    }
+
     private void chargeInstallation(WorkingSet.UndoEntry original) {
         var chunk = (Chunk) original.resource();
         if (original.inverse() instanceof SetMachine previous) {
             Machine machine = chunk.getMachine(previous.blockIndex());
             if (machine != null) {
-                chargeMachine(chunk, previous.blockIndex(), machine.schedule());
+                chargeMachine(chunk, previous.blockIndex(), computeStepsPerMinute(machine));
             }
         } else if (original.inverse() instanceof SetContainer previous && hasNewOwner(chunk, previous)) {
             Container container = chunk.getContainer(previous.containerKey());
@@ -84,8 +105,7 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
                         .map(container -> container.getSpec().ownerId()));
     }
 
-    private void chargeMachine(Chunk chunk, int blockIndex, Machine.Schedule schedule) {
-        int steps = Math.max(MIN_STEPS_PER_MINUTE, Math.ceilDiv(TICKS_PER_MINUTE, schedule.periodTicks()));
+    private void chargeMachine(Chunk chunk, int blockIndex, int steps) {
         requireQuota(
                 "playerMachineStepsPerMinute",
                 addToTotal(ResourceId.ofPlayer(payerId), STEPS_KEY, steps),

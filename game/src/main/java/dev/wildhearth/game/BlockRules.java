@@ -43,7 +43,10 @@ final class BlockRules {
         if (!Materials.isBuildable(blockType)) {
             throw new RejectionException("block cannot be placed: blockType=" + blockType);
         }
-        if (!Materials.isReplaceable(transaction.getBlock(position))) {
+        // A plug-in's machine or container needs no block, and a conveyor or a later removal would take it over.
+        if (!Materials.isReplaceable(transaction.getBlock(position))
+                || transaction.findMachine(position).isPresent()
+                || transaction.findContainer(position).isPresent()) {
             throw new RejectionException("position is occupied: position=" + position);
         }
         var item = ItemStack.of(blockType, 1);

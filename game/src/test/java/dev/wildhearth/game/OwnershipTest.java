@@ -5,6 +5,8 @@ import static dev.wildhearth.world.NaturalBlocks.LOG;
 import static dev.wildhearth.world.Outcome.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Rule;
 import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.engine.TestWorld;
 import dev.wildhearth.protocol.game.ActionId;
@@ -13,6 +15,7 @@ import dev.wildhearth.protocol.game.InstallMachine;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -95,6 +98,36 @@ class OwnershipTest extends RuleFixture {
     }
 
     @Test
+    void keepsMachineThatHasNoBlock() {
+        world.update(transaction -> transaction.setMachine(toBlock(30), createMachine(200, 0)));
+
+        assertThat(placeBlock(FIRST_PLAYER, 30, Materials.CONVEYOR).reason()).startsWith("position is occupied");
+        assertThat(placeBlock(FIRST_PLAYER, 30, LOG).reason()).startsWith("position is occupied");
+    }
+
+    @Test
+    void chargesOnlyForChangeOfRate() {
+        world = new TestWorld(
+                new Quotas(10, 10, 0, 0),
+                registry -> registry.addAction(1000, new Rule<byte[], ActionTransaction>() {
+                    @Override
+                    public byte[] decodePayload(byte[] payload) {
+                        return payload;
+                    }
+
+                    @Override
+                    public void apply(byte[] payload, ActionTransaction transaction) {
+                        transaction.setMachine(toBlock(30), createMachine(payload[0], payload[1]));
+                    }
+                }));
+        assertThat(world.runAction(ADMIN, 1000, new byte[] {2, 0})).isEqualTo(SAVED);
+
+        assertThat(world.runAction(FIRST_PLAYER, 1000, new byte[] {2, 7})).isEqualTo(SAVED);
+        assertThat(world.runAction(FIRST_PLAYER, 1000, new byte[] {1, 7}).reason())
+                .startsWith("quota exceeded");
+    }
+
+    @Test
     void limitsContainersOfPlayerAndOfChunk() {
         world = new TestWorld(new Quotas(0, 0, 3, 2), new WildhearthPlugin());
 
@@ -120,5 +153,9 @@ class OwnershipTest extends RuleFixture {
                 ExchangeItems.newBuilder().setContainer(toPosition(30)).setDeposit(toItems(LOG, 13)));
 
         assertThat(acceptTrade(offerId).reason()).isEqualTo("too few items: type=" + LOG + " count=30");
+    }
+
+    private static Machine createMachine(int periodTicks, int configuration) {
+        return new Machine(2000, "furnace", new Machine.Schedule(periodTicks, 0), new byte[] {(byte) configuration});
     }
 }
