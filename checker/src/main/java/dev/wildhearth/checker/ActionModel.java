@@ -2,6 +2,7 @@ package dev.wildhearth.checker;
 
 import com.google.protobuf.InvalidProtocolBufferException;
 import dev.wildhearth.checker.format.Location;
+import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
@@ -42,9 +43,12 @@ final class ActionModel {
     /** Returns what remains of {@code effects} after the changes that {@code edit} defines are taken out. */
     static EditChanges explainEdit(SentEdit edit, List<Effect> effects) {
         var changes = new EditChanges(effects);
-        changes.allowQuotaChanges();
         try {
             new ActionModel(edit, changes).expectAction();
+            if (edit.actionId() < GameDefinitions.FIRST_PLUGIN_RULE_ID) {
+                AuthorizationModel.checkEdit(edit, effects, changes);
+                QuotaModel.expectCharges(edit, effects, changes);
+            }
         } catch (InvalidProtocolBufferException e) {
             changes.reportMismatch("payload or stored offer is malformed: cause=" + e.getMessage());
         }
@@ -102,7 +106,7 @@ final class ActionModel {
         changes.expectCreation(inventory, Item.ofType(action.getBlockType()), -1);
         if (GameDefinitions.isChest(action.getBlockType())) {
             changes.expectContainer(location, true);
-        } else if (action.getBlockType() == GameDefinitions.CONVEYOR) {
+        } else if (action.getBlockType() == GameDefinitions.CONVEYOR && edit.permissions() != Permissions.UNRECORDED) {
             changes.expectMachine(
                     location,
                     defineMachine(
@@ -113,13 +117,16 @@ final class ActionModel {
         }
     }
 
-    /** A history has no permissions, so every removal is judged as an administrator's, which may remove any block. */
     private void expectRemoval(BreakBlock action) {
         Location location = Location.ofBlock(action.getPosition());
         boolean hadMachine = changes.getMachines().remove(location, Optional.empty());
         boolean hadContainer = changes.getContainers().remove(location, false);
         int blockType = changes.expectBlock(
-                location, GameDefinitions.AIR, type -> type != GameDefinitions.AIR || hadMachine || hadContainer);
+                location,
+                GameDefinitions.AIR,
+                edit.permissions() == Permissions.ADMIN
+                        ? type -> type != GameDefinitions.AIR || hadMachine || hadContainer
+                        : GameDefinitions::isDestructible);
         if (GameDefinitions.isDestructible(blockType)) {
             changes.expectCreation(inventory, Item.ofType(blockType), 1);
         }

@@ -2,4 +2,9 @@ package dev.wildhearth.checker;
 
 /** What the threads of one check share. Its members are thread-safe. */
 record CheckContext(
-        GeneratedWorld world, LeaseChecker leases, MachineModel machines, ItemCensus census, Findings findings) {}
+        GeneratedWorld world,
+        LeaseChecker leases,
+        MachineModel machines,
+        ItemCensus census,
+        QuotaCensus quotas,
+        Findings findings) {}

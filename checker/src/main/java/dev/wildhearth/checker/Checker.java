@@ -59,8 +59,13 @@ public final class Checker {
         StorageManifest manifest = StorageManifest.readFrom(finalState);
         var leases = new LeaseChecker(new Connectivity(readFaults()), findings);
         leases.checkJournals(EvidenceFiles.findFiles(directories, EvidenceFiles.LEASE_JOURNAL_SUFFIX));
-        var context =
-                new CheckContext(worldFactory.apply(manifest), leases, new MachineModel(), new ItemCensus(), findings);
+        var context = new CheckContext(
+                worldFactory.apply(manifest),
+                leases,
+                new MachineModel(),
+                new ItemCensus(),
+                new QuotaCensus(findings),
+                findings);
         int bucketCount = 1
                 + (int) (manifest.partitions().stream()
                                 .mapToLong(Partition::deltaCount)
@@ -108,6 +113,7 @@ public final class Checker {
             });
             if (hasAllRequests) {
                 context.census().checkTotals(findings);
+                context.quotas().checkTotals();
             }
         }
     }

@@ -133,13 +133,6 @@ final class EditChanges {
         }
     }
 
-    /** Takes out changes to the totals of quotas, if the edit installs or removes a container or machine. */
-    void allowQuotaChanges() {
-        if (!containers.isEmpty() || !machines.isEmpty()) {
-            data.keySet().removeIf(entry -> entry.key().startsWith(GameDefinitions.QUOTA_KEY_PREFIX));
-        }
-    }
-
     /** Describes the first reported mismatch, or else the changes that remain. */
     Optional<String> findMismatch() {
         if (mismatch != null
@@ -166,7 +159,7 @@ final class EditChanges {
             case Effect.MachineChange machine ->
                 machines.put(new Location(resourceId, machine.index()), machine.machine());
             case DataChange entry -> data.putIfAbsent(new DataKey(resourceId, entry.key()), entry);
-            case Effect.OutcomeChange _ -> {}
+            case Effect.OutcomeChange _, Effect.PrivateAccess _ -> {}
         }
     }
 

@@ -21,11 +21,16 @@ record Effect(Commit commit, long resourceId, long token, List<Change> changes) 
     record ContainerChange(int index, boolean exists) implements Change {}
 
     @Tag(4)
-    record MachineChange(int index, Optional<MachineDefinition> machine) implements Change {}
+    record MachineChange(int index, Optional<MachineDefinition> previousMachine, Optional<MachineDefinition> machine)
+            implements Change {}
 
     @Tag(5)
     record DataChange(String key, byte[] previousValue, byte[] value) implements Change {}
 
     @Tag(6)
     record OutcomeChange(EditStatus status) implements Change {}
+
+    /** The delta changed or removed a private container or a conveyor. */
+    @Tag(7)
+    record PrivateAccess(int index, long ownerId, boolean removesContainer) implements Change {}
 }

@@ -5,11 +5,11 @@ import java.util.Map;
 /** The checker's own statement of the built-in block types and recipes. */
 final class GameDefinitions {
     static final int FIRST_PLUGIN_RULE_ID = 1000;
-    static final String QUOTA_KEY_PREFIX = "wildhearth/quota/";
 
     static final int AIR = 0;
     static final int RUBBLE = 16;
     static final int WATER = 10_001;
+    static final int CHEST = 10_002;
     static final int EXPLOSIVE = 10_004;
     static final int CONVEYOR = 10_005;
     static final int REINFORCED_CHEST = 10_006;
@@ -27,7 +27,6 @@ final class GameDefinitions {
     private static final int PLANKS = 17;
     private static final int BRICKS = 18;
     private static final int BEDROCK = 10_000;
-    private static final int CHEST = 10_002;
     private static final int SHARED_CHEST = 10_003;
     private static final int IRON_INGOT = 20_000;
 

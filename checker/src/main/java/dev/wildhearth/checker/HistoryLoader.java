@@ -5,6 +5,7 @@ import dev.wildhearth.checker.format.EvidenceReader;
 import dev.wildhearth.checker.format.HistoryRecord;
 import dev.wildhearth.checker.format.HistoryRecord.Observation;
 import dev.wildhearth.checker.format.HistoryRecord.Shard;
+import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.checker.format.ResourceIds;
 import dev.wildhearth.checker.format.SentEdit;
 import java.nio.file.Path;
@@ -33,6 +34,10 @@ final class HistoryLoader {
                 case Shard shard -> shards.add(shard);
                 case HistoryRecord.EditBlock block ->
                     EditBlockBuilder.decodeEdits(block).forEach(editConsumer);
+                case HistoryRecord.ReleasedEditBlock(long playerId, byte[] encodedEdits) ->
+                    EditBlockBuilder.decodeEdits(
+                                    new HistoryRecord.EditBlock(playerId, Permissions.UNRECORDED, encodedEdits))
+                            .forEach(editConsumer);
                 case Observation observation -> observationConsumer.accept(observation);
                 case HistoryRecord.VersionDecrease decrease ->
                     findings.addViolation(

@@ -17,7 +17,10 @@ final class MachineModel {
 
     /** Registers the machine that {@code change} starts, if any. */
     void registerChange(Effect.Change change) {
-        if (change instanceof Effect.MachineChange(int _, Optional<MachineDefinition> machine) && machine.isPresent()) {
+        if (change
+                        instanceof
+                        Effect.MachineChange(int _, Optional<MachineDefinition> _, Optional<MachineDefinition> machine)
+                && machine.isPresent()) {
             for (Location container : machine.get().containers()) {
                 machinesByContainer.merge(
                         container,

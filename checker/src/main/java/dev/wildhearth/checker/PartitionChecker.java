@@ -101,6 +101,7 @@ final class PartitionChecker {
                             .ifPresent(difference -> addExportViolation(replica, state.resourceId(), difference));
                     if (isReference) {
                         census.addStored(state);
+                        context.quotas().addStored(state);
                     }
                 }
             }

@@ -6,7 +6,9 @@ import dev.wildhearth.checker.format.Write;
 import dev.wildhearth.checker.format.Write.ContainerWrite;
 import dev.wildhearth.checker.format.Write.DataWrite;
 import dev.wildhearth.checker.format.Write.MachineWrite;
+import dev.wildhearth.checker.format.Write.OwnerWrite;
 import dev.wildhearth.checker.format.Write.SlotWrite;
+import dev.wildhearth.codec.ByteReader;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Collection;
@@ -25,6 +27,8 @@ final class ResourceContents {
     private final Int2ObjectMap<Int2ObjectMap<SlotWrite>> containers = new Int2ObjectOpenHashMap<>(0);
 
     private final Int2ObjectMap<MachineDefinition> machines = new Int2ObjectOpenHashMap<>(0);
+    private final Map<Integer, Long> ownerIds = new HashMap<>();
+    private final Map<Integer, Long> conveyorOwnerIds = new HashMap<>();
     private final Map<String, ByteString> data = new HashMap<>();
 
     ResourceContents(long resourceId) {
@@ -37,6 +41,7 @@ final class ResourceContents {
         for (Write write : writes) {
             switch (write) {
                 case ContainerWrite container -> contents.replaceContainer(container);
+                case OwnerWrite owner -> contents.setOwner(owner);
                 case SlotWrite slot -> contents.replaceSlot(slot);
                 case MachineWrite machine -> contents.setMachine(machine);
                 case DataWrite entry -> contents.replaceData(entry);
@@ -50,6 +55,24 @@ final class ResourceContents {
         return containers.containsKey(index);
     }
 
+    /** Returns 0 for a shared or absent container. */
+    long getOwnerId(int index) {
+        return ownerIds.getOrDefault(index, 0L);
+    }
+
+    /** Returns 0 if there is no conveyor. */
+    long getConveyorOwnerId(int index) {
+        return conveyorOwnerIds.getOrDefault(index, 0L);
+    }
+
+    void setOwner(OwnerWrite write) {
+        ownerIds.put(write.index(), write.ownerId());
+    }
+
+    Optional<MachineDefinition> findMachine(int index) {
+        return Optional.ofNullable(machines.get(index));
+    }
+
     /** Creates, keeps or removes a container, and returns the slots that a removal discards. */
     Collection<SlotWrite> replaceContainer(ContainerWrite write) {
         Int2ObjectMap<SlotWrite> slots = getOrCreateSlots(write.index());
@@ -57,6 +80,7 @@ final class ResourceContents {
             return List.of();
         }
         containers.remove(write.index());
+        ownerIds.remove(write.index());
         return slots.values();
     }
 
@@ -69,6 +93,11 @@ final class ResourceContents {
 
     /** Sets or removes a machine, and returns the new one. */
     Optional<MachineDefinition> setMachine(MachineWrite write) {
+        if (write.ruleId() == MachineDefinition.CONVEYOR_RULE_ID) {
+            conveyorOwnerIds.put(write.index(), new ByteReader(write.configuration()).readLong());
+        } else {
+            conveyorOwnerIds.remove(write.index());
+        }
         if (write.ruleId() == 0) {
             machines.remove(write.index());
             return Optional.empty();
@@ -90,6 +119,7 @@ final class ResourceContents {
     /** Describes the first entry in which {@code actual} differs from these contents. */
     Optional<String> findDifference(ResourceContents actual) {
         return findMapDifference("container", containers, actual.containers)
+                .or(() -> findMapDifference("ownerOfContainer", ownerIds, actual.ownerIds))
                 .or(() -> findMapDifference("machine", machines, actual.machines))
                 .or(() -> findMapDifference("dataKey", data, actual.data));
     }

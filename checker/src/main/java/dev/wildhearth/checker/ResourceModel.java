@@ -139,8 +139,16 @@ final class ResourceModel {
             case BlockWrite(int index, int blockType) ->
                 changeConsumer.accept(
                         new Effect.BlockChange(index, getBlocks().replaceBlock(index, blockType), blockType));
-            case SlotWrite slot -> applySlotChange(contents.replaceSlot(slot), slot, isPlayerEdit, changeConsumer);
+            case SlotWrite slot -> {
+                reportPrivateAccess(slot.index(), contents.getOwnerId(slot.index()), false, changeConsumer);
+                applySlotChange(contents.replaceSlot(slot), slot, isPlayerEdit, changeConsumer);
+            }
+            case Write.OwnerWrite owner -> contents.setOwner(owner);
             case ContainerWrite container -> {
+                if (!container.exists()) {
+                    reportPrivateAccess(
+                            container.index(), contents.getOwnerId(container.index()), true, changeConsumer);
+                }
                 if (container.exists() != contents.hasContainer(container.index())) {
                     changeConsumer.accept(new Effect.ContainerChange(container.index(), container.exists()));
                 }
@@ -149,8 +157,12 @@ final class ResourceModel {
                             slot, new SlotWrite(slot.index(), slot.slotIndex(), 0, 0, 0), isPlayerEdit, changeConsumer);
                 }
             }
-            case MachineWrite machine ->
-                changeConsumer.accept(new Effect.MachineChange(machine.index(), contents.setMachine(machine)));
+            case MachineWrite machine -> {
+                reportPrivateAccess(
+                        machine.index(), contents.getConveyorOwnerId(machine.index()), false, changeConsumer);
+                changeConsumer.accept(new Effect.MachineChange(
+                        machine.index(), contents.findMachine(machine.index()), contents.setMachine(machine)));
+            }
             case DataWrite entry -> {
                 byte[] previousValue = contents.replaceData(entry);
                 changeConsumer.accept(new Effect.DataChange(entry.key(), previousValue, entry.value()));
@@ -164,6 +176,13 @@ final class ResourceModel {
                 lastSequenceNumber = sequenceNumber;
                 changeConsumer.accept(new Effect.OutcomeChange(status));
             }
+        }
+    }
+
+    private static void reportPrivateAccess(
+            int index, long ownerId, boolean removesContainer, Consumer<Change> changeConsumer) {
+        if (ownerId != 0) {
+            changeConsumer.accept(new Effect.PrivateAccess(index, ownerId, removesContainer));
         }
     }
 

@@ -14,6 +14,7 @@ import static dev.wildhearth.checker.RunFixture.writeSlot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.checker.format.EditStatus;
+import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.protocol.game.PlaceBlock;
@@ -53,7 +54,14 @@ class EditCheckTest {
     @Test
     void acceptsReuseOfSequenceNumberOfUnansweredEdit() {
         run.addRequest(new SentEdit(
-                PLAYER_ID, 2, RULE_ID, createPlacement(createPosition(2)).toByteArray(), EditStatus.UNKNOWN, 0, 0));
+                PLAYER_ID,
+                Permissions.NONE,
+                2,
+                RULE_ID,
+                createPlacement(createPosition(2)).toByteArray(),
+                EditStatus.UNKNOWN,
+                0,
+                0));
         commitPlacement(sendPlacement(EditStatus.UNKNOWN), EditStatus.SAVED, 9);
 
         run.assertValid();
@@ -63,7 +71,14 @@ class EditCheckTest {
     void detectsTwoAcknowledgedEditsWithOneSequenceNumber() {
         run.placeStone(POSITION, 9);
         run.addRequest(new SentEdit(
-                PLAYER_ID, 2, RULE_ID, createPlacement(createPosition(2)).toByteArray(), EditStatus.SAVED, 0, 0));
+                PLAYER_ID,
+                Permissions.NONE,
+                2,
+                RULE_ID,
+                createPlacement(createPosition(2)).toByteArray(),
+                EditStatus.SAVED,
+                0,
+                0));
 
         run.assertViolations(Invariant.EXACTLY_ONCE);
     }

@@ -13,6 +13,7 @@ import dev.wildhearth.checker.format.HistoryRecord;
 import dev.wildhearth.checker.format.LeaseRecord;
 import dev.wildhearth.checker.format.LeaseRecord.EventKind;
 import dev.wildhearth.checker.format.Location;
+import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.checker.format.ResourceIds;
 import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.checker.format.StorageManifest;
@@ -80,6 +81,9 @@ final class RunFixture {
 
     /** Chunks that a bulk load filled before the run, and that no edit changes. */
     final List<ResourceState> loadedChunks = new ArrayList<>();
+
+    /** The sender's permissions in the edits that follow. */
+    Permissions permissions = Permissions.ADMIN;
 
     int expectedReplicaCount = 2;
     long trimmedPosition;
@@ -166,6 +170,7 @@ final class RunFixture {
         long sequenceNumber = sequenceNumbers.merge(playerId, 1L, Long::sum);
         addRequest(new SentEdit(
                 playerId,
+                permissions,
                 sequenceNumber,
                 actionId.getNumber(),
                 payload.toByteArray(),
@@ -176,9 +181,13 @@ final class RunFixture {
     }
 
     void addRequest(SentEdit edit) {
-        var block = new EditBlockBuilder(edit.playerId());
+        var block = new EditBlockBuilder(edit.playerId(), edit.permissions());
         block.addEdit(edit);
-        history.add(block.takeBlock());
+        HistoryRecord.EditBlock record = block.takeBlock();
+        history.add(
+                edit.permissions() == Permissions.UNRECORDED
+                        ? new HistoryRecord.ReleasedEditBlock(record.playerId(), record.encodedEdits())
+                        : record);
     }
 
     /** Adds an edit to the audit trail only. */
@@ -305,10 +314,13 @@ final class RunFixture {
                     }
                     case Write.OutcomeWrite outcome -> lastSequenceNumber = outcome.sequenceNumber();
                     case Write.SlotWrite slot -> contents.put(List.of(slot.index(), slot.slotIndex()), slot);
+                    case Write.DataWrite entry -> contents.put(entry.key(), entry);
+                    case Write.MachineWrite machine -> contents.put("machine" + machine.index(), machine);
                     default -> contents.put(write, write);
                 }
             }
         }
+        contents.values().removeIf(write -> write instanceof Write.DataWrite entry && entry.value().length == 0);
         int blockDigest =
                 blockDigests.values().stream().mapToInt(Integer::intValue).sum();
         return new ResourceState(

@@ -5,6 +5,7 @@ import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.EvidenceFiles;
 import dev.wildhearth.checker.format.EvidenceWriter;
 import dev.wildhearth.checker.format.HistoryRecord;
+import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.client.ChunkUpdate;
 import java.nio.file.Path;
 import java.util.LinkedHashSet;
@@ -68,9 +69,9 @@ public final class HistoryRecorder implements AutoCloseable {
         writer.appendRecord(new HistoryRecord.Shard(shardIndex, shardCount));
     }
 
-    /** Returns the listener for one client instance. */
-    public synchronized PlayerRecorder createListener(long playerId) {
-        var recorder = new PlayerRecorder(this, playerId);
+    /** Returns the listener for one client instance, whose token has {@code permissions}. */
+    public synchronized PlayerRecorder createListener(long playerId, List<String> permissions) {
+        var recorder = new PlayerRecorder(this, playerId, Permissions.ofNames(permissions));
         activeRecorders.add(recorder);
         return recorder;
     }

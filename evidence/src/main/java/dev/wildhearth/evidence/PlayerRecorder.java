@@ -4,6 +4,7 @@ import dev.wildhearth.checker.format.EditBlockBuilder;
 import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.HistoryRecord;
 import dev.wildhearth.checker.format.Location;
+import dev.wildhearth.checker.format.Permissions;
 import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
@@ -28,6 +29,7 @@ public final class PlayerRecorder implements ClientListener {
 
     private final HistoryRecorder history;
     private final long playerId;
+    private final Permissions permissions;
     private final Long2ObjectMap<UnresolvedEdit> unresolvedEdits = new Long2ObjectLinkedOpenHashMap<>(2);
     private final EditBlockBuilder resolvedEdits;
     private final ChunkViewRecorder chunks;
@@ -37,10 +39,11 @@ public final class PlayerRecorder implements ClientListener {
     private Welcome welcome = Welcome.getDefaultInstance();
     private boolean hasFinalView;
 
-    PlayerRecorder(HistoryRecorder history, long playerId) {
+    PlayerRecorder(HistoryRecorder history, long playerId, Permissions permissions) {
+        this.permissions = permissions;
         this.history = history;
         this.playerId = playerId;
-        resolvedEdits = new EditBlockBuilder(playerId);
+        resolvedEdits = new EditBlockBuilder(playerId, permissions);
         chunks = new ChunkViewRecorder(history, playerId);
         inventory = new ContainerViewRecorder(history, playerId, Location.ofInventory(playerId));
         inventory.setOpen(true);
@@ -127,6 +130,7 @@ public final class PlayerRecorder implements ClientListener {
         Edit edit = unresolved.edit();
         resolvedEdits.addEdit(new SentEdit(
                 playerId,
+                permissions,
                 edit.getSequenceNumber(),
                 edit.getActionId(),
                 edit.getPayload().toByteArray(),

@@ -21,6 +21,7 @@ import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
@@ -55,7 +56,7 @@ final class StorageConverter {
                 delta.resourceId().value(),
                 delta.version(),
                 delta.token().value(),
-                convertMutations(delta.mutations()));
+                convertMutations(delta.resourceId(), delta.mutations()));
     }
 
     /** Keeps a chunk's blocks, which the checker replays edits on. */
@@ -100,7 +101,7 @@ final class StorageConverter {
                 blockDigest,
                 lastSequenceNumber,
                 terrain,
-                convertMutations(contents));
+                convertMutations(resource.getId(), contents));
     }
 
     private static List<Mutation> listContents(Resource resource) {
@@ -121,16 +122,20 @@ final class StorageConverter {
         return contents;
     }
 
-    private static List<Write> convertMutations(List<Mutation> mutations) {
+    private static List<Write> convertMutations(ResourceId resourceId, List<Mutation> mutations) {
         var writes = new ArrayList<Write>(mutations.size());
         for (Mutation mutation : mutations) {
             switch (mutation) {
                 case SetBlock(int index, int type) -> writes.add(new Write.BlockWrite(index, type));
                 case SetSlot(int key, int slotIndex, ItemStack stack) ->
                     writes.add(new Write.SlotWrite(key, slotIndex, stack.type(), stack.count(), stack.uniqueId()));
-                case SetContainer set ->
+                case SetContainer set -> {
                     writes.add(new Write.ContainerWrite(
                             set.containerKey(), set.spec().isPresent()));
+                    set.spec()
+                            .filter(_ -> resourceId.isChunk())
+                            .ifPresent(spec -> writes.add(new Write.OwnerWrite(set.containerKey(), spec.ownerId())));
+                }
                 case SetMachine(int index, Optional<Machine> machine) ->
                     writes.add(new Write.MachineWrite(
                             index,

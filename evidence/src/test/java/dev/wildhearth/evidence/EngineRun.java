@@ -87,7 +87,7 @@ final class EngineRun implements Environment {
     }
 
     PlayerRecorder getRecorder(long playerId) {
-        return recorders.computeIfAbsent(playerId, history::createListener);
+        return recorders.computeIfAbsent(playerId, _ -> history.createListener(playerId, PERMISSIONS));
     }
 
     EditResult runAction(long playerId, Action action) {

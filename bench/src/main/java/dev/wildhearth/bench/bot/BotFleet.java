@@ -62,7 +62,7 @@ final class BotFleet {
                 new ReceivedFrame());
         new TreeMap<>(tokensByPlayerId).forEach((playerId, token) -> {
             Player player = population.findPlayer(playerId).orElseThrow();
-            PlayerRecorder playerHistory = history.createListener(playerId);
+            PlayerRecorder playerHistory = history.createListener(playerId, ShardCredentials.listPermissions(player));
             var bot = new Bot(shard, player, loop, token, playerHistory);
             botsByPlayerIndex.put(player.index(), bot);
             histories.put(bot, playerHistory);

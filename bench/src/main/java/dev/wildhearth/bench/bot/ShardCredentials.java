@@ -31,14 +31,15 @@ public record ShardCredentials(List<URI> gateways, String trustedCertificates, M
         Map<Long, String> tokens = population.listShardPlayers(shard.index(), shard.count()).parallelStream()
                 .collect(Collectors.toMap(
                         Player::getId,
-                        player -> issuer.issueToken(
-                                player.getId(),
-                                player.kind() == ClientKind.ABUSIVE ? List.of() : PERMISSIONS,
-                                expiration)));
+                        player -> issuer.issueToken(player.getId(), listPermissions(player), expiration)));
         return new ShardCredentials(
                 listGateways(cluster),
                 DurableFiles.readText(cluster.getDirectory().getTrustedCertificatesFile()),
                 tokens);
+    }
+
+    static List<String> listPermissions(Player player) {
+        return player.kind() == ClientKind.ABUSIVE ? List.of() : PERMISSIONS;
     }
 
     public static List<URI> listGateways(Cluster cluster) {

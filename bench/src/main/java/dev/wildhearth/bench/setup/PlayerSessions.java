@@ -50,12 +50,12 @@ public final class PlayerSessions implements AutoCloseable {
                 permissions,
                 position,
                 ClientSettings.DEFAULTS.withoutViews(),
-                history.createListener(playerId));
+                history.createListener(playerId, permissions));
     }
 
     /** Opens a session that lasts until {@link #close}, so that its view can be compared with the final state. */
     public PlayerSession openViewer(long playerId, List<String> permissions, BlockPosition position, WorldView view) {
-        PlayerRecorder recorder = history.createListener(playerId);
+        PlayerRecorder recorder = history.createListener(playerId, permissions);
         PlayerSession session = startSession(
                 playerId, permissions, position, ClientSettings.DEFAULTS.withViewRadiusChunks(1), recorder, view);
         viewers.put(session, recorder);

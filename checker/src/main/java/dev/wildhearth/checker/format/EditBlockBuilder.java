@@ -12,11 +12,13 @@ public final class EditBlockBuilder {
     private static final Codec<EditStatus> STATUS_CODEC = Codecs.derive(EditStatus.class);
 
     private final long playerId;
+    private final Permissions permissions;
     private final ByteWriter writer = new ByteWriter();
     private long sequenceNumber;
     private long sentMillis;
 
-    public EditBlockBuilder(long playerId) {
+    public EditBlockBuilder(long playerId, Permissions permissions) {
+        this.permissions = permissions;
         this.playerId = playerId;
     }
 
@@ -32,6 +34,7 @@ public final class EditBlockBuilder {
             EditStatus status = STATUS_CODEC.read(reader);
             edits.add(new SentEdit(
                     block.playerId(),
+                    block.permissions(),
                     sequenceNumber,
                     reader.readInt(),
                     reader.readBytes(),
@@ -59,7 +62,7 @@ public final class EditBlockBuilder {
 
     /** Returns the edits added so far, and starts a new block. */
     public HistoryRecord.EditBlock takeBlock() {
-        var block = new HistoryRecord.EditBlock(playerId, writer.toByteArray());
+        var block = new HistoryRecord.EditBlock(playerId, permissions, writer.toByteArray());
         writer.clear();
         sequenceNumber = 0;
         sentMillis = 0;

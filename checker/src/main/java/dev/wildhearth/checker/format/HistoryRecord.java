@@ -13,8 +13,12 @@ public sealed interface HistoryRecord {
     record Shard(int shardIndex, int shardCount) implements HistoryRecord {}
 
     /** Edits in the encoding of {@link EditBlockBuilder}. */
+    @Tag(10)
+    record EditBlock(long playerId, Permissions permissions, byte[] encodedEdits) implements HistoryRecord {}
+
+    /** The same, as release 0.1.0 wrote it. */
     @Tag(2)
-    record EditBlock(long playerId, byte[] encodedEdits) implements HistoryRecord {}
+    record ReleasedEditBlock(long playerId, byte[] encodedEdits) implements HistoryRecord {}
 
     /** A viewer received a lower version than it had seen before. */
     @Tag(3)

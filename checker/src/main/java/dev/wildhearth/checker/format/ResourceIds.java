@@ -15,6 +15,11 @@ public final class ResourceIds {
         return Long.expand(chunkX, X_BITS) | Long.expand(chunkZ, Z_BITS);
     }
 
+    /** Returns the first chunk of the area, of 8 by 8 chunks, that contains {@code chunkId}. */
+    public static long getFirstChunkOfArea(long chunkId) {
+        return chunkId & ~ofChunk(7, 7);
+    }
+
     public static boolean isChunk(long resourceId) {
         return resourceId % 2 == 0;
     }

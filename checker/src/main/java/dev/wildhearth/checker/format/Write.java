@@ -24,4 +24,8 @@ public sealed interface Write {
 
     @Tag(6)
     record OutcomeWrite(long sequenceNumber, EditStatus status) implements Write {}
+
+    /** Follows the {@link ContainerWrite} of a chunk's container that exists. An {@code ownerId} of 0 means shared. */
+    @Tag(7)
+    record OwnerWrite(int index, long ownerId) implements Write {}
 }

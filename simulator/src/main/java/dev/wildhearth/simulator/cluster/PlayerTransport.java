@@ -21,6 +21,9 @@ import java.util.List;
 
 /** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
 public record PlayerTransport(NodeContext context) implements Scheduler, Transport {
+    /** Players from this id up may only teleport. */
+    public static final long FIRST_TELEPORTING_PLAYER_ID = 500_000;
+
     /** Players from this id up have no permission. */
     public static final long FIRST_ORDINARY_PLAYER_ID = 1_000_000;
 
@@ -72,18 +75,21 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
         }
     }
 
-    /** Returns an unsigned token, which has all permissions below {@link #FIRST_ORDINARY_PLAYER_ID}. */
+    /** Returns an unsigned token with the permissions of {@link #listPermissions}. */
     public static String createToken(long playerId) {
         return Long.toString(playerId);
     }
 
     static PlayerIdentity parseToken(String token) {
         long playerId = Long.parseLong(token);
-        return new PlayerIdentity(
-                playerId,
-                playerId >= FIRST_ORDINARY_PLAYER_ID
-                        ? List.of()
-                        : List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION, Actor.TELEPORT_PERMISSION));
+        return new PlayerIdentity(playerId, listPermissions(playerId));
+    }
+
+    public static List<String> listPermissions(long playerId) {
+        if (playerId < FIRST_TELEPORTING_PLAYER_ID) {
+            return List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION, Actor.TELEPORT_PERMISSION);
+        }
+        return playerId < FIRST_ORDINARY_PLAYER_ID ? List.of(Actor.TELEPORT_PERMISSION) : List.of();
     }
 
     static void acceptPlayers(NodeContext gatewayContext, Gateway gateway) {

@@ -3,6 +3,7 @@ package dev.wildhearth.simulator.cluster;
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
 import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.consensus.ConsensusSettings;
+import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.routing.RoutingMode;
 import dev.wildhearth.lock.LockSettings;
@@ -159,6 +160,7 @@ public record SimulationSettings(
 
     private static WorkerSettings createWorkerSettings(Selector selector) {
         WorkerSettings defaults = WorkerSettings.DEFAULTS;
+        WorkerLimits limits = WorkerLimits.createDefaults(256 << 20);
         return new WorkerSettings(
                 selector.selectValue(List.of(
                         defaults.partitionCheck(),
@@ -171,7 +173,11 @@ public record SimulationSettings(
                 selector.selectValue(List.of(defaults.idleLeaseTimeout(), Duration.ofSeconds(1))),
                 selector.selectValue(List.of(defaults.maxQueuedRequests(), defaults.maxQueuedRequests(), 6)),
                 selector.selectValue(List.of(64 << 20, 64 << 20, 48 << 10, 1)),
-                WorkerLimits.createDefaults(256 << 20));
+                new WorkerLimits(
+                        limits.editBytes(),
+                        limits.machineCount(),
+                        limits.playerCostPerSecond(),
+                        selector.selectValue(List.of(limits.quotas(), new Quotas(155, 160, 1, 1)))));
     }
 
     private static GatewaySettings createGatewaySettings(RoutingMode routing) {

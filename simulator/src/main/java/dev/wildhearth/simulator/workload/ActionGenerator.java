@@ -31,6 +31,9 @@ final class ActionGenerator {
             Materials.CONVEYOR);
     private static final List<Integer> INGREDIENT_TYPES =
             List.of(NaturalBlocks.LOG, NaturalBlocks.GOLD_ORE, NaturalBlocks.DIAMOND_ORE);
+    private static final List<Items> SUPPLIES = Stream.concat(BLOCK_TYPES.stream(), INGREDIENT_TYPES.stream())
+            .map(type -> Actions.createItems(type, 8))
+            .toList();
     private static final List<String> RECIPES = List.of("planks", "bricks", "amulet");
 
     /** Every action, and the frequent ones again. */
@@ -42,21 +45,16 @@ final class ActionGenerator {
 
     private final Choices choices;
     private final PlayerClient client;
-    private final int playerCount;
+    private final List<Long> playerIds;
 
-    ActionGenerator(Choices choices, PlayerClient client, int playerCount) {
+    ActionGenerator(Choices choices, PlayerClient client, List<Long> playerIds) {
         this.choices = choices;
         this.client = client;
-        this.playerCount = playerCount;
+        this.playerIds = playerIds;
     }
 
-    static Action grantSupplies() {
-        return Actions.grantItems(
-                Stream.concat(BLOCK_TYPES.stream(), INGREDIENT_TYPES.stream())
-                        .map(type -> Actions.createItems(type, 8))
-                        .toList(),
-                0,
-                0);
+    static Action grantSupplies(long recipientId) {
+        return Actions.grantItemsToPlayer(recipientId, SUPPLIES, 0, 0);
     }
 
     /** Returns every position whose container a machine may change. */
@@ -69,7 +67,11 @@ final class ActionGenerator {
         return switch (actionId) {
             case PLACE_BLOCK ->
                 Actions.placeBlock(drawBlock(type -> type == NaturalBlocks.AIR), choices.drawElement(BLOCK_TYPES));
-            case BREAK_BLOCK -> Actions.breakBlock(drawBlock(type -> type != NaturalBlocks.AIR));
+            case BREAK_BLOCK ->
+                Actions.breakBlock(
+                        !client.isAdmin() && choices.drawEvent(0.2)
+                                ? choices.drawElement(Town.MACHINE_CHESTS)
+                                : drawBlock(type -> type != NaturalBlocks.AIR));
             case EXCHANGE_ITEMS -> {
                 Position container = drawContainer();
                 yield Actions.exchangeItems(
@@ -101,7 +103,7 @@ final class ActionGenerator {
                         drawBlock(type -> type == Materials.CONVEYOR),
                         List.of(drawPlacedChest(), choices.drawElement(Town.MACHINE_CHESTS)),
                         choices.drawEvent(0.5));
-            case GRANT_ITEMS -> grantSupplies();
+            case GRANT_ITEMS -> Actions.grantItems(SUPPLIES, 0, 0);
             case INSTALL_CONTAINER -> Town.installChest(choices.drawElement(Town.listCorners(245)), 10, 1);
             case INSTALL_MACHINE ->
                 Actions.installMachine(InstallMachine.newBuilder()
@@ -138,7 +140,7 @@ final class ActionGenerator {
     }
 
     private long drawPlayerId() {
-        return choices.random().nextLong(playerCount) + 1;
+        return choices.drawElement(playerIds);
     }
 
     private Items drawOwnItems() {

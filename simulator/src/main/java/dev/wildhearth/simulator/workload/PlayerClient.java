@@ -33,7 +33,7 @@ public final class PlayerClient {
         this.playerId = playerId;
         NodeContext context = cluster.startClientHost();
         hostId = context.nodeId();
-        recorder = history.createListener(playerId);
+        recorder = history.createListener(playerId, PlayerTransport.listPermissions(playerId));
         var transport = new PlayerTransport(context);
         sdk = new WildhearthClient(
                 transport,
@@ -49,6 +49,10 @@ public final class PlayerClient {
 
     public long getPlayerId() {
         return playerId;
+    }
+
+    boolean isAdmin() {
+        return playerId < PlayerTransport.FIRST_TELEPORTING_PLAYER_ID;
     }
 
     public NodeId getHostId() {

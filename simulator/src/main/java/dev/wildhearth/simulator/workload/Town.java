@@ -20,6 +20,9 @@ public final class Town {
     /** Above all terrain. */
     public static final int BUILDING_HEIGHT = 230;
 
+    /** Within reach of the building positions and of the chests at the center. */
+    static final Position WORKING_POSITION = createPosition(0, 235, 0);
+
     /** One chest in each of the four chunks, in lock order. No machine changes them, so their views converge. */
     public static final List<Position> CHESTS = listCorners(240);
 

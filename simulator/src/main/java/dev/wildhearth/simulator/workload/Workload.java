@@ -3,10 +3,12 @@ package dev.wildhearth.simulator.workload;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +30,7 @@ public final class Workload {
     private final SimulatedCluster cluster;
     private final HistoryRecorder history;
     private final Choices choices;
-    private final int playerCount;
+    private final List<Long> playerIds;
     private final int maxStepIntervalMillis;
     private final double connectionChangeProbability;
 
@@ -41,7 +43,11 @@ public final class Workload {
         this.cluster = cluster;
         this.history = history;
         choices = cluster.getChoices();
-        playerCount = choices.random().nextInt(3, 10);
+        int playerCount = choices.random().nextInt(3, 10);
+        // Every second player is no administrator.
+        playerIds = LongStream.rangeClosed(1, playerCount)
+                .mapToObj(number -> number % 2 == 0 ? PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + number : number)
+                .toList();
         maxStepIntervalMillis = choices.drawElement(List.of(100, 250, 600));
         connectionChangeProbability = choices.drawElement(List.of(0.005, 0.03, 0.08));
     }
@@ -59,7 +65,7 @@ public final class Workload {
                 true,
                 choices.drawElement(List.of(4, 50))));
         actions.forEach(action -> submitAction(clients.getFirst(), action));
-        clients.forEach(client -> submitAction(client, ActionGenerator.grantSupplies()));
+        playerIds.forEach(playerId -> submitAction(clients.getFirst(), ActionGenerator.grantSupplies(playerId)));
         waitUntilResolved();
         runStep();
     }
@@ -68,7 +74,7 @@ public final class Workload {
         isStopped = true;
     }
 
-    /** Requires that every edit gets an outcome, every player can save an edit on all chunks, and machines step. */
+    /** Requires that every edit gets an outcome, every player can save an edit, and machines step. */
     public void checkProgress() {
         waitUntilResolved();
         var savedClients = new HashSet<PlayerClient>();
@@ -79,7 +85,7 @@ public final class Workload {
                     replaceClosedClients();
                     for (PlayerClient client : clients) {
                         if (!savedClients.contains(client) && client.getSdk().getPendingEditCount() == 0) {
-                            client.getSdk().submit(Town.changeAllChunks(), result -> {
+                            client.getSdk().submit(createValidAction(client), result -> {
                                 if (result.isSaved()) {
                                     savedClients.add(client);
                                 }
@@ -87,7 +93,7 @@ public final class Workload {
                         }
                     }
                     return savedClients.containsAll(clients)
-                            && clients.size() == playerCount
+                            && clients.size() == playerIds.size()
                             && clients.stream()
                                     .allMatch(client -> client.getSdk().isConnected());
                 },
@@ -114,7 +120,10 @@ public final class Workload {
         cluster.getSimulation().schedule(choices.drawDuration(1, maxStepIntervalMillis), this::runStep);
         replaceClosedClients();
         PlayerClient client = choices.drawElement(clients);
-        var generator = new ActionGenerator(choices, client, playerCount);
+        var generator = new ActionGenerator(choices, client, playerIds);
+        if (!client.isAdmin() && client.getSdk().isConnected() && choices.drawEvent(0.8)) {
+            client.getSdk().moveTo(Town.WORKING_POSITION);
+        }
         for (int count = choices.drawEvent(0.1) ? 5 : 1; count > 0; count--) {
             submitAction(client, generator.drawAction(choices.drawElement(ActionGenerator.WEIGHTED_ACTION_IDS)));
         }
@@ -144,17 +153,26 @@ public final class Workload {
         }
     }
 
+    /** An administrator's action uses all chunks. No game state makes either fail. */
+    private static Action createValidAction(PlayerClient client) {
+        return client.isAdmin() ? Town.changeAllChunks() : Actions.cancelTrade(client.getPlayerId(), 1);
+    }
+
     private void submitAction(PlayerClient client, Action action) {
         client.getSdk().submit(action, result -> {
             if (result.isSaved()) {
                 cluster.getTrace().addCount("saved." + ActionId.forNumber(action.actionId()), 1);
+            } else if (result.reason()
+                    .matches("(quota exceeded|missing permission|out of reach|.* another player):.*")) {
+                cluster.getTrace()
+                        .addCount("refused." + result.reason().split(":", 2)[0].replace(' ', '_'), 1);
             }
         });
     }
 
     private void replaceClosedClients() {
         clients.removeIf(PlayerClient::isClosed);
-        LongStream.rangeClosed(1, playerCount)
+        playerIds.stream()
                 .filter(playerId -> clients.stream().noneMatch(client -> client.getPlayerId() == playerId))
                 .forEach(this::startClient);
     }
