@@ -132,9 +132,10 @@ public final class TestWorld {
     }
 
     private Outcome executeEdit(Supplier<PreparedEdit> preparation) {
-        ExecutionResult result;
-        while ((result = engine.executeEdit(preparation.get(), environment)) instanceof ExecutionResult.Deferred) {
+        ExecutionResult result = engine.executeEdit(preparation.get(), environment);
+        while (result instanceof ExecutionResult.Deferred) {
             LockSupport.parkNanos(Machine.Schedule.TICK_DURATION.toNanos());
+            result = engine.executeEdit(preparation.get(), environment);
         }
         if (result instanceof ExecutionResult.Applied applied) {
             applied.changes().forEach(change -> change.resource().advanceVersion(change.mutations()));
