@@ -22,6 +22,7 @@ final class ActionRule {
     private @Nullable PreparedEdit undeclaredEdit;
 
     private boolean mayLoadDeclarations;
+    private long endNanos;
 
     ActionRule(RuleRunner rules, EventLoop loop, PlayerRequest.Edit request, EditCost cost) {
         this.rules = rules;
@@ -61,12 +62,18 @@ final class ActionRule {
         PreparedEdit edit = getEdit();
         long startNanos = loop.getMonotonicNanos();
         ExecutionResult result = rules.executeEdit(edit, request.anchorChunk());
-        cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
+        endNanos = loop.getMonotonicNanos();
+        cost.addRuleTime(endNanos - startNanos);
         if (result instanceof ExecutionResult.Incomplete) {
             mayLoadDeclarations = true;
             undeclaredEdit = null;
         }
         return result;
+    }
+
+    /** Returns when the last {@link #executeRule} ended. */
+    long getEndNanos() {
+        return endNanos;
     }
 
     private PreparedEdit getEdit() {

@@ -148,7 +148,10 @@ final class ActionTask extends PlayerTask {
     @Override
     void onFirstDispatch() {
         super.onFirstDispatch();
-        if (recordOnly != null) {
+        // Most edits cannot be refused here, and reading the clock costs 1% of an edit.
+        if (recordOnly != null
+                || !(context.budgets().hasCharges(getPlayerId())
+                        || context.largeEdits().isOverloaded())) {
             return;
         }
         long nowNanos = context.loop().getMonotonicNanos();
@@ -233,7 +236,7 @@ final class ActionTask extends PlayerTask {
         } else if (request.sequenceNumber() > player.getLastSequenceNumber() + 1) {
             onAborted();
         } else if (refusal != null) {
-            commitOutcome(player, new ArrayList<>(), refusal);
+            commitOutcome(player, new ArrayList<>(), refusal, context.loop().getMonotonicNanos());
         } else if (recordOnly != null) {
             // The outcome was uncommitted and has been discarded, so the rule must run after all.
             recordOnly = null;
@@ -264,14 +267,15 @@ final class ActionTask extends PlayerTask {
                 cost.addWrites(applied);
                 context.largeEdits().onEditApplied(request.actionId(), mutationCount);
                 context.router().recordOtherPlayers(request, getResources());
-                commitOutcome(player, applied.changes(), Outcome.SAVED);
+                commitOutcome(player, applied.changes(), Outcome.SAVED, rule.getEndNanos());
             }
             case ExecutionResult.Rejected(String reason, boolean isFault) -> {
                 if (isFault) {
                     getMetrics().faultyEdits.increment();
                     context.faults().reportEdit(request, reason);
                 }
-                commitOutcome(player, new ArrayList<>(), new Outcome(Outcome.Status.REJECTED, reason));
+                commitOutcome(
+                        player, new ArrayList<>(), new Outcome(Outcome.Status.REJECTED, reason), rule.getEndNanos());
             }
             case ExecutionResult.Deferred() -> onAborted();
             case ExecutionResult.Incomplete() -> {
@@ -281,14 +285,13 @@ final class ActionTask extends PlayerTask {
         return true;
     }
 
-    private void commitOutcome(PlayerRecord player, List<ResourceChange> changes, Outcome outcome) {
+    private void commitOutcome(PlayerRecord player, List<ResourceChange> changes, Outcome outcome, long nowNanos) {
         ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(request.sequenceNumber(), outcome));
         BlockPosition playerPosition = request.actor().position();
         if (!playerPosition.equals(player.getPosition().orElse(null))) {
             player.getPosition().ifPresent(previous -> context.router().recordPlayerUse(request, previous));
             ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(playerPosition));
         }
-        long nowNanos = context.loop().getMonotonicNanos();
         executionNanos = nowNanos;
         int lockWaitMicros = WorkerTrace.toMicros(nowNanos - arrivalNanos);
         commitChanges(changes, request.sequenceNumber(), request.actionId(), position -> {

@@ -39,6 +39,10 @@ final class PlayerBudgets {
         refusal = Refusals.createRateLimited(costPerSecond);
     }
 
+    boolean hasCharges(long playerId) {
+        return budgetsByPlayer.containsKey(playerId);
+    }
+
     /** Returns the outcome of the player's next edit, if the budget is used up. */
     @Nullable
     Outcome findRefusal(long playerId, long nowNanos) {
