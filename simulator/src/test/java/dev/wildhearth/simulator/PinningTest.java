@@ -14,6 +14,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -82,9 +83,11 @@ class PinningTest {
     @Test
     void refusedFenceUnpinsHigherResources() {
         var refusalCount = new AtomicInteger();
+        ResourceId lowestChunkId =
+                TestCluster.toBlockPosition(CORNERS.getFirst()).getChunkId();
         BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory = (context, world) ->
                 new FenceInterceptingAssembly(context, world, (worker, resourceId, token, position) -> {
-                    if (resourceId.isChunk() && refusalCount.compareAndSet(0, 1)) {
+                    if (resourceId.equals(lowestChunkId) && refusalCount.compareAndSet(0, 1)) {
                         context.loop().schedule(Duration.ofMillis(200), () -> worker.onFenceRefused(resourceId, token));
                     } else {
                         worker.onFenced(resourceId, token, position);
