@@ -64,7 +64,8 @@ public final class ChunkStoreServer implements Server {
         var generation = new GenerationScheduler(context);
         var peerClient = new PeerClient(context);
         manager = new PartitionManager(context, follower, peerClient, generation);
-        var damageHandler = new DamageHandler(context, peerClient, generation);
+        var damageHandler = new DamageHandler(
+                context, peerClient, new PeerConfirmer(context, follower::getLogPosition), generation);
         var hasher = new CopyHasher(context, snapshots);
         var trust = new CopyTrust(context, follower.getComparisonLog(), damageHandler, follower::reportFlush);
         comparisons = new ComparisonService(context, follower.getComparisonLog(), snapshots, hasher, trust);

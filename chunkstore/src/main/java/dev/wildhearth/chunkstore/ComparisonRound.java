@@ -104,7 +104,7 @@ final class ComparisonRound {
                 peers.stream()
                         .filter(peer -> !(peerResponses.get(peer) instanceof ComparisonProtocol.Finished))
                         .toList(),
-                new ComparisonProtocol.Request(partition.index, Optional.of(round)),
+                new ComparisonProtocol.Poll(partition.index, round),
                 this::handleResponses);
     }
 

@@ -123,9 +123,11 @@ final class ComparisonService implements PartitionTable.Listener {
     private Response handleRequest(ComparisonProtocol.Request request) {
         CopyComparer comparer = comparers.get(request.partition());
         if (comparer != null) {
-            return comparer.handleRequest(request.round());
+            return comparer.handleRequest(request);
         }
-        return isStopping ? new ComparisonProtocol.Unavailable() : new ComparisonProtocol.NoCopy();
+        return isStopping
+                ? new ComparisonProtocol.Unavailable()
+                : new ComparisonProtocol.NoCopy(context.partitions().isDamaged(request.partition()));
     }
 
     private void startRounds() {

@@ -139,7 +139,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     /** Asks the peers whether they could take part, and starts a round if it could decide anything. */
     void startRound(Need need) {
         startingNeed = need;
-        var probe = new ComparisonProtocol.Request(partition.index, Optional.empty());
+        var probe = new ComparisonProtocol.Probe(partition.index);
         shared.client().sendRequests(context.listAssignedPeers(partition.index), probe, availability -> {
             lacksPeers = countResponses(availability, ComparisonProtocol.Available.class) == 0
                     && countResponses(availability, ComparisonProtocol.Unavailable.class) > 0;
@@ -157,19 +157,23 @@ final class CopyComparer implements ComparisonRound.Listener {
         });
     }
 
-    Response handleRequest(Optional<Round> requestedRound) {
+    Response handleRequest(ComparisonProtocol.Request request) {
         if (partition.isTruncated) {
             return new ComparisonProtocol.Unavailable();
         }
-        if (requestedRound.isEmpty()) {
-            return partition.isCaughtUp
-                    ? new ComparisonProtocol.Available(getOrigin(), partition.status.branchPosition())
-                    : new ComparisonProtocol.Unavailable();
-        }
-        ComparisonRound latestRound = joinRound(requestedRound.get());
-        return latestRound.round.equals(requestedRound.get())
-                ? latestRound.getResponse()
-                : new ComparisonProtocol.Superseded(latestRound.round);
+        return switch (request) {
+            case ComparisonProtocol.Probe _ ->
+                partition.isCaughtUp
+                        ? new ComparisonProtocol.Available(getOrigin(), partition.status.branchPosition())
+                        : new ComparisonProtocol.Unavailable();
+            case ComparisonProtocol.Poll(int _, Round requestedRound) -> {
+                ComparisonRound latestRound = joinRound(requestedRound);
+                yield latestRound.round.equals(requestedRound)
+                        ? latestRound.getResponse()
+                        : new ComparisonProtocol.Superseded(latestRound.round);
+            }
+            case ComparisonProtocol.Confirm(int _, long afterPosition) -> confirmCopy(afterPosition);
+        };
     }
 
     void cancelRound() {
@@ -201,11 +205,15 @@ final class CopyComparer implements ComparisonRound.Listener {
                 availability.put(peer, new ComparisonProtocol.Available(report.origin(), report.branchPosition()));
             }
         });
+        // A copy under suspicion does not become trusted because the copies that could contradict it are damaged.
+        boolean lacksWitness = peerReports.isEmpty()
+                && !partition.status.isServable()
+                && peerResponses.containsValue(new ComparisonProtocol.NoCopy(true));
         CopyVerdict verdict = CopyVerdict.judgeCopy(
                 ownReport.get(),
                 peerReports,
                 partition.history.branchPosition(),
-                countResponses(peerResponses, ComparisonProtocol.Unavailable.class) > 0);
+                lacksWitness || countResponses(peerResponses, ComparisonProtocol.Unavailable.class) > 0);
         shared.finishedRounds().increment();
         boolean hasEvictedFences = evictionPosition > 0 && evictionPosition <= position;
         boolean isFinal = shared.trust().applyVerdict(partition, finishedRound, verdict, hasEvictedFences);
@@ -215,6 +223,18 @@ final class CopyComparer implements ComparisonRound.Listener {
         judgedPosition = position;
         lacksPeers = false;
         nextRoutineNanos = context.getLoop().getMonotonicNanos() + ROUTINE_RETRY_DELAY_NANOS;
+    }
+
+    private Response confirmCopy(long afterPosition) {
+        if (!partition.isServed() || !partition.isVerified()) {
+            return new ComparisonProtocol.Unavailable();
+        }
+        if (partition.status.comparedPosition() > afterPosition) {
+            return new ComparisonProtocol.Confirmed();
+        }
+        // A round after afterPosition may have ended undecided.
+        requestComparison(Math.max(afterPosition, judgedPosition));
+        return new ComparisonProtocol.Unavailable();
     }
 
     private boolean isRequested() {

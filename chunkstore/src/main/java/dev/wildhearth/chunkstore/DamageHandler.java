@@ -6,7 +6,6 @@ import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,22 +14,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Responds to damage in this store's partitions. A damaged copy is not served, and stays on disk until two peers confirm
- * that they serve the partition. It is then deleted, and {@link PartitionManager} fetches it like any missing copy.
+ * intact copies. It is then deleted, and {@link PartitionManager} fetches it like any missing copy.
  * Lost terrain and audit records stop nothing.
  */
 final class DamageHandler {
     private static final Logger LOGGER = LoggerFactory.getLogger(DamageHandler.class);
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
-    private static final int REQUIRED_CONFIRMATION_COUNT = 2;
 
     private final StoreContext context;
-    private final PeerClient client;
+    private final PeerConfirmer confirmer;
     private final GenerationScheduler generation;
     private final AuditRepairer auditRepairer;
     private final Metrics.Counter damagedCopyTotal;
@@ -48,9 +45,9 @@ final class DamageHandler {
     private int unrepairedRangeCount;
     private boolean isCheckingQuarantine;
 
-    DamageHandler(StoreContext context, PeerClient client, GenerationScheduler generation) {
+    DamageHandler(StoreContext context, PeerClient client, PeerConfirmer confirmer, GenerationScheduler generation) {
         this.context = context;
-        this.client = client;
+        this.confirmer = confirmer;
         this.generation = generation;
         auditRepairer = new AuditRepairer(context, client);
         Metrics metrics = context.getMetrics();
@@ -63,7 +60,7 @@ final class DamageHandler {
         context.getLoop().scheduleRepeating(CHECK_INTERVAL, this::checkPeers);
     }
 
-    /** Stops serving {@code partition}, records that durably, and replaces the copy once two peers serve theirs. */
+    /** Stops serving {@code partition}, records that durably, and replaces the copy once two peers confirm theirs. */
     void reportDamage(int partition, String cause) {
         if (!context.partitions().isDamaged(partition)) {
             var damage = new Damage.Copy(partition, cause);
@@ -108,9 +105,10 @@ final class DamageHandler {
     private void stopCopy(Damage damage) {
         if (causes.putIfAbsent(damage.partition(), damage.cause()) == null) {
             LOGGER.error(
-                    "A copy is damaged, and is replaced once two peers serve the partition: partition={} cause={}",
+                    "A copy is damaged, and is replaced once two peers confirm intact copies: partition={} cause={}",
                     damage.partition(),
                     damage.cause());
+            confirmer.discardConfirmations(damage.partition());
             damagedCopyTotal.increment();
             damagedCopyGauge.set(causes.size());
             context.partitions().setDamaged(damage.partition(), true);
@@ -151,7 +149,7 @@ final class DamageHandler {
         for (int partition : List.copyOf(causes.keySet())) {
             if (!confirmingPartitions.get(partition) && !deletingPartitions.get(partition)) {
                 confirmingPartitions.set(partition);
-                confirmCopies(partition, isConfirmed -> {
+                confirmer.confirmCopies(partition, isConfirmed -> {
                     confirmingPartitions.clear(partition);
                     if (isConfirmed) {
                         discardCopy(partition);
@@ -166,13 +164,13 @@ final class DamageHandler {
         }
     }
 
-    /** The quarantine may hold the last copy of any partition that neither this store nor two peers serve. */
+    /** The quarantine may hold the last copy of any partition that this store does not serve, until two peers confirm theirs. */
     private void checkQuarantine(int firstPartition, long repairCount) {
         for (int index = firstPartition; index < context.world().partitionCount(); index++) {
             if (context.isAssigned(index, context.node().nodeId())
                     && context.partitions().findServed(index) == null) {
                 int nextPartition = index + 1;
-                confirmCopies(index, isConfirmed -> {
+                confirmer.confirmCopies(index, isConfirmed -> {
                     isCheckingQuarantine = isConfirmed;
                     if (isConfirmed) {
                         checkQuarantine(nextPartition, repairCount);
@@ -182,24 +180,6 @@ final class DamageHandler {
             }
         }
         context.storage().submitCommand(rows -> rows.deleteQuarantine(repairCount), () -> isCheckingQuarantine = false);
-    }
-
-    /** Tells {@code callback} whether enough peers serve {@code partition}. A peer serves no copy that is damaged. */
-    private void confirmCopies(int partition, Consumer<Boolean> callback) {
-        List<NodeId> peers = context.getPeers(partition);
-        if (peers.isEmpty()) {
-            callback.accept(false);
-        }
-        var responses = new ArrayList<PeerProtocol.Response>();
-        for (NodeId peer : peers) {
-            client.sendRequest(peer, new PeerProtocol.Describe(partition), response -> {
-                responses.add(response);
-                if (responses.size() == peers.size()) {
-                    responses.removeIf(other -> !(other instanceof PeerProtocol.Description));
-                    callback.accept(responses.size() >= REQUIRED_CONFIRMATION_COUNT);
-                }
-            });
-        }
     }
 
     /** The header is deleted again with the damage, because a reopen between the steps may have undone a deletion. */

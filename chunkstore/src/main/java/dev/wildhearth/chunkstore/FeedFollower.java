@@ -134,6 +134,11 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         return getCursor(partition.index).events.isEmpty();
     }
 
+    /** Returns the highest known position of the log, or -1. */
+    long getLogPosition() {
+        return feed.getLogPosition();
+    }
+
     ComparisonLog getComparisonLog() {
         return feed.getComparisonLog();
     }

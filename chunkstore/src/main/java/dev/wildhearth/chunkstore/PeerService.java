@@ -35,7 +35,11 @@ final class PeerService {
             responder.accept(new PeerProtocol.Pong());
             return;
         }
-        Partition partition = context.partitions().findServed(request.partition());
+        // An audit trail holds the log's own records, whatever the state of the rows. A lagging copy that could decide
+        // a stopped partition has no other source.
+        Partition partition = request instanceof PeerProtocol.ReadRecords
+                ? context.partitions().findOpen(request.partition())
+                : context.partitions().findServed(request.partition());
         if (partition == null) {
             responder.accept(new PeerProtocol.Unavailable());
             return;
@@ -101,9 +105,14 @@ final class PeerService {
                 : new PeerProtocol.BrokenTrail();
     }
 
-    /** A copy that was closed during the read may have lost rows. */
+    /**
+     * A copy that was closed during the read may have lost rows. {@link PeerProtocol.BrokenTrail} makes the requester
+     * give up its copy, so only a copy that could replace it may send that.
+     */
     private static void sendResponse(Partition partition, Consumer<Response> responder, Optional<Response> response) {
-        responder.accept(response.filter(_ -> !partition.isClosed()).orElse(new PeerProtocol.Unavailable()));
+        responder.accept(response.filter(value ->
+                        value instanceof PeerProtocol.BrokenTrail ? partition.isServed() : !partition.isClosed())
+                .orElse(new PeerProtocol.Unavailable()));
     }
 
     private void scanSnapshot(

@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.CorruptionException;
 import dev.wildhearth.chunkstore.storage.Damage;
+import dev.wildhearth.chunkstore.storage.DatabaseClosedException;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.SortedFile;
@@ -103,7 +104,7 @@ final class Storage {
     }
 
     /**
-     * Runs {@code operation} on {@code executor}. A failure other than corruption terminates the node. The result is
+     * Runs {@code operation} on {@code executor}. It waits for a repair or reopen; any other failure terminates the node. The result is
      * empty only after {@link #close}.
      */
     <T> void submitRead(BlockingExecutor executor, Operation<T> operation, Consumer<Optional<T>> callback) {
@@ -183,6 +184,9 @@ final class Storage {
                         submitCommand(
                                 store -> store.repairDatabase(corruption),
                                 () -> runRead(executor, operation, callback, repairCount + 1));
+                    } else if (failure instanceof DatabaseClosedException) {
+                        // The write whose reopen has failed is repeated until the database is open.
+                        submitCommand(_ -> {}, () -> runRead(executor, operation, callback, repairCount));
                     } else {
                         throw new IllegalStateException("database read failed: repairCount=" + repairCount, failure);
                     }

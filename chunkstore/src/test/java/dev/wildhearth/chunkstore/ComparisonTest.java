@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.StoreCluster.Store;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -236,6 +237,59 @@ class ComparisonTest {
                 .isEqualTo(3);
 
         thirdStore.restartOn(thirdStore.rows);
+        assertOnlyFirstStoreWasRepaired();
+    }
+
+    @Test
+    void keepsDamagedCopyIfPeerHasUndetectedDamage() throws IOException {
+        Store secondStore = cluster.stores.get(1);
+        writeWrongRow(store, WrongRow.UNDECODABLE_STATE);
+        writeWrongRow(secondStore, WrongRow.UNDECODABLE_TERRAIN);
+        cluster.clientView.setStores(0);
+
+        var _ = cluster.readLatest(CHUNK_ID);
+
+        cluster.waitUntil(() -> secondStore.getMetric("store_damaged_copies_total") > 0);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(sumMetric("store_damaged_partitions")).isEqualTo(2);
+        assertThat(sumMetric("store_partition_copies_total")).isZero();
+    }
+
+    @Test
+    void servesNoMigratedCopyWhoseOnlyPeersAreDamaged() throws IOException {
+        for (Store peer : cluster.stores.subList(1, 3)) {
+            peer.node.crash();
+            peer.rows.writeChanges(List.of(new Damage.Copy(PARTITION, "test").toInsertion()));
+            peer.restartOn(peer.rows);
+        }
+        store.node.crash();
+        writeRow(store, Table.HEADER, CopyStatus.ROW_KEY, ABSENT);
+        writeWrongRow(store, WrongRow.MISSING_STATE);
+
+        CompletableFuture<ResourceImage> image = cluster.readLatest(CHUNK_ID);
+
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(image).isNotDone();
+        assertThat(store.getMetric("store_comparisons_total")).isOne();
+    }
+
+    @Test
+    void decidesDisputeWithThirdCopyThatIsBehindLog() throws IOException {
+        Store thirdStore = cluster.stores.get(2);
+        thirdStore.node.crash();
+        cluster.commitRandomEdits(100);
+        cluster.stores
+                .subList(0, 2)
+                .forEach(peer -> cluster.waitUntil(() -> peer.getFlushedPosition() == cluster.log.getPosition()));
+        cluster.log.truncateTo(cluster.log.getPosition());
+        writeWrongRow(store, WrongRow.WRONG_SLOT);
+        store.feed.mismatchListener.accept(PARTITION);
+        cluster.waitUntil(() -> !cluster.log.stopReasons.isEmpty());
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+        cluster.log.stopReasons.clear();
+
+        thirdStore.restartOn(thirdStore.rows);
+
         assertOnlyFirstStoreWasRepaired();
     }
 

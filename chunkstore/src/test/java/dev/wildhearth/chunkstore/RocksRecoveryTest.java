@@ -13,6 +13,7 @@ import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -98,6 +100,27 @@ class RocksRecoveryTest {
         cluster.flushAndTruncateLog();
 
         assertThatThrownBy(() -> cluster.exportWorld(store, marker)).hasMessageContaining("marker is unknown");
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
+    void readsWaitWhileReopenFails() throws IOException {
+        startStore();
+        Path lockFile = directory.resolve("rocksdb/LOCK");
+        Files.delete(lockFile);
+        Files.createDirectory(lockFile);
+        new DatabaseFiles(directory).failWrite(store.rows);
+        cluster.commitRandomEdits(100);
+        cluster.waitUntil(() -> store.getMetric("store_write_failures_total") > 1);
+        cluster.clientView.setStores(0);
+        ResourceId chunkId = ResourceId.ofChunk(19, 19);
+
+        CompletableFuture<ResourceImage> image = cluster.readLatest(chunkId);
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(image).isNotDone();
+        Files.delete(lockFile);
+
+        assertThat(cluster.awaitResult(image).terrain()).isEqualTo(StoreCluster.generateTerrain(chunkId));
         cluster.assertMatchesLog(store);
     }
 

@@ -9,7 +9,6 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -54,7 +53,7 @@ public final class ComparisonClient {
 
     private void probePeer(NodeId peer, int partition) {
         if (probedPeers.add(peer)) {
-            sendRequest(peer, new Request(partition, Optional.empty()), _ -> probedPeers.remove(peer));
+            sendRequest(peer, new ComparisonProtocol.Probe(partition), _ -> probedPeers.remove(peer));
         }
     }
 

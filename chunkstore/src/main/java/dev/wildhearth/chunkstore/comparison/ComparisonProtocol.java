@@ -4,7 +4,6 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
-import java.util.Optional;
 
 /** The comparison of copies, between chunk stores. Each request is answered at once, and in order. */
 public final class ComparisonProtocol {
@@ -21,8 +20,22 @@ public final class ComparisonProtocol {
      */
     public record Round(long markerPosition, boolean isExact, boolean isRoutine) {}
 
-    /** Makes the peer take part in {@code round}, and asks for its result. Without a round, asks for {@link Available}. */
-    public record Request(int partition, Optional<Round> round) {}
+    /** A message about the peer's copy of one partition. */
+    public sealed interface Request {
+        int partition();
+    }
+
+    /** Asks for {@link Available}. */
+    @Tag(1)
+    public record Probe(int partition) implements Request {}
+
+    /** Makes the peer take part in {@code round}, and asks for its result. */
+    @Tag(2)
+    public record Poll(int partition, Round round) implements Request {}
+
+    /** Asks for {@link Confirmed}, and makes the peer start the comparison after {@code afterPosition} that this needs. */
+    @Tag(3)
+    public record Confirm(int partition, long afterPosition) implements Request {}
 
     /** A message from the peer. */
     public sealed interface Response {}
@@ -43,11 +56,15 @@ public final class ComparisonProtocol {
     @Tag(4)
     public record Superseded(Round round) implements Response {}
 
-    /** The peer has no copy of the partition. */
+    /** The peer has no copy of the partition that can be compared. It keeps a damaged one if {@code isDamaged}. */
     @Tag(5)
-    public record NoCopy() implements Response {}
+    public record NoCopy(boolean isDamaged) implements Response {}
 
     /** The peer may have a copy, but is unreachable, is catching up or has no snapshot at the marker. */
     @Tag(6)
     public record Unavailable() implements Response {}
+
+    /** The peer serves a verified copy, all of which it has read in a comparison after the requested position. */
+    @Tag(7)
+    public record Confirmed() implements Response {}
 }

@@ -192,6 +192,8 @@ public final class RocksRowStore implements RowStore {
     @Override
     public void repairDatabase(CorruptionException corruption) throws IOException {
         if (corruption.getRepairCount() < getRepairCount()) {
+            // The repair that made this one obsolete may have failed after its first step.
+            reopenAfterFailure();
             return;
         }
         Table table = corruption.getTable();
@@ -263,7 +265,7 @@ public final class RocksRowStore implements RowStore {
         lock.writeLock().lock();
         try {
             if (isClosed) {
-                throw createClosedFailure();
+                throw new DatabaseClosedException(databaseDirectory);
             }
             hasWriteFailed = true;
             closeDatabase();
@@ -278,12 +280,16 @@ public final class RocksRowStore implements RowStore {
     }
 
     /** RocksDB refuses all writes after an I/O error, or a second failure on a full disk, until it is reopened. */
-    private void runCommand(Command command) throws IOException {
-        if (hasWriteFailed && hasRecoverySpace()) {
+    private void reopenAfterFailure() throws IOException {
+        if (hasWriteFailed && (database == null || hasRecoverySpace())) {
             requireWritableDisk();
             LOGGER.warn("Reopening the database after a failed write: directory={}", databaseDirectory);
             reopenDatabase(null);
         }
+    }
+
+    private void runCommand(Command command) throws IOException {
+        reopenAfterFailure();
         hasWriteFailed = true;
         runQuery(open -> {
             command.runOn(open);
@@ -324,7 +330,7 @@ public final class RocksRowStore implements RowStore {
         lock.readLock().lock();
         try {
             if (database == null) {
-                throw createClosedFailure();
+                throw new DatabaseClosedException(databaseDirectory);
             }
             return query.runOn(database);
         } catch (RocksDBException e) {
@@ -335,10 +341,6 @@ public final class RocksRowStore implements RowStore {
         } finally {
             lock.readLock().unlock();
         }
-    }
-
-    private IOException createClosedFailure() {
-        return new IOException("database is closed: directory=" + databaseDirectory);
     }
 
     private final class RocksSnapshot implements Snapshot {

@@ -11,6 +11,9 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -20,7 +23,7 @@ import picocli.CommandLine.Option;
 @Command(
         name = "choose-branch",
         description = {
-            "Resumes a partition with the copy on one store, and replaces the copies that differ from it.",
+            "Resumes partitions with the copies on one store, and replaces the copies that differ.",
             "The edits that only other branches have are undone. See `world branches` first."
         })
 final class ChooseBranchCommand implements Runnable {
@@ -33,9 +36,10 @@ final class ChooseBranchCommand implements Runnable {
             names = "--partition",
             paramLabel = "NUMBER",
             required = true,
+            split = ",",
             showDefaultValue = CommandLine.Help.Visibility.NEVER,
-            description = "A partition that is stopped, or that no other store serves.")
-    private int partition;
+            description = "A partition that is stopped, or that no other store serves. Repeatable.")
+    private Set<Integer> partitions = new TreeSet<>();
 
     @Option(
             names = "--store",
@@ -48,23 +52,28 @@ final class ChooseBranchCommand implements Runnable {
     @Override
     public void run() {
         try (Cluster cluster = directoryOption.openCluster()) {
-            PartitionOption.validatePartition(partition, cluster.getWorldSettings());
+            partitions.forEach(partition -> PartitionOption.validatePartition(partition, cluster.getWorldSettings()));
             AdminSession session = AdminSession.open(cluster);
-            NodeId store = validateChoice(session);
-            long position = session.chooseBranch(partition, store);
-            Polling.waitUntil(
-                    () -> session.fetchLogStatus().describeStop(partition).isEmpty(),
-                    RESUMPTION_TIMEOUT,
-                    () -> "the chosen store has not confirmed its branch; start it, or choose another: store=" + store);
-            directoryOption
-                    .getOutput()
-                    .printf(
-                            "Partition %d continues from position %d with the copy on %s.%n",
-                            partition, position, store);
+            var storesByPartition = new TreeMap<Integer, NodeId>();
+            partitions.forEach(partition -> storesByPartition.put(partition, validateChoice(session, partition)));
+            storesByPartition.forEach((partition, store) -> chooseBranch(session, partition, store));
         }
     }
 
-    private NodeId validateChoice(AdminSession session) {
+    private void chooseBranch(AdminSession session, int partition, NodeId store) {
+        long position = session.chooseBranch(partition, store);
+        Polling.waitUntil(
+                () -> session.fetchLogStatus().describeStop(partition).isEmpty(),
+                RESUMPTION_TIMEOUT,
+                () ->
+                        "the chosen store has not confirmed its branch; start it, or choose another: store=%s partition=%d"
+                                .formatted(store, partition));
+        directoryOption
+                .getOutput()
+                .printf("Partition %d continues from position %d with the copy on %s.%n", partition, position, store);
+    }
+
+    private NodeId validateChoice(AdminSession session, int partition) {
         LogStatus status = session.fetchLogStatus();
         List<NodeId> stores = status.partitionMap().assignments().get(partition).servingStores();
         NodeId chosenStore = stores.stream()

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -108,14 +109,14 @@ class StoreDamageIT {
                     RunningCluster.TIMEOUT,
                     () -> "the damage was not found: store=" + store);
         }
-        DAMAGED_COPY_LINE
+        String partitions = DAMAGED_COPY_LINE
                 .matcher(DurableFiles.readText(cluster.getDirectory().getLogFile(stores.get(1))))
                 .results()
                 .map(line -> line.group(1))
                 .distinct()
-                .forEach(partition -> running.runCommand(
-                                "world choose-branch --store chunkstore-0 --partition " + partition)
-                        .assertSuccess());
+                .collect(Collectors.joining(","));
+        running.runCommand("world choose-branch --store chunkstore-0 --partition " + partitions)
+                .assertSuccess();
         cluster.waitUntilServing(stores, RunningCluster.TIMEOUT);
     }
 
