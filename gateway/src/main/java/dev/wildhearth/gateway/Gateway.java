@@ -104,6 +104,12 @@ public final class Gateway implements Server {
                 : State.SERVING;
     }
 
+    /** The players stay connected meanwhile, because no other gateway could save their edits. */
+    @Override
+    public List<String> getProblems() {
+        return services.router().findProblem().stream().toList();
+    }
+
     /** Tells the clients to reconnect elsewhere, a few at a time, and waits for their positions to be saved. */
     @Override
     public void stop(Runnable onStopped) {

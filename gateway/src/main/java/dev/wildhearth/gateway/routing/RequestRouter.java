@@ -50,6 +50,8 @@ public final class RequestRouter {
     private final Long2ObjectMap<PendingRequest> requestsByKey = new Long2ObjectOpenHashMap<>(4096);
     private final Metrics.Counter resendCounter;
     private final IsolationDetector isolation;
+    private final OutageDetector outage =
+            new OutageDetector(workerId -> getLink(workerId).sendPing());
     private long lastRequestKey;
 
     private boolean hasSuspendedWorker;
@@ -82,6 +84,15 @@ public final class RequestRouter {
     /** Returns whether this gateway is cut off from the cluster. */
     public boolean isIsolated() {
         return isolation.isIsolated();
+    }
+
+    /** Returns why no request completes, if the workers know it. */
+    public Optional<String> findProblem() {
+        return outage.findProblem();
+    }
+
+    OutageDetector getOutageDetector() {
+        return outage;
     }
 
     IsolationDetector getIsolationDetector() {
@@ -190,6 +201,7 @@ public final class RequestRouter {
 
     private void checkProgress() {
         isolation.checkSilence(!requestsByKey.isEmpty());
+        outage.checkWorkers(placement.getLiveWorkers());
         queues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);
         long failingCount = links.values().stream()

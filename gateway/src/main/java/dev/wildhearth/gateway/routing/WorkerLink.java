@@ -105,7 +105,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     @Override
     public void onMessage(EditProtocol.Replies message) {
         router.getIsolationDetector().recordWorkerMessage(workerId);
-        if (EditProtocol.Replies.STALLED.equals(message)) {
+        boolean isStalled = EditProtocol.Replies.STALLED.equals(message);
+        if (isStalled || message.replies().isEmpty()) {
+            router.getOutageDetector().recordPingAnswer(workerId, isStalled);
+        }
+        if (isStalled) {
             return;
         }
         hasAnswered = true;
@@ -113,7 +117,10 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
         for (PlayerReply reply : message.replies()) {
-            hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);
+            if (!(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect)) {
+                hasCompletedSinceCheck = true;
+                router.getOutageDetector().recordCompletion();
+            }
             router.handleReply(reply);
         }
     }
