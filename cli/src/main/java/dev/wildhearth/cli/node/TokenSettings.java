@@ -21,8 +21,9 @@ public record TokenSettings(Map<String, Issuer> issuers) {
      * @param keySet its JWK set file, relative to the cluster directory
      * @param playerIds one id or an inclusive range, such as {@code 1..999999}
      * @param permissions those that its tokens may have; {@code *} allows all
+     * @param sharesPlayersWith the other issuers for which a player id names the same account
      */
-    public record Issuer(String keySet, String playerIds, List<String> permissions) {
+    public record Issuer(String keySet, String playerIds, List<String> permissions, List<String> sharesPlayersWith) {
         private static final Pattern RANGE = Pattern.compile("(\\d{1,19})(?:\\.\\.(\\d{1,19}))?");
 
         public Issuer {
@@ -31,7 +32,11 @@ public record TokenSettings(Map<String, Issuer> issuers) {
 
         /** The short form, for a cluster's only issuer: it has every player id and permission. */
         public Issuer(String keySet) {
-            this(keySet, "1.." + IssuerScope.UNRESTRICTED.maxPlayerId(), IssuerScope.UNRESTRICTED.permissions());
+            this(
+                    keySet,
+                    "1.." + IssuerScope.UNRESTRICTED.maxPlayerId(),
+                    IssuerScope.UNRESTRICTED.permissions(),
+                    List.of());
         }
 
         IssuerScope getScope() {
@@ -56,16 +61,18 @@ public record TokenSettings(Map<String, Issuer> issuers) {
             throw new IllegalArgumentException(
                     "issuers must not contain the built-in issuer: issuer=" + TokenIssuer.ISSUER);
         }
-        var scopesByName = new LinkedHashMap<String, IssuerScope>();
+        var earlierIssuers = new LinkedHashMap<String, Issuer>();
         issuers.forEach((name, issuer) -> {
-            scopesByName.forEach((otherName, otherScope) -> {
-                if (otherScope.sharesPlayerWith(issuer.getScope())) {
+            earlierIssuers.forEach((otherName, other) -> {
+                if (other.getScope().sharesPlayerWith(issuer.getScope())
+                        && !issuer.sharesPlayersWith().contains(otherName)
+                        && !other.sharesPlayersWith().contains(name)) {
                     throw new IllegalArgumentException(
-                            "two issuers share player ids; write each as {key_set: FILE, player_ids: FIRST..LAST, permissions: [NAME]}: issuer=%s other_issuer=%s"
+                            "two issuers share player ids; write each as {key_set: FILE, player_ids: FIRST..LAST, permissions: [NAME]}, and add shares_players_with: [ISSUER] if their accounts are the same: issuer=%s other_issuer=%s"
                                     .formatted(name, otherName));
                 }
             });
-            scopesByName.put(name, issuer.getScope());
+            earlierIssuers.put(name, issuer);
         });
     }
 

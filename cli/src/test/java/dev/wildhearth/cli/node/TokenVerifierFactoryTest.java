@@ -105,11 +105,22 @@ class TokenVerifierFactoryTest {
     @ValueSource(
             strings = {
                 "{a: a.json, b: b.json}",
+                "{a: a.json, b: {key_set: b.json, player_ids: 1..9, shares_players_with: [c]}}",
                 "{a: {key_set: a.json, player_ids: 1..9}, b: {key_set: b.json, player_ids: 9..20}}"
             })
     void refusesIssuersThatSharePlayerIds(String issuers) {
         assertThatThrownBy(() -> bindIssuers(issuers))
                 .hasMessageContainingAll("field tokens", "issuer=b other_issuer=a");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{a: a.json, b: {key_set: b.json, player_ids: 1..9, shares_players_with: [a]}}",
+                "{a: {key_set: a.json, player_ids: 1..9, shares_players_with: [b]}, b: b.json}"
+            })
+    void acceptsIssuersThatDeclareSharedPlayers(String issuers) {
+        assertThat(bindIssuers(issuers)).containsOnlyKeys("a", "b");
     }
 
     private Map<String, TokenSettings.Issuer> bindIssuers(String issuers) {
