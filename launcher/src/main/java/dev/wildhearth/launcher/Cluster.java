@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ReloadingValue;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.ProcessLock;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.world.WorldSettings;
 import java.io.Closeable;
@@ -140,6 +141,8 @@ public final class Cluster implements Closeable {
         try (var _ = directory.lockDataDirectory(nodeId)) {
             DurableFiles.deleteRecursively(temporaryDirectory);
             DurableFiles.createDirectories(temporaryDirectory);
+            // Created later, this file could belong to another user, or find the disk full.
+            ProcessLock.tryAcquire(directory.getRestartLockFile(nodeId)).ifPresent(ProcessLock::close);
         }
         JvmSettings settings = config.getSettings(JvmSettings.SECTION, JvmSettings.DEFAULTS);
         return new NodeCommandLine(directory, settings, machineNodes).createCommand(nodeId);

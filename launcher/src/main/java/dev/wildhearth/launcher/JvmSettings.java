@@ -1,11 +1,13 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.Ranges;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * The {@code jvm} section of the cluster file.
@@ -49,6 +51,13 @@ public record JvmSettings(
                 throw new IllegalArgumentException("a key of options must be all, a role or a node id: key=" + key);
             }
         }
+    }
+
+    /** Returns the {@code options} that apply to {@code nodeId}, the most specific last. */
+    public List<String> listOptions(NodeId nodeId) {
+        return Stream.of(ALL_NODES, nodeId.role().toString(), nodeId.toString())
+                .flatMap(key -> options.getOrDefault(key, List.of()).stream())
+                .toList();
     }
 
     int countCores() {

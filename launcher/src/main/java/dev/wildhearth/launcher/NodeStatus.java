@@ -13,7 +13,7 @@ import java.util.OptionalLong;
  * @param problems the reasons for which it cannot save edits
  * @param warnings what an operator should fix, although the node works
  * @param version empty if the node does not answer
- * @param restarting whether `cluster restart` has claimed its turn
+ * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
  */
 public record NodeStatus(
         NodeId id,

@@ -91,8 +91,9 @@ public final class RestartTurn implements Closeable {
                         .formatted(
                                 nodeId,
                                 awaitedPeers.stream()
-                                        .map(peer ->
-                                                peer.restarting() ? peer.id() + " is restarting" : peer.describeState())
+                                        .map(peer -> peer.restarting()
+                                                ? peer.id() + " is restarting or stopping"
+                                                : peer.describeState())
                                         .collect(Collectors.joining("\n")));
     }
 

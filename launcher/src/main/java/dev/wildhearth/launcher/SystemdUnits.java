@@ -3,7 +3,6 @@ package dev.wildhearth.launcher;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
-import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,8 +34,6 @@ public record SystemdUnits(ClusterDirectory directory) {
         if (!findUnit(nodeId).equals(Optional.of(unit))) {
             DurableFiles.replaceFile(directory.getUnitFile(nodeId), unit + "\n");
         }
-        // Created by a command that runs as root, this file could be unreadable for the node.
-        ProcessLock.tryAcquire(directory.getRestartLockFile(nodeId)).ifPresent(ProcessLock::close);
     }
 
     /** Makes later commands control {@code nodeId} directly. */

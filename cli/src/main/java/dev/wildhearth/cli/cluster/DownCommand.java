@@ -2,19 +2,17 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.launcher.Cluster;
-import dev.wildhearth.launcher.ClusterException;
-import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.ConsoleProcess;
+import dev.wildhearth.launcher.StopTurn;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
-import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -43,12 +41,9 @@ final class DownCommand implements Runnable {
             if (selection.hasAnyOption() || (directory.findStartedNodes().isEmpty() && !console.isRunning())) {
                 nodeIds.retainAll(selection.selectOwnNodes(cluster, cluster::getLocalNodes));
             }
-            if (!isForced
-                    && nodeIds.stream()
-                            .anyMatch(nodeId -> nodeId.role() == Role.LOCK || nodeId.role() == Role.COMMITLOG)) {
-                requireRemainingQuorums(cluster, nodeIds);
+            try (var _ = isForced ? null : acquireTurn(cluster, nodeIds)) {
+                cluster.stopNodes(nodeIds);
             }
-            cluster.stopNodes(nodeIds);
             if (nodeIds.containsAll(runningNodes)) {
                 console.stopProcess();
             }
@@ -56,27 +51,13 @@ final class DownCommand implements Runnable {
         }
     }
 
-    /** Stopping the whole cluster leaves no node that needs a majority. */
-    private void requireRemainingQuorums(Cluster cluster, Set<NodeId> nodeIds) {
-        ClusterHealth health;
+    /** Nodes must be stoppable although the cluster file or a key is damaged, or the disk is full. */
+    private @Nullable StopTurn acquireTurn(Cluster cluster, Set<NodeId> nodeIds) {
         try {
-            ClusterConfig config = cluster.getConfig();
-            if (nodeIds.containsAll(config.getAllNodes())) {
-                return;
-            }
-            health = new ClusterHealth(config, cluster.fetchStatuses(config.getAllNodes()), Optional.empty());
-        } catch (ConfigurationException e) {
-            // Nodes must be stoppable although the cluster file or a key is damaged.
+            return StopTurn.acquire(cluster, nodeIds);
+        } catch (ConfigurationException | UncheckedIOException e) {
             directoryOption.getOutput().println("Warning: cannot check the majorities: " + e.getMessage());
-            return;
-        }
-        List<String> brokenQuorums = health.listBrokenQuorums(nodeIds);
-        if (!brokenQuorums.isEmpty()
-                && health.statuses().stream()
-                        .anyMatch(status -> status.hasAnswered() && !nodeIds.contains(status.id()))) {
-            throw new ClusterException(
-                    "this would leave a group without a majority, and stop all edits; use --force to stop the nodes anyway:\n"
-                            + String.join("\n", brokenQuorums));
+            return null;
         }
     }
 }

@@ -2,12 +2,11 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
+import dev.wildhearth.cli.node.PluginCheck;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.RestartTurn;
-import dev.wildhearth.launcher.plugin.PluginValidator;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.time.Duration;
 import java.util.List;
 import java.util.TreeSet;
@@ -50,9 +49,8 @@ final class RestartCommand implements Runnable {
     }
 
     private void restartNode(Cluster cluster, NodeId nodeId) {
-        ClusterDirectory directory = cluster.getDirectory();
         if (nodeId.role() == Role.WORKER) {
-            PluginValidator.validateJars(directory.getPluginDirectory(), directory.listPluginJars());
+            PluginCheck.requireLoadablePlugins(cluster.getDirectory(), nodeId);
         }
         try (var _ = RestartTurn.acquire(cluster, nodeId, timeout)) {
             cluster.stopNodes(List.of(nodeId));

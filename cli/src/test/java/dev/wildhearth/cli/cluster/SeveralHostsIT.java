@@ -3,9 +3,11 @@ package dev.wildhearth.cli.cluster;
 import static dev.wildhearth.cli.CommandResult.runCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.CrashImages;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
+import dev.wildhearth.cli.plugin.PluginJars;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Polling;
@@ -87,6 +89,29 @@ class SeveralHostsIT {
     }
 
     @Test
+    void refusesRestartWithRuleIdOfTwoPlugins(@TempDir Path buildDirectory) throws IOException {
+        OptionalLong expectedPid = admin.fetchStatus(WORKER_ID).pid();
+        Path secondJar = Files.copy(
+                PluginJars.buildJar(buildDirectory, "bank.Plugin", """
+package bank;
+import dev.wildhearth.api.*;
+public class Plugin implements GamePlugin, Rule<String, ActionTransaction> {
+    public void registerRules(GameRegistry registry) { registry.addAction(1000, this); }
+    public String decodePayload(byte[] payload) { return ""; }
+    public void apply(String payload, ActionTransaction transaction) {}
+}
+"""),
+                getInstalledJar().resolveSibling("bank.jar"));
+
+        var result = runCommand(firstHost.root(), "cluster restart --id worker-0");
+
+        Files.delete(secondJar);
+        result.assertFailure("files=[bank.jar, shop.jar]", "ruleId=1000");
+        assertThat(admin.fetchStatus(WORKER_ID).pid()).isEqualTo(expectedPid);
+        runCommand(firstHost.root(), "cluster restart --id worker-0").assertSuccess();
+    }
+
+    @Test
     void keepsFilesOfHostWhenExportIsCopiedAgain() throws IOException {
         Path playerFile = firstHost.getPlayerCredentialFile(GATEWAY_ID);
         Credential publicCredential =
@@ -124,16 +149,8 @@ class SeveralHostsIT {
     void restartsReplicasOfThreeHostsInTurn() {
         List<NodeId> replicas = admin.getConfig().getNodes(Role.LOCK);
         Instant startTime = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-        CompletableFuture<?>[] restarts = replicas.stream()
-                .map(replica -> CompletableFuture.runAsync(
-                        () -> runCommand(
-                                        root.resolve("hosts/local-" + replica.index()),
-                                        "cluster restart --id " + replica)
-                                .assertSuccess(),
-                        Thread.ofPlatform()::start))
-                .toArray(CompletableFuture<?>[]::new);
 
-        RunningCluster.awaitResult(CompletableFuture.allOf(restarts));
+        runOnEachLockReplica("cluster restart").forEach(CommandResult::assertSuccess);
 
         var events = new TreeMap<String, String>();
         for (NodeId replica : replicas) {
@@ -161,6 +178,17 @@ class SeveralHostsIT {
     }
 
     @Test
+    void stopsOneOfThreeReplicasForConcurrentCommands() {
+        List<CommandResult> results = runOnEachLockReplica("cluster down");
+
+        HOSTS.forEach(host -> host.startNodes(host.getLocalNodes()));
+        assertThat(results)
+                .filteredOn(result -> result.exitCode() != 0)
+                .hasSize(2)
+                .allSatisfy(result -> result.assertFailure("without a majority"));
+    }
+
+    @Test
     void reportsFullDisksOfLog() throws IOException {
         List<NodeId> replicas = admin.getConfig().getNodes(Role.COMMITLOG);
         try (var player = new ContinuousPlayer(admin.getDirectory())) {
@@ -171,7 +199,8 @@ class SeveralHostsIT {
                     "Edits are not being saved: the commitlog group has no majority",
                     "No space left on device",
                     "World: degraded",
-                    "Problem: worker-0");
+                    "Problem: worker-0",
+                    "Problem: gateway-0");
         } finally {
             replicas.forEach(admin.getFaults()::clearFaults);
         }
@@ -196,6 +225,16 @@ class SeveralHostsIT {
             HOSTS.get(leader.index()).killNodes(List.of(leader));
             HOSTS.get(leader.index()).startNodes(List.of(leader));
         }
+    }
+
+    /** Runs {@code command} on all hosts at once. */
+    private static List<CommandResult> runOnEachLockReplica(String command) {
+        var results = admin.getConfig().getNodes(Role.LOCK).stream()
+                .map(replica -> CompletableFuture.supplyAsync(
+                        () -> runCommand(root.resolve("hosts/local-" + replica.index()), command + " --id " + replica),
+                        Thread.ofPlatform()::start))
+                .toList();
+        return results.stream().map(RunningCluster::awaitResult).toList();
     }
 
     private static void copyExports() {

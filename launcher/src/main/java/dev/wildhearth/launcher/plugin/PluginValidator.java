@@ -3,6 +3,8 @@ package dev.wildhearth.launcher.plugin;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -10,6 +12,7 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.jar.Attributes;
 import java.util.jar.JarFile;
@@ -86,13 +89,25 @@ public final class PluginValidator {
         if (classPath != null) {
             Pattern.compile("\\s+")
                     .splitAsStream(classPath.strip())
-                    .map(installationDirectory::resolve)
-                    .filter(Files::isRegularFile)
+                    .map(this::resolveClassPathEntry)
+                    .filter(library -> Files.exists(library) && !library.equals(installationDirectory))
                     .filter(library ->
                             jars.stream().noneMatch(other -> other.getFileName().equals(library.getFileName())))
                     .forEach(library -> defects.add(
                             "Class-Path names a library outside the directory; move it there: file=%s library=%s"
                                     .formatted(jar.getFileName(), library)));
+        }
+    }
+
+    /** An entry is a relative or absolute URL, of a jar or a directory. */
+    private Path resolveClassPathEntry(String entry) {
+        String path = entry.replaceFirst("^file:", "");
+        try {
+            return installationDirectory
+                    .resolve(Objects.requireNonNullElse(new URI(path).getPath(), path))
+                    .normalize();
+        } catch (URISyntaxException _) {
+            return installationDirectory.resolve(path).normalize();
         }
     }
 }

@@ -127,7 +127,7 @@ public record ClusterDirectory(Path root) {
         return root.resolve("data/" + nodeId + ".lock");
     }
 
-    /** Returns the file that `cluster restart` locks to claim the turn of {@code nodeId}. */
+    /** Returns the file that `cluster restart` and `cluster down` lock to claim the turn of {@code nodeId}. */
     public Path getRestartLockFile(NodeId nodeId) {
         return root.resolve("data/" + nodeId + ".restart");
     }

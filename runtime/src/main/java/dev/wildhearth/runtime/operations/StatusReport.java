@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param problems the reasons for which it cannot save edits
  * @param warnings what an operator should fix, although the node works
  * @param certificateExpiration the earliest expiration among the certificates that it uses
- * @param restarting whether `cluster restart` has claimed its turn
+ * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
  */
 public record StatusReport(
         NodeId id,

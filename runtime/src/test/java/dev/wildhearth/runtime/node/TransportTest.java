@@ -155,6 +155,10 @@ class TransportTest {
         nodes.issueCredential(CertificateAuthority.generate(), SERVER_ID, SERVER_ID.toString());
         restartServer();
         assertRefusal(client, PROTOCOL);
+
+        nodes.issueCredential(nodes.authority, SERVER_ID, SERVER_ID.toString());
+        restartServer();
+        assertThat(exchangeGreeting(client, PROTOCOL)).isNotEqualTo(CLOSED);
     }
 
     @Test
