@@ -159,6 +159,24 @@ class IdentityTest {
     }
 
     @Test
+    void waitsForOverrideWhenOneDirectoryIsEmptyAndAnotherTooOldToCompare() throws IOException {
+        var group = SimulatedGroup.startServing(3);
+        List<SimulatedNode> nodes = group.getNodes();
+        nodes.get(1).crash();
+        group.commitCommands(600);
+        stopAndRewriteFiles(group);
+        nodes.get(2).getDisk().wipe();
+        nodes.forEach(group::startNode);
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), SimulatedGroup.TIMEOUT))
+                .isFalse();
+
+        nodes.subList(0, 2).forEach(SimulatedNode::crash);
+        nodes.subList(0, 2).forEach(group::startNodeWithOverride);
+
+        group.waitUntilConverged();
+    }
+
+    @Test
     void samplesOldEntriesOfLongLog() throws IOException {
         var group = SimulatedGroup.startServing(3);
         SimulatedNode node = group.getNodes().getFirst();

@@ -102,6 +102,8 @@ class MembershipTest {
                 IntStream.range(0, 2)
                         .forEach(index -> lostNodes.get(index).getDisk().restoreImage(oldImages.get(index)));
                 newNodes.getLast().pause();
+                // The messages in flight to the stale nodes expire.
+                group.simulation.runFor(SimulatedGroup.TIMEOUT);
                 group.simulation.getNetwork().heal();
                 lostNodes.forEach(group::startNode);
                 group.simulation.runFor(OBSERVATION_PERIOD);

@@ -31,6 +31,8 @@ final class RandomFaultRun {
     private final Map<NodeId, SimulatedDisk.Image> backups = new TreeMap<>();
     /** The nodes whose disks have lost data and that have not rejoined since. */
     private final Set<SimulatedNode> damagedNodes = new HashSet<>();
+    /** No leader may have seen these nodes listed, so none need tell them that they have retired. */
+    private final Set<SimulatedNode> omittedNodes = new HashSet<>();
     /** Whether the group also grows and shrinks, during which it tolerates only a minority of three. */
     private final boolean changesSize;
 
@@ -80,8 +82,9 @@ final class RandomFaultRun {
         group.waitUntilConverged();
         simulation.waitUntil(
                 () -> simulation.getNodes().stream()
-                        .allMatch(node ->
-                                group.getTargetNodes().contains(node) || group.isInState(node, Server.State.RETIRED)),
+                        .allMatch(node -> group.getTargetNodes().contains(node)
+                                || omittedNodes.contains(node)
+                                || group.isInState(node, Server.State.RETIRED)),
                 SimulatedGroup.TIMEOUT);
     }
 
@@ -162,7 +165,13 @@ final class RandomFaultRun {
         } else if (targetNodes.contains(node)) {
             addNode();
             runLoad(random.nextInt(random.nextBoolean() ? 4 : 40));
-            retireNode(node);
+            // A file that was edited by hand, or by release 0.1.0, omits the node instead of naming it as retiring.
+            if (random.nextInt(4) == 0) {
+                omittedNodes.add(node);
+                simulation.getTopology().removeNode(node.getId());
+            } else {
+                retireNode(node);
+            }
         }
     }
 

@@ -57,11 +57,12 @@ final class MembershipPlanner {
     private static boolean canReplaceTarget(Membership current, Listing listing) {
         List<NodeId> target = listing.targetNodes();
         List<NodeId> learners = subtractNodes(target, current.voters());
-        // Ids are allocated in ascending order, so a file with a higher new id has dropped a node instead of predating
-        // it.
+        List<NodeId> newNodes =
+                subtractNodes(listing.listedNodes(), uniteNodes(current.voters(), current.retiredVoters()));
+        // Ids ascend, so a file with a higher new id has dropped a node instead of predating it.
         boolean accountsForAllNodes = subtractNodes(current.targetVoters(), listing.listedNodes()).stream()
                 .allMatch(unlistedNode ->
-                        !learners.isEmpty() && learners.getLast().compareTo(unlistedNode) > 0);
+                        !newNodes.isEmpty() && newNodes.getLast().compareTo(unlistedNode) > 0);
         return target.size() >= MIN_TARGET_SIZE
                 && target.size() <= MAX_TARGET_SIZE
                 && (target.size() % 2 == 1 || !learners.isEmpty())

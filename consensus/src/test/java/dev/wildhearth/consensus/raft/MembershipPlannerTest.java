@@ -21,6 +21,9 @@ class MembershipPlannerTest {
         "shrink, 01234/01234/, 01234/012, 01234, 01234/012/ 0124/012/3 012/012/34",
         "learner is down, 012/012/, 0123/013, 012, 012/013/",
         "other learner replaces one that is down, 012/013/, 01234/0134, 0124, 012/0134/ 0124/0134/ 014/0134/2",
+        "file predates the promoted voter, 0123/013/, 012/012, 0123, 013/013/2",
+        "file predates the retiring mark of a replaced voter, 0123/013/, 0123/0123, 0123, 013/013/2",
+        "replacement of an omitted voter retires, 01234/01234/, 12345/123, 1234, 01234/123/5 1234/123/05 123/123/045",
         "learner retires, 012/013/, 0123/012, 012, 012/012/3",
         "node retires before any leader saw it, 012/012/, 0123/012, 012, 012/012/3"
     })
@@ -45,6 +48,7 @@ class MembershipPlannerTest {
         "file without retiring_nodes predates the voter, 014/014/2, 013/013, 01234",
         "file predates the retirement, 013/013/2, 0123/0123, 0123",
         "file predates the retiring mark, 0123/013/, 0123/0123, 02",
+        "file predates the whole replacement, 013/013/2, 012/012, 0123",
         "truncated file, 01234/01234/, 014/014, 01234",
         "four voters, 01234/01234/, 01234/0123, 01234",
         "one node, 012/012/, 3/3, 0123"
