@@ -103,13 +103,21 @@ final class RecordApplier {
         CacheEntry entry = step.entry();
         ResourceDelta delta = step.delta();
         checkpointer.prepareChange(entry);
+        long previousContentBytes = entry.getResource().getContentBytes();
         entry.applyDelta(delta, record.deltas(), offset, step.endOffset() - offset);
         boolean setsMachine = false;
+        boolean setsContainer = false;
         for (Mutation mutation : delta.mutations()) {
             setsMachine |= mutation instanceof Mutation.SetMachine;
+            setsContainer |= mutation instanceof Mutation.SetContainer;
             if (mutation instanceof Mutation.SetCustomData) {
                 entry.dirtyParts |= CacheEntry.CUSTOM_DATA;
             }
+        }
+        if (setsContainer) {
+            // Only a container can grow a resource by far more than the bytes of its delta.
+            checkpointer.addDirtyBytes(
+                    entry.partition, Math.max(0, entry.getResource().getContentBytes() - previousContentBytes));
         }
         if (entry.resource instanceof Chunk chunk) {
             compactor.checkChunk(chunk);

@@ -2,19 +2,23 @@ package dev.wildhearth.world;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The slots of a chest, machine or inventory. It changes only through {@link Resource#apply(Mutation)}. */
 public final class Container {
+    /** Further slots are allocated when used, because a stored container of any size can be a few bytes. */
+    private static final int MAX_INITIAL_SLOT_COUNT = 256;
+
     private ContainerSpec spec;
-    /** Item type in the high half and count in the low half; 0 is an empty slot. */
+    /** Item type in the high half and count in the low half; 0 is an empty slot, as are those past the end. */
     private long[] slots;
     /** Allocated with the first unique item. */
     private long @Nullable [] uniqueIds;
 
     Container(ContainerSpec spec) {
         this.spec = spec;
-        slots = new long[spec.slotCount()];
+        slots = new long[Math.min(spec.slotCount(), MAX_INITIAL_SLOT_COUNT)];
     }
 
     public ContainerSpec getSpec() {
@@ -22,7 +26,7 @@ public final class Container {
     }
 
     public ItemStack getSlot(int slotIndex) {
-        long slot = slots[slotIndex];
+        long slot = Objects.checkIndex(slotIndex, spec.slotCount()) < slots.length ? slots[slotIndex] : 0;
         return slot == 0 ? ItemStack.EMPTY : new ItemStack((int) (slot >>> 32), (int) slot, getUniqueId(slotIndex));
     }
 
@@ -33,7 +37,10 @@ public final class Container {
                 return slotIndex;
             }
         }
-        return -1;
+        int unallocatedIndex = Math.max(startIndex, slots.length);
+        return stack.type() == 0 && stack.uniqueId() == 0 && unallocatedIndex < spec.slotCount()
+                ? unallocatedIndex
+                : -1;
     }
 
     /** Returns the number of slots up to the last one that is not empty. */
@@ -58,11 +65,13 @@ public final class Container {
 
     void setSpec(ContainerSpec newSpec) {
         spec = newSpec;
-        slots = Arrays.copyOf(slots, newSpec.slotCount());
-        uniqueIds = uniqueIds == null ? null : Arrays.copyOf(uniqueIds, slots.length);
+        resizeArrays(Math.min(newSpec.slotCount(), Math.max(slots.length, MAX_INITIAL_SLOT_COUNT)));
     }
 
     void setSlot(int slotIndex, ItemStack stack) {
+        if (Objects.checkIndex(slotIndex, spec.slotCount()) >= slots.length) {
+            resizeArrays(Math.min(spec.slotCount(), Math.max(slotIndex + 1, 2 * slots.length)));
+        }
         slots[slotIndex] = ((long) stack.type() << 32) | stack.count();
         if (uniqueIds == null && stack.uniqueId() != 0) {
             uniqueIds = new long[slots.length];
@@ -70,6 +79,11 @@ public final class Container {
         if (uniqueIds != null) {
             uniqueIds[slotIndex] = stack.uniqueId();
         }
+    }
+
+    private void resizeArrays(int length) {
+        slots = Arrays.copyOf(slots, length);
+        uniqueIds = uniqueIds == null ? null : Arrays.copyOf(uniqueIds, length);
     }
 
     private long getUniqueId(int slotIndex) {

@@ -16,7 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Real processes, with two workers that have small heaps and a plug-in. */
+/** Real processes, with a plug-in, two workers, and small heaps in workers and stores. */
 final class PluginCluster implements AutoCloseable {
     private final RunningCluster cluster;
 
@@ -24,7 +24,7 @@ final class PluginCluster implements AutoCloseable {
         Path root = directory.resolve("cluster");
         CommandResult.runCommand(
                         root,
-                        "cluster init --workers 2 --gateways 1 --set jvm.options.worker=[-Xmx200m] "
+                        "cluster init --workers 2 --gateways 1 --set jvm.options.worker=[-Xmx200m] --set jvm.options.chunkstore=[-Xmx200m] "
                                 + String.join(" ", TestClusters.OPTIONS))
                 .assertSuccess();
         DurableFiles.copyFile(PluginJars.buildJar(directory, className, source), root.resolve("plugins/test.jar"));

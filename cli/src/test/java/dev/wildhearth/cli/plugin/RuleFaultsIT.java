@@ -24,7 +24,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Workers with small heaps survive a rule that cannot be aborted, and a machine across a gigabyte of containers. */
+/** Nodes with small heaps survive a rule that cannot be aborted, and a machine across a gigabyte of containers. */
 class RuleFaultsIT {
     private static final int BLOCKING_ACTION_ID = 1000;
     private static final Action GRANT = Actions.grantItems(List.of(Actions.createItems(1, 1)), 0, 0);
