@@ -44,6 +44,8 @@ build alternately, on a shared machine whose load average rose from 30 to 118: 0
 110 us now; 13 us with both threads on one CPU. Built-in rules pay nothing. If plug-in throughput matters, the next step is to
 run inline those jars whose bytecode calls only JDK methods that are known to return. The inline design is in c33b0fc.
 
+`plug-in-isolation.md` has the design that replaced this one.
+
 Not covered: a rule that exhausts the heap still ends its worker, and its edit is resent. A class initializer that blocks
 stalls a worker for 5 s, so that edit can reach several workers before one records its rejection.
 
