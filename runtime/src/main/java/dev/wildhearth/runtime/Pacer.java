@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class Pacer {
     private final EventLoop loop;
     private final Runnable action;
+    private final int burstCount;
     private long minIntervalNanos;
     private long lastRunNanos;
     private long nextRunNanos;
@@ -17,7 +18,13 @@ public final class Pacer {
     private EventLoop.@Nullable Timer timer;
 
     public Pacer(EventLoop loop, Duration minInterval, Runnable action) {
+        this(loop, minInterval, 1, action);
+    }
+
+    /** Up to {@code burstCount} runs after an idle period have no delay. The sustained rate is the same. */
+    public Pacer(EventLoop loop, Duration minInterval, int burstCount, Runnable action) {
         this.loop = loop;
+        this.burstCount = burstCount;
         this.minIntervalNanos = minInterval.toNanos();
         this.action = action;
     }
@@ -59,7 +66,7 @@ public final class Pacer {
         timer = null;
         isScheduled = false;
         lastRunNanos = loop.getMonotonicNanos();
-        nextRunNanos = lastRunNanos + minIntervalNanos;
+        nextRunNanos = Math.max(nextRunNanos, lastRunNanos - (burstCount - 1) * minIntervalNanos) + minIntervalNanos;
         action.run();
     }
 }

@@ -19,10 +19,7 @@ class PacerTest {
             simulation.addNode(new NodeId(Role.WORKER, 0)).start().loop();
     private final long startNanos = loop.getMonotonicNanos();
     private final List<Long> runSeconds = new ArrayList<>();
-    private final Pacer pacer = new Pacer(
-            loop,
-            Duration.ofSeconds(10),
-            () -> runSeconds.add(Math.round((loop.getMonotonicNanos() - startNanos) / 1e9)));
+    private final Pacer pacer = new Pacer(loop, Duration.ofSeconds(10), this::recordRun);
 
     @ParameterizedTest
     @CsvSource({"true, 1, 2", "true, 4, 4", "true, 15, 10", "false, 1, 2", "false, 4, 4", "false, 15, 10"})
@@ -41,6 +38,19 @@ class PacerTest {
     }
 
     @Test
+    void burstRunsWithoutDelayAndThenKeepsTheSustainedRate() {
+        var burstPacer = new Pacer(loop, Duration.ofSeconds(10), 3, this::recordRun);
+        simulation.runFor(Duration.ofSeconds(100));
+
+        for (int count = 0; count < 25; count++) {
+            burstPacer.requestRun();
+            simulation.runFor(Duration.ofSeconds(1));
+        }
+
+        assertThat(runSeconds).containsExactly(100L, 101L, 102L, 110L, 120L);
+    }
+
+    @Test
     void earlyRequestsCoalesceAndTheNextIntervalIsFull() {
         pacer.requestRun();
         simulation.runFor(Duration.ofSeconds(3));
@@ -53,5 +63,9 @@ class PacerTest {
         simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(runSeconds).containsExactly(0L, 3L, 13L);
+    }
+
+    private void recordRun() {
+        runSeconds.add(Math.round((loop.getMonotonicNanos() - startNanos) / 1e9));
     }
 }

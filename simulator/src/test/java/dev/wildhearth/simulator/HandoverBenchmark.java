@@ -138,7 +138,8 @@ public final class HandoverBenchmark {
                     latencies.getLong(latencies.size() / 2) / 1e6,
                     latencies.getLong(latencies.size() * 99 / 100) / 1e6);
         });
-        long editCount = latenciesByClass.values().stream().mapToLong(List::size).sum();
+        long editCount =
+                latenciesByClass.values().stream().mapToLong(List::size).sum();
         System.out.printf(
                 "messages_per_edit=%.3f unsaved_count=%d refused_batch_count=%d%n",
                 (double) messageCount / editCount, unsavedCount, cluster.sumMetric("worker_refused_batches_total"));

@@ -64,10 +64,7 @@ public final class LockClient implements LockSession {
         this.listener = listener;
         processId = context.random().nextLong();
         prober = new MajorityProber(context, listener::onProbeConfirmed);
-        requestPacer = new Pacer(
-                context.loop(),
-                RequestInterval.computeInterval(context.topology()),
-                () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
+        requestPacer = RequestInterval.createPacer(context, () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
         leaseConnection = LeaderMessage.openConnection(
                 context,
                 LeaseProtocol.PROTOCOL,

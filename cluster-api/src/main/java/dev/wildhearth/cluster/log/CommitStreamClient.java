@@ -64,7 +64,7 @@ public final class CommitStreamClient implements CommitStream {
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
         unansweredBatches = new BatchWindow(leader::send);
-        fencePacer = new Pacer(context.loop(), RequestInterval.computeInterval(context.topology()), this::sendFences);
+        fencePacer = RequestInterval.createPacer(context, this::sendFences);
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
     }
 
