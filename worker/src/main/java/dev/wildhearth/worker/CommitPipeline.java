@@ -4,21 +4,22 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
-import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.runtime.config.HeapBudget;
-import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
  * Collects executed edits into batches and submits them without waiting for earlier ones. A closed batch waits for the
- * partition check: a valid session, and a majority's answer to a probe sent after the batch closed.
+ * {@linkplain ProbeTracker partition check}.
+ *
+ * <p>An edit that has waited for a lease has usually passed that check already. It joins the direct batch, which is
+ * submitted at once and ahead of all unsubmitted batches. Batches that share a resource keep their order.
  */
 final class CommitPipeline {
     private static final long TARGET_BATCH_BYTES = 1 << 20;
@@ -31,29 +32,30 @@ final class CommitPipeline {
     /** With more batches in flight, commits are slow, and further ones would slow them more. */
     private static final int MAX_BATCH_COUNT_FOR_EARLY_CLOSE = 3;
 
-    /**
-     * Limits all workers together to 8,000 batches per second, however many there are. Each batch costs the log's leader
-     * and two lock replicas a request and a reply. See journal/scale.md.
-     */
-    private static final long BATCH_INTERVAL_NANOS_PER_WORKER = 125_000;
-
     private final ArrayDeque<PendingBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
     private final Services services;
     private final LeaseTable leases;
-    private final Pacer closePacer;
-    private final DeltaBuffer openDeltas;
-    private PendingBatch openBatch = new PendingBatch(1);
+    private final ProbeTracker probes;
+    private final BatchTimer timer;
+    private final BatchBuilder openBatch;
+    private final BatchBuilder directBatch;
+    private long lastBatchNumber;
     private long uncommittedBytes;
-    private long confirmedProbeNumber;
+
+    /** The highest probe number that a waiting edit needs. */
+    private long requestedProbeNumber;
 
     CommitPipeline(Services services, LeaseTable leases) {
         this.services = services;
         this.leases = leases;
-        openDeltas = new DeltaBuffer(services.world().partitionCount());
-        closePacer = new Pacer(services.loop(), services.settings().batchInterval(), () -> {
+        probes = new ProbeTracker(services.lockSession(), services.settings().partitionCheck());
+        openBatch = new BatchBuilder(services, leases, () -> ++lastBatchNumber);
+        directBatch = new BatchBuilder(services, leases, () -> ++lastBatchNumber);
+        timer = new BatchTimer(services, () -> {
             if (countUncommittedBatches() < MAX_SMALL_BATCH_COUNT) {
-                closeBatch();
+                closeOpenBatch();
+                probes.ensureSent(requestedProbeNumber);
             }
         });
     }
@@ -85,56 +87,65 @@ final class CommitPipeline {
     }
 
     boolean isEmpty() {
-        return uncommittedBytes == 0 && openBatch.edits.isEmpty();
+        return uncommittedBytes == 0 && openBatch.isEmpty() && directBatch.isEmpty();
     }
 
-    /** Returns a number that no other edit in the next edit's batch gets. */
+    /** Returns a number that no other edit in the next machine step's batch gets. */
     int getNextEditNumber() {
-        return openBatch.edits.size() + 1;
+        return openBatch.getBatch().edits.size() + 1;
     }
 
-    /**
-     * Adds an edit that has just run. All its resources are guarded, also those that it only read, so even a rejection
-     * is answered only once the state behind it is committed.
-     */
+    /** Returns the number of the first probe that covers an edit which arrives now. */
+    long getNextProbeNumber() {
+        return probes.getNextNumber();
+    }
+
+    /** Overlaps a waiting edit's probe with its wait. Under load, it shares the probe of the open batch. */
+    void requestProbe(long probeNumber) {
+        if (!probes.isSent(probeNumber) && mayCloseEarly()) {
+            requestedProbeNumber = probeNumber;
+            timer.requestEarlyClose();
+        }
+    }
+
+    /** Closes the open batch at once if it delays the release of a lease that another worker waits for. */
+    void expediteRelease(ResourceId resourceId) {
+        Lease lease = leases.findLease(resourceId);
+        if (lease != null && lease.uncommittedBatchNumber == openBatch.getBatch().number && mayCloseEarly()) {
+            timer.requestExtraClose();
+        }
+    }
+
+    /** Adds an edit that has just run. */
     void addEdit(PendingEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
-        ResourceSet resources = edit.getResources();
-        if (openBatch.edits.isEmpty()) {
-            openBatch.openNanos = services.loop().getMonotonicNanos();
+        if (tryAdmitToDirectBatch(edit)) {
+            directBatch.addEdit(edit, edit.probeNumber, changes, cause);
+            if (directBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
+                submitBatches();
+            }
+            return;
         }
-        for (int index = 0; index < resources.size(); index++) {
-            Lease lease = requireNonNull(leases.findLease(resources.getResourceId(index)));
-            openBatch.addGuard(lease);
-            lease.chargeLoads(edit);
-            leases.getCache().recordUse(lease, resources.needsBlocks(index), openBatch.openNanos);
-        }
-        for (ResourceChange change : changes) {
-            Resource resource = change.resource();
-            Lease lease = requireNonNull(leases.findLease(resource.getId()));
-            resource.advanceVersion(change.mutations());
-            var delta = new ResourceDelta(
-                    resource.getId(), resource.getVersion(), lease.getToken(), cause, change.mutations());
-            openBatch.recordWrite(lease, openDeltas.addDelta(lease.partition, delta));
-        }
-        openBatch.addEdit(edit);
-        if (openBatch.getSizeBytes() >= TARGET_BATCH_BYTES) {
-            closeBatch();
-        } else if (edit.isDelayed() && countUncommittedBatches() < MAX_BATCH_COUNT_FOR_EARLY_CLOSE) {
-            closePacer.requestEarlyRun(computeMinBatchInterval());
+        openBatch.addEdit(edit, Math.min(edit.probeNumber, probes.getNextNumber()), changes, cause);
+        if (openBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
+            closeOpenBatch();
+        } else if (edit.isDelayed() && mayCloseEarly()) {
+            timer.requestEarlyClose();
         } else {
-            closePacer.requestRun();
+            timer.requestClose();
         }
     }
 
     void onProbeConfirmed(long probeNumber) {
-        confirmedProbeNumber = Math.max(confirmedProbeNumber, probeNumber);
+        probes.onConfirmed(probeNumber);
         submitBatches();
     }
 
     void submitBatches() {
-        while (!closedBatches.isEmpty()
-                && closedBatches.getFirst().probeNumber <= confirmedProbeNumber
-                && services.lockSession().isValid()) {
+        // The direct batch depends on no unsubmitted batch, but those may depend on it.
+        if (!directBatch.isEmpty()) {
+            closedBatches.addFirst(closeBatch(directBatch));
+        }
+        while (!closedBatches.isEmpty() && probes.allowsSubmission(closedBatches.getFirst().probeNumber)) {
             PendingBatch batch = closedBatches.removeFirst();
             submittedBatches.add(batch);
             batch.submitNanos = services.loop().getMonotonicNanos();
@@ -163,8 +174,8 @@ final class CommitPipeline {
             edit.onCommitted(position);
         }
         services.metrics().publishEditCounts();
-        if (!openBatch.edits.isEmpty()) {
-            closePacer.requestRun();
+        if (!openBatch.isEmpty()) {
+            timer.requestClose();
         }
     }
 
@@ -172,7 +183,8 @@ final class CommitPipeline {
     void abortBatches() {
         var batches = new ArrayList<>(submittedBatches);
         batches.addAll(closedBatches);
-        batches.add(takeOpenBatch());
+        batches.add(directBatch.closeBatch());
+        batches.add(openBatch.closeBatch());
         submittedBatches.clear();
         closedBatches.clear();
         uncommittedBytes = 0;
@@ -185,34 +197,55 @@ final class CommitPipeline {
         }
     }
 
-    private void closeBatch() {
-        if (openBatch.edits.isEmpty()) {
+    private boolean tryAdmitToDirectBatch(PendingEdit edit) {
+        if ((directBatch.isEmpty() && !edit.isDelayed())
+                || !probes.allowsSubmission(edit.probeNumber)
+                || dependsOnUnsubmittedBatch(edit.getResources())) {
+            return false;
+        }
+        if (directBatch.isEmpty()) {
+            if (!mayCloseEarly() || !timer.tryReserveExtraBatch()) {
+                return false;
+            }
+            services.loop().execute(this::submitBatches);
+        }
+        return true;
+    }
+
+    /** Disregards the direct batch. */
+    private boolean dependsOnUnsubmittedBatch(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            long batchNumber = requireNonNull(leases.findLease(resources.getResourceId(index))).uncommittedBatchNumber;
+            if (batchNumber == openBatch.getBatch().number
+                    || closedBatches.stream().anyMatch(batch -> batch.number == batchNumber)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private void closeOpenBatch() {
+        if (openBatch.isEmpty()) {
             return;
         }
-        openBatch.closeNanos = services.loop().getMonotonicNanos();
-        if (services.settings().partitionCheck() == WorkerSettings.PartitionCheck.PROBE) {
-            openBatch.probeNumber = services.lockSession().sendProbe();
-        }
-        uncommittedBytes += openBatch.getSizeBytes();
-        closedBatches.add(takeOpenBatch());
-        closePacer.setMinInterval(
-                Collections.max(List.of(services.settings().batchInterval(), computeMinBatchInterval())));
+        PendingBatch batch = closeBatch(openBatch);
+        probes.ensureSent(batch.probeNumber);
+        closedBatches.add(batch);
+        timer.updateInterval();
         submitBatches();
     }
 
-    private PendingBatch takeOpenBatch() {
-        PendingBatch batch = openBatch;
-        batch.deltas = openDeltas.drainDeltas();
-        openBatch = new PendingBatch(batch.number + 1);
+    private PendingBatch closeBatch(BatchBuilder builder) {
+        PendingBatch batch = builder.closeBatch();
+        uncommittedBytes += batch.getSizeBytes();
         return batch;
+    }
+
+    private boolean mayCloseEarly() {
+        return countUncommittedBatches() < MAX_BATCH_COUNT_FOR_EARLY_CLOSE;
     }
 
     private int countUncommittedBatches() {
         return closedBatches.size() + submittedBatches.size();
-    }
-
-    private Duration computeMinBatchInterval() {
-        return Duration.ofNanos(BATCH_INTERVAL_NANOS_PER_WORKER
-                * services.placement().getLiveWorkers().size());
     }
 }

@@ -31,6 +31,9 @@ abstract class PendingEdit {
     @Nullable
     Lease awaitedLease;
 
+    /** The first probe that was sent after the edit arrived. By default, the edit needs one that is sent after it ran. */
+    long probeNumber = Long.MAX_VALUE;
+
     boolean isQueued;
 
     /** The edits of the same player that ran before this one without yielding to other players. */

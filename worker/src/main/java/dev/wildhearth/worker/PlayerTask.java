@@ -34,6 +34,7 @@ abstract class PlayerTask extends PendingEdit {
         requestId = request.requestId();
         playerId = request.playerId();
         this.gateway = gateway;
+        probeNumber = context.pipeline().getNextProbeNumber();
     }
 
     long getPlayerId() {
@@ -128,6 +129,7 @@ abstract class PlayerTask extends PendingEdit {
     @Override
     void onWaitStarted() {
         context.queues().requestBacklogResources(playerId);
+        context.pipeline().requestProbe(probeNumber);
     }
 
     @Override

@@ -180,7 +180,10 @@ public final class Worker implements Server {
 
         @Override
         public void onRevocationRequested(ResourceId resourceId, FencingToken token) {
-            withSession(current -> current.leases.onRevocationRequested(resourceId, token));
+            withSession(current -> {
+                current.leases.onRevocationRequested(resourceId, token);
+                current.pipeline.expediteRelease(resourceId);
+            });
         }
 
         @Override

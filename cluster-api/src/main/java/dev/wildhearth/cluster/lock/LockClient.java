@@ -110,6 +110,11 @@ public final class LockClient implements LockSession {
     }
 
     @Override
+    public long getLastProbeNumber() {
+        return prober.getLastNumber();
+    }
+
+    @Override
     public long sendProbe() {
         return prober.sendProbe();
     }

@@ -45,10 +45,13 @@ public interface LockSession {
     /** Returns whether a session is open and its local deadline has not passed. */
     boolean isValid();
 
+    /** Returns the result of the latest {@link #sendProbe}, or 0. */
+    long getLastProbeNumber();
+
     /**
      * Sends a probe to the lock replicas now, and resends until it is confirmed.
      *
-     * @return the probe number, which is positive and increases across sessions
+     * @return the probe number, which is the previous one plus 1, also across sessions
      */
     long sendProbe();
 

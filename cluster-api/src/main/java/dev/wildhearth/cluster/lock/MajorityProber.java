@@ -57,6 +57,10 @@ final class MajorityProber {
         this.onConfirmed = onConfirmed;
     }
 
+    long getLastNumber() {
+        return lastNumber;
+    }
+
     long sendProbe() {
         if (confirmedNumber == lastNumber) {
             waitStartNanos = context.loop().getMonotonicNanos();
