@@ -74,6 +74,23 @@ final class FenceTable {
         return entries.getValue(row, WRITE_POSITION_COLUMN);
     }
 
+    /**
+     * Applies the fence only if the entry has the previous token, or the new one after a resend. No other lease can then
+     * have written the resource, and no eviction has declared the previous holder's copy invalid.
+     */
+    long applyTransfer(SessionId sessionId, CommitRequest.Transfer transfer) {
+        CommitRequest.Fence fence = transfer.fence();
+        long row = entries.findRow(fence.resourceId().value());
+        if (row == LongTable.NO_ROW) {
+            return LeaderMessage.FenceResults.REFUSED;
+        }
+        long token = entries.getValue(row, TOKEN_COLUMN);
+        return token == transfer.previousToken().value()
+                        || token == fence.token().value()
+                ? applyFence(sessionId, fence)
+                : LeaderMessage.FenceResults.REFUSED;
+    }
+
     /** Returns each guard's row or {@link LongTable#NO_ROW}. Rows are valid until an entry is added or evicted. */
     long[] findRows(Submission.Guards guards) {
         return entries.findRows(guards.resourceIds());

@@ -25,6 +25,9 @@ sealed interface LogCommand {
     @Tag(2)
     record UpdateFences(CommitRequest.UpdateFences request) implements LogCommand {}
 
+    @Tag(50)
+    record TransferFences(CommitRequest.TransferFences request) implements LogCommand {}
+
     @Tag(3)
     record EndSessions(List<SessionId> sessionIds) implements LogCommand {}
 

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -140,6 +141,8 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.StartIncarnation(long incarnation) ->
                 incarnations.startIncarnation(partitions.getPosition() + 1, incarnation);
             case LogCommand.UpdateFences(var request) -> applyFences(request);
+            case LogCommand.TransferFences(var request) ->
+                answerFences(request.sessionId(), request.requestNumber(), request.transfers(), fences::applyTransfer);
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
@@ -251,19 +254,22 @@ final class LogStateMachine implements DecidingStateMachine {
     }
 
     private void applyFences(CommitRequest.UpdateFences request) {
-        SessionId sessionId = request.sessionId();
+        fences.prefetchEntries(request.fences());
+        answerFences(request.sessionId(), request.requestNumber(), request.fences(), fences::applyFence);
+        request.retiredFences().forEach(fences::retireFence);
+    }
+
+    private <T> void answerFences(
+            SessionId sessionId, long requestNumber, List<T> requestedFences, ToLongBiFunction<SessionId, T> applier) {
         sessions.registerSession(sessionId);
         boolean hasSessionEnded = sessions.hasEnded(sessionId);
-        fences.prefetchEntries(request.fences());
-        long[] results = new long[request.fences().size()];
+        long[] results = new long[requestedFences.size()];
         for (int index = 0; index < results.length; index++) {
-            results[index] = hasSessionEnded
-                    ? FenceResults.REFUSED
-                    : fences.applyFence(sessionId, request.fences().get(index));
+            results[index] =
+                    hasSessionEnded ? FenceResults.REFUSED : applier.applyAsLong(sessionId, requestedFences.get(index));
             verdict.add(results[index]);
         }
-        request.retiredFences().forEach(fences::retireFence);
-        listener.onSessionAnswered(sessionId, new FenceResults(request.requestNumber(), results));
+        listener.onSessionAnswered(sessionId, new FenceResults(requestNumber, results));
     }
 
     /** Only a stream's next batch gets a verdict. A duplicate or a batch after a gap changes nothing. */

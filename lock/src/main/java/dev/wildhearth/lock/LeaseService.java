@@ -43,6 +43,7 @@ final class LeaseService implements LockState.Observer {
     private final ReplicaContext context;
     private final PlacementService placement;
     private final Pacer proposalPacer;
+    private final ImageRelay images = new ImageRelay();
 
     /** Each session's connections. There are several until the leader learns that an abandoned one has closed. */
     private final Map<SessionId, List<Client>> clientsBySession = new HashMap<>();
@@ -77,6 +78,11 @@ final class LeaseService implements LockState.Observer {
     }
 
     @Override
+    public void onLeaseTransferred(long releasedToken, long grantedToken) {
+        images.onLeaseTransferred(releasedToken, grantedToken);
+    }
+
+    @Override
     public void onOutboxExtended(Session session) {
         getClients(session.getId()).forEach(Client::sendUrgentProgress);
     }
@@ -85,6 +91,7 @@ final class LeaseService implements LockState.Observer {
     public void onCommandApplied(LockCommand command) {
         if (command instanceof LockCommand.ApplyRequests requests) {
             uncommittedRequestCount -= requests.batch().tokens().length;
+            images.onRequestsApplied(requests.batch());
             getClients(requests.sessionId()).forEach(Client::sendUrgentProgress);
             if (!readyClients.isEmpty()) {
                 proposalPacer.requestRun();
@@ -175,6 +182,10 @@ final class LeaseService implements LockState.Observer {
             switch (request) {
                 case LeaseProtocol.Resume resume -> resumeSession(resume);
                 case RequestBatch batch -> queueBatch(batch);
+                case LeaseProtocol.RequestsWithImages requests -> {
+                    requests.images().forEach(images::addImage);
+                    queueBatch(requests.batch());
+                }
                 case LeaseProtocol.ReportLoad load -> placement.recordLoad(connection.getPeer(), load.report());
             }
         }
@@ -269,7 +280,7 @@ final class LeaseService implements LockState.Observer {
                     return;
                 }
                 sentEventBatch = events.number();
-                connection.send(events);
+                connection.send(images.attachImages(events));
             }
             if (acknowledgedRequestBatch < session.appliedRequestBatch) {
                 acknowledgedRequestBatch = session.appliedRequestBatch;

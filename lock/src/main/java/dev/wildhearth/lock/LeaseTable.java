@@ -19,6 +19,9 @@ final class LeaseTable {
         void onRevocationRequested(Session holder, long resourceId, long token);
 
         void onReleased(Session holder, long resourceId, long token);
+
+        /** Follows the events of a release that has caused a grant. */
+        void onTransferred(long releasedToken, long grantedToken);
     }
 
     /** The state outside {@link #getTables}. */
@@ -65,7 +68,11 @@ final class LeaseTable {
             session.leaseCount--;
             session.contendedResources.remove(resourceId);
             listener.onReleased(session, resourceId, token);
+            long previousLastToken = lastToken;
             transferLease(resourceId);
+            if (lastToken != previousLastToken) {
+                listener.onTransferred(token, lastToken);
+            }
         }
     }
 

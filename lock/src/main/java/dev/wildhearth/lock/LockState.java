@@ -35,6 +35,9 @@ final class LockState implements DecidingStateMachine {
 
         default void onRevocationRequested(ResourceId resourceId) {}
 
+        /** A release has passed its lease to a waiter. */
+        default void onLeaseTransferred(long releasedToken, long grantedToken) {}
+
         /** The outbox of {@code session} has new batches. */
         default void onOutboxExtended(Session session) {}
 
@@ -263,6 +266,11 @@ final class LockState implements DecidingStateMachine {
         @Override
         public void onReleased(Session holder, long resourceId, long token) {
             recordEvent(new LeaseEvent.Released(holder.getId(), new ResourceId(resourceId), new FencingToken(token)));
+        }
+
+        @Override
+        public void onTransferred(long releasedToken, long grantedToken) {
+            observers.forEach(observer -> observer.onLeaseTransferred(releasedToken, grantedToken));
         }
 
         private void notifyHolder(Session holder, byte kind, long resourceId, long token) {

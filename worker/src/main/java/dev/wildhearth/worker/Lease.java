@@ -1,11 +1,14 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -22,7 +25,10 @@ final class Lease {
     /** Not a {@link FencingToken}, because each further object costs an edit a miss of the CPU cache. */
     private long tokenValue = NOT_GRANTED;
 
-    /** Null until the fence is committed and a current copy is read. It includes this worker's uncommitted edits. */
+    /**
+     * Null until the fence is committed and a current copy is read, unless the grant carried an image. It includes this
+     * worker's uncommitted edits.
+     */
     @Nullable
     Resource resource;
 
@@ -30,6 +36,8 @@ final class Lease {
     int pinCount;
     /** The lease takes no new pins, and is released once it has no pins and no uncommitted batch. */
     boolean isSurrendered;
+    /** Another session waits for the lease. */
+    boolean isContended;
     /** The lease is released or its copy is invalid, so late answers for it are ignored. */
     boolean isAbandoned;
     /**
@@ -142,6 +150,22 @@ final class Lease {
     /** See {@link Resource#prefetchContents}. */
     long prefetchFields() {
         return resourceId.value() + tokenValue;
+    }
+
+    /**
+     * Returns what the next holder may use instead of a read. Requires a lease that is not busy. Chunks are never carried:
+     * stores fill them in bulk loads without a lease, and most edits on them also need a read of their terrain.
+     */
+    @Nullable
+    CarriedImage captureImage() {
+        if (!(resource instanceof PlayerRecord player)
+                || !isContended
+                || minReadPosition < 0
+                || player.getContentBytes() > CarriedImage.MAX_BYTES) {
+            return null;
+        }
+        ResourceImage image = ResourceImage.of(player);
+        return image.getByteCount() > CarriedImage.MAX_BYTES ? null : new CarriedImage(getToken(), image);
     }
 
     boolean isBusy() {

@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
@@ -124,7 +125,7 @@ final class LeaseTable {
         return lease;
     }
 
-    void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters) {
+    void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters, @Nullable CarriedImage image) {
         Lease lease = findLease(resourceId);
         if (lease == null || lease.isGranted()) {
             throw new IllegalStateException(
@@ -132,16 +133,18 @@ final class LeaseTable {
         }
         services.metrics().leaseGrants.increment();
         lease.recordGrant(token);
+        lease.isContended = hasWaiters;
         lease.isSurrendered = hasWaiters;
         listener.onLeaseGranted(lease);
         if (!releaseIfDue(lease)) {
-            loader.startLoading(lease, token);
+            loader.startLoading(lease, image);
         }
     }
 
     void onRevocationRequested(ResourceId resourceId, FencingToken token) {
         Lease lease = findGrant(resourceId, token);
         if (lease != null) {
+            lease.isContended = true;
             lease.isSurrendered = true;
             releaseIfDue(lease);
         }
@@ -175,8 +178,13 @@ final class LeaseTable {
         if (!lease.isSurrendered || lease.isBusy() || !leases.remove(lease.resourceId.value(), lease)) {
             return false;
         }
+        CarriedImage image = lease.captureImage();
         discardCopy(lease);
-        services.lockSession().releaseLease(lease.resourceId, lease.getToken());
+        if (image == null) {
+            services.lockSession().releaseLease(lease.resourceId, lease.getToken());
+        } else {
+            services.lockSession().handOverLease(image);
+        }
         listener.onLeaseChanged(lease);
         return true;
     }

@@ -1,8 +1,8 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.world.Chunk;
-import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * Fences a granted resource and reads it. The read overlaps the fence, but its copy is used only after the fence is
  * committed, and only if it includes the last write before the fence. A former holder can therefore never change a
  * resource behind this worker's copy.
+ *
+ * <p>An image from the previous holder is used at once. Its fence is conditional, so if the image is not current, the log
+ * refuses the fence and every batch that uses the lease.
  */
 final class ResourceLoader {
     private final Services services;
@@ -26,9 +29,16 @@ final class ResourceLoader {
         this.onSuperseded = onSuperseded;
     }
 
-    void startLoading(Lease lease, FencingToken token) {
-        services.commitStream().fenceResource(lease.resourceId, token);
-        readMissingParts(lease);
+    void startLoading(Lease lease, @Nullable CarriedImage carried) {
+        if (carried == null) {
+            services.commitStream().fenceResource(lease.resourceId, lease.getToken());
+            readMissingParts(lease);
+        } else {
+            services.metrics().carriedImages.increment();
+            services.commitStream().transferFence(lease.resourceId, lease.getToken(), carried.token());
+            lease.resource = carried.image().toResource();
+            onLoaded.accept(lease);
+        }
     }
 
     void requestParts(Lease lease, boolean needsTerrain, boolean needsCustomData) {

@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitStream;
@@ -175,7 +176,13 @@ public final class Worker implements Server {
 
         @Override
         public void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters) {
-            withSession(current -> current.leases.onLeaseGranted(resourceId, token, hasWaiters));
+            withSession(current -> current.leases.onLeaseGranted(resourceId, token, hasWaiters, null));
+        }
+
+        @Override
+        public void onLeaseHandedOver(
+                ResourceId resourceId, FencingToken token, boolean hasWaiters, CarriedImage image) {
+            withSession(current -> current.leases.onLeaseGranted(resourceId, token, hasWaiters, image));
         }
 
         @Override

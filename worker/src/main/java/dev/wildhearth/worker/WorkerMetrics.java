@@ -29,6 +29,7 @@ final class WorkerMetrics {
     final Metrics.Counter shedEdits;
     final Metrics.Counter redirects;
     final Metrics.Counter leaseGrants;
+    final Metrics.Counter carriedImages;
     final Metrics.Counter staleReads;
     final Metrics.Counter refusedBatches;
     final Metrics.Counter faultyEdits;
@@ -52,6 +53,8 @@ final class WorkerMetrics {
         shedEdits = metrics.getCounter("worker_shed_edits_total", "Large edits that expired because of overload");
         redirects = metrics.getCounter("worker_redirects_total", "Edits redirected to the owner of an area");
         leaseGrants = metrics.getCounter("worker_lease_grants_total", "Leases received");
+        carriedImages =
+                metrics.getCounter("worker_carried_images_total", "Grants that had the previous holder's image");
         staleReads =
                 metrics.getCounter("worker_stale_reads_total", "Reads repeated because they preceded the last write");
         refusedBatches = metrics.getCounter("worker_refused_batches_total", "Batches that the commit log refused");

@@ -4,6 +4,7 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
+import java.util.List;
 
 /**
  * Carries a session's lease requests and events. Batches in each direction are numbered from 1, and both numbers are
@@ -12,7 +13,7 @@ import dev.wildhearth.runtime.Role;
 @SuppressWarnings("ArrayRecordComponent") // Batches are immutable primitive arrays, and are never compared.
 public final class LeaseProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-lease", 2, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-lease", 3, Request.class, Response.class, Role.WORKER);
     public static final int MAX_BATCH_REQUESTS = 2048;
     public static final int MAX_UNAPPLIED_BATCHES = 16;
 
@@ -53,6 +54,10 @@ public final class LeaseProtocol {
     @Tag(3)
     public record ReportLoad(LoadReport report) implements Request {}
 
+    /** The first transmission of a batch whose releases carry images. Only {@code batch} enters the log. */
+    @Tag(4)
+    public record RequestsWithImages(RequestBatch batch, List<CarriedImage> images) implements Request, Idempotent {}
+
     /** A message from the leader. */
     public sealed interface Response {
         SessionId sessionId();
@@ -70,4 +75,16 @@ public final class LeaseProtocol {
     /** Announces revocations whose cause is not yet committed, so that the holder's releases overlap that commit. */
     @Tag(3)
     public record EarlyRevocations(SessionId sessionId, long[] resourceIds, long[] tokens) implements Response {}
+
+    /** Events of which some are grants that directly follow a release with an image. */
+    @Tag(4)
+    public record EventsWithImages(EventBatch events, List<Handover> handovers) implements Response {
+        @Override
+        public SessionId sessionId() {
+            return events.sessionId();
+        }
+    }
+
+    /** The image, and so the previous token, of the grant at {@code eventIndex}. */
+    public record Handover(int eventIndex, CarriedImage image) {}
 }

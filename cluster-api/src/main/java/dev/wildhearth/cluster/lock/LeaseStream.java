@@ -7,11 +7,15 @@ import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The worker's end of one session's {@link LeaseProtocol}: batches and resends requests, and delivers each event once. */
 final class LeaseStream {
+    private static final int MAX_QUEUED_IMAGE_COUNT = 64;
+
     private final long processId;
     private final SessionId sessionId;
     private final Consumer<LeaseProtocol.Request> sender;
@@ -19,6 +23,9 @@ final class LeaseStream {
 
     /** Resource id and token of each request that is in no batch yet. The worker's cache limit bounds it. */
     private final LongArrayFIFOQueue queuedRequests = new LongArrayFIFOQueue();
+
+    /** These leave once, with the next batch. */
+    private final List<CarriedImage> queuedImages = new ArrayList<>();
 
     private final Deque<RequestBatch> unappliedBatches = new ArrayDeque<>();
 
@@ -49,6 +56,12 @@ final class LeaseStream {
         queuedRequests.enqueue(token);
     }
 
+    void queueImage(CarriedImage image) {
+        if (queuedImages.size() < MAX_QUEUED_IMAGE_COUNT) {
+            queuedImages.add(image);
+        }
+    }
+
     void sendQueuedRequests() {
         while (!queuedRequests.isEmpty() && unappliedBatches.size() < LeaseProtocol.MAX_UNAPPLIED_BATCHES) {
             sendBatch();
@@ -69,7 +82,8 @@ final class LeaseStream {
 
     void handleResponse(LeaseProtocol.Response response) {
         switch (response) {
-            case LeaseProtocol.EventBatch events -> deliverEvents(events);
+            case LeaseProtocol.EventBatch events -> deliverEvents(events, List.of());
+            case LeaseProtocol.EventsWithImages message -> deliverEvents(message.events(), message.handovers());
             case LeaseProtocol.BatchApplied applied -> discardBatches(applied.number());
             case LeaseProtocol.EarlyRevocations revocations -> deliverRevocations(revocations);
         }
@@ -96,7 +110,11 @@ final class LeaseStream {
         var batch = new RequestBatch(++lastRequestBatch, receivedEventBatch, resourceIds, tokens);
         acknowledgedEventBatch = receivedEventBatch;
         unappliedBatches.add(batch);
-        sender.accept(batch);
+        sender.accept(
+                queuedImages.isEmpty()
+                        ? batch
+                        : new LeaseProtocol.RequestsWithImages(batch, List.copyOf(queuedImages)));
+        queuedImages.clear();
     }
 
     private void discardBatches(long appliedNumber) {
@@ -108,7 +126,7 @@ final class LeaseStream {
         sendQueuedRequests();
     }
 
-    private void deliverEvents(LeaseProtocol.EventBatch events) {
+    private void deliverEvents(LeaseProtocol.EventBatch events, List<LeaseProtocol.Handover> handovers) {
         if (events.number() <= receivedEventBatch) {
             return;
         }
@@ -117,12 +135,20 @@ final class LeaseStream {
                     .formatted(sessionId.value(), events.number(), receivedEventBatch));
         }
         receivedEventBatch++;
+        var remainingHandovers = new ArrayDeque<>(handovers);
         for (int index = 0; index < events.kinds().length; index++) {
             var resourceId = new ResourceId(events.resourceIds()[index]);
             var token = new FencingToken(events.tokens()[index]);
             byte kind = events.kinds()[index];
-            if (kind != LeaseProtocol.REVOCATION_REQUESTED) {
-                listener.onLeaseGranted(resourceId, token, kind == LeaseProtocol.GRANTED_WITH_WAITERS);
+            boolean hasWaiters = kind == LeaseProtocol.GRANTED_WITH_WAITERS;
+            if (!remainingHandovers.isEmpty() && remainingHandovers.getFirst().eventIndex() == index) {
+                listener.onLeaseHandedOver(
+                        resourceId,
+                        token,
+                        hasWaiters,
+                        remainingHandovers.removeFirst().image());
+            } else if (kind != LeaseProtocol.REVOCATION_REQUESTED) {
+                listener.onLeaseGranted(resourceId, token, hasWaiters);
             } else if (!revokedTokens.contains(token.value())) {
                 listener.onRevocationRequested(resourceId, token);
             }

@@ -92,6 +92,12 @@ public final class LockClient implements LockSession {
     }
 
     @Override
+    public void handOverLease(CarriedImage image) {
+        releaseLease(image.image().resourceId(), image.token());
+        stream.ifPresent(current -> current.queueImage(image));
+    }
+
+    @Override
     public void renewIfDue() {
         if (!isClosing && !isRenewalUnanswered && context.loop().getMonotonicNanos() >= nextRequestNanos) {
             sendSessionRequest();

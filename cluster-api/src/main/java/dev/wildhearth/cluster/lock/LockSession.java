@@ -21,6 +21,12 @@ public interface LockSession {
 
         void onLeaseGranted(ResourceId resourceId, FencingToken token, boolean hasWaiters);
 
+        /** Replaces {@link #onLeaseGranted} for a grant that has the previous holder's {@code image}. */
+        default void onLeaseHandedOver(
+                ResourceId resourceId, FencingToken token, boolean hasWaiters, CarriedImage image) {
+            onLeaseGranted(resourceId, token, hasWaiters);
+        }
+
         /** Another session now waits for the lease. This may cross a release of {@code token}. */
         void onRevocationRequested(ResourceId resourceId, FencingToken token);
 
@@ -32,6 +38,9 @@ public interface LockSession {
     void acquireLease(ResourceId resourceId);
 
     void releaseLease(ResourceId resourceId, FencingToken token);
+
+    /** Releases the lease that {@code image} names. Its next holder usually receives {@code image}. */
+    void handOverLease(CarriedImage image);
 
     /** Sends a renewal if one is due. Only the tick loop calls this, so a stuck worker loses its leases. */
     void renewIfDue();

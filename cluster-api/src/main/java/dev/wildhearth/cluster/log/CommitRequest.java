@@ -27,12 +27,27 @@ public sealed interface CommitRequest extends Idempotent {
         public static final int MAX_FENCE_COUNT = 4096;
 
         public UpdateFences {
-            if (fences.size() + retiredFences.size() > MAX_FENCE_COUNT) {
-                throw new IllegalArgumentException("too many fences: fenceCount=%d maxFenceCount=%d"
-                        .formatted(fences.size() + retiredFences.size(), MAX_FENCE_COUNT));
+            checkFenceCount(fences.size() + retiredFences.size());
+        }
+
+        private static void checkFenceCount(int fenceCount) {
+            if (fenceCount > MAX_FENCE_COUNT) {
+                throw new IllegalArgumentException(
+                        "too many fences: fenceCount=%d maxFenceCount=%d".formatted(fenceCount, MAX_FENCE_COUNT));
             }
         }
     }
+
+    /** Commits each fence whose resource still has an entry with the previous token, and refuses the others. */
+    @Tag(2)
+    record TransferFences(SessionId sessionId, long requestNumber, List<Transfer> transfers) implements CommitRequest {
+        public TransferFences {
+            UpdateFences.checkFenceCount(transfers.size());
+        }
+    }
+
+    /** A fence whose holder uses the image that the lease with {@code previousToken} ended with. */
+    record Transfer(Fence fence, FencingToken previousToken) {}
 
     /** One lease's claim on a resource. */
     record Fence(ResourceId resourceId, FencingToken token) {}

@@ -17,7 +17,7 @@ public interface CommitStream {
          */
         void onFenced(ResourceId resourceId, FencingToken token, long minReadPosition);
 
-        /** The token is stale or at most its bucket's floor. The worker needs a new grant. */
+        /** The token is stale or at most its bucket's floor, or a transfer's condition has failed. The worker needs a new grant. */
         void onFenceRefused(ResourceId resourceId, FencingToken token);
 
         /** The oldest unanswered batch is durable at or before {@code position}, which is a committed position. */
@@ -34,6 +34,12 @@ public interface CommitStream {
     void startSession(SessionId sessionId);
 
     void fenceResource(ResourceId resourceId, FencingToken token);
+
+    /**
+     * Like {@link #fenceResource}, but the fence is refused unless the log's entry still has {@code previousToken}. It
+     * precedes every later batch, so those may use {@code token} without waiting for the answer.
+     */
+    void transferFence(ResourceId resourceId, FencingToken token, FencingToken previousToken);
 
     /** Reports that an uncontended lease has ended and has no unanswered batch, so the log may evict its entry. */
     void retireFence(ResourceId resourceId, FencingToken token);

@@ -7,6 +7,8 @@ import dev.wildhearth.cluster.leader.RequestInterval;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
+import dev.wildhearth.cluster.log.CommitRequest.Transfer;
+import dev.wildhearth.cluster.log.CommitRequest.TransferFences;
 import dev.wildhearth.cluster.log.CommitRequest.UpdateFences;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
@@ -34,6 +36,9 @@ public final class CommitStreamClient implements CommitStream {
      */
     private static final Duration RETIREMENT_PERIOD = Duration.ofSeconds(1);
 
+    /** A request that {@link LeaderMessage.FenceResults} answers, with one result for each of {@code fences}. */
+    private record FenceRequest(CommitRequest message, SessionId sessionId, List<Fence> fences) {}
+
     private final Listener listener;
     private final LeaderConnection<CommitRequest, LeaderMessage> leader;
     private final Pacer fencePacer;
@@ -41,10 +46,11 @@ public final class CommitStreamClient implements CommitStream {
     private final BitSet blockedPartitions = new BitSet();
     private final Map<Integer, PartitionHistory> stoppedPartitions = new HashMap<>();
     private final List<Fence> unsentFences = new ArrayList<>();
+    private final List<Transfer> unsentTransfers = new ArrayList<>();
     private final List<Fence> unsentRetirements = new ArrayList<>();
 
     /** Keyed by request number, which increases across sessions. */
-    private final Map<Long, UpdateFences> unansweredFences = new LinkedHashMap<>();
+    private final Map<Long, FenceRequest> unansweredFences = new LinkedHashMap<>();
 
     /** The stream's batches from sequence number {@code acceptedCount + 1}. */
     private final BatchWindow unansweredBatches;
@@ -72,6 +78,7 @@ public final class CommitStreamClient implements CommitStream {
     public void startSession(SessionId sessionId) {
         this.sessionId = sessionId;
         unsentFences.clear();
+        unsentTransfers.clear();
         unansweredFences.clear();
         startStream();
     }
@@ -83,12 +90,19 @@ public final class CommitStreamClient implements CommitStream {
     }
 
     @Override
+    public void transferFence(ResourceId resourceId, FencingToken token, FencingToken previousToken) {
+        unsentTransfers.add(new Transfer(new Fence(resourceId, token), previousToken));
+        fencePacer.requestRun();
+    }
+
+    @Override
     public void retireFence(ResourceId resourceId, FencingToken token) {
         unsentRetirements.add(new Fence(resourceId, token));
     }
 
     @Override
     public void submitBatch(Batch batch) {
+        sendTransfers();
         var header = new Submission.Header(getSessionId(), streamNumber, acceptedCount + unansweredBatches.size() + 1);
         unansweredBatches.addBatch(new SubmitBatch(Submission.encode(header, batch)));
     }
@@ -132,6 +146,15 @@ public final class CommitStreamClient implements CommitStream {
 
     private void sendFences() {
         drainInGroups(unsentFences, fences -> sendUpdate(fences, List.of()));
+        sendTransfers();
+    }
+
+    private void sendTransfers() {
+        drainInGroups(
+                unsentTransfers,
+                transfers -> sendFenceRequest(
+                        new TransferFences(getSessionId(), ++lastRequestNumber, transfers),
+                        transfers.stream().map(Transfer::fence).toList()));
     }
 
     private void sendRetirements() {
@@ -139,7 +162,7 @@ public final class CommitStreamClient implements CommitStream {
         dueRetirementCount = unsentRetirements.size();
     }
 
-    private static void drainInGroups(List<Fence> fences, Consumer<List<Fence>> consumer) {
+    private static <T> void drainInGroups(List<T> fences, Consumer<List<T>> consumer) {
         for (int startIndex = 0; startIndex < fences.size(); startIndex += UpdateFences.MAX_FENCE_COUNT) {
             int endIndex = Math.min(fences.size(), startIndex + UpdateFences.MAX_FENCE_COUNT);
             consumer.accept(List.copyOf(fences.subList(startIndex, endIndex)));
@@ -148,13 +171,18 @@ public final class CommitStreamClient implements CommitStream {
     }
 
     private void sendUpdate(List<Fence> fences, List<Fence> retiredFences) {
-        var request = new UpdateFences(getSessionId(), ++lastRequestNumber, fences, retiredFences);
-        unansweredFences.put(request.requestNumber(), request);
-        leader.send(request);
+        sendFenceRequest(new UpdateFences(getSessionId(), ++lastRequestNumber, fences, retiredFences), fences);
+    }
+
+    /** {@code message} has the request number {@link #lastRequestNumber}. */
+    private void sendFenceRequest(CommitRequest message, List<Fence> fences) {
+        unansweredFences.put(lastRequestNumber, new FenceRequest(message, getSessionId(), fences));
+        leader.send(message);
     }
 
     private void resendRequests() {
-        unansweredFences.values().forEach(leader::send);
+        // A batch may depend on a transfer.
+        unansweredFences.values().forEach(request -> leader.send(request.message()));
         // A leader that starts a second epoch was overloaded.
         if (leader.findLeader().equals(epochLeader)) {
             unansweredBatches.shrinkWindow();
@@ -197,7 +225,7 @@ public final class CommitStreamClient implements CommitStream {
     }
 
     private void handleFenceResults(LeaderMessage.FenceResults results) {
-        UpdateFences request = unansweredFences.remove(results.requestNumber());
+        FenceRequest request = unansweredFences.remove(results.requestNumber());
         if (request == null) {
             return;
         }
