@@ -33,6 +33,42 @@ class FencingTest {
     }
 
     @Test
+    void transferPrecedesItsBatchAndIsIdempotent() {
+        var previousLease = firstWorker.acquireLease(CHUNK_ID);
+        assertThat(firstWorker.commitWrite(previousLease)).isTrue();
+
+        var lease = secondWorker.startTransfer(previousLease);
+
+        assertThat(secondWorker.commitWrite(lease)).isTrue();
+        assertThat(secondWorker.waitForFenceResult()).hasValue(firstWorker.acceptedPositions.getLast());
+        secondWorker.stream.transferFence(CHUNK_ID, lease.token, previousLease.token);
+        assertThat(secondWorker.waitForFenceResult()).isPresent();
+        assertThat(firstWorker.commitWrite(previousLease)).isFalse();
+    }
+
+    @Test
+    void transferAndItsBatchAreRefusedAfterEviction() {
+        var previousLease = firstWorker.acquireLease(CHUNK_ID);
+        firstWorker.stream.retireFence(CHUNK_ID, previousLease.token);
+        cluster.waitForStatus(status -> status.fenceEntryCount() == 0);
+
+        assertThat(secondWorker.commitWrite(secondWorker.startTransfer(previousLease)))
+                .isFalse();
+        assertThat(secondWorker.waitForFenceResult()).isEmpty();
+    }
+
+    @Test
+    void transferAndItsBatchAreRefusedAfterAnotherFence() {
+        var previousLease = firstWorker.acquireLease(CHUNK_ID);
+        var otherLease = firstWorker.acquireLease(CHUNK_ID);
+
+        assertThat(secondWorker.commitWrite(secondWorker.startTransfer(previousLease)))
+                .isFalse();
+        assertThat(secondWorker.waitForFenceResult()).isEmpty();
+        assertThat(firstWorker.commitWrite(otherLease)).isTrue();
+    }
+
+    @Test
     void staleWriteLandsUnderPermissiveGuardPolicy() {
         var brokenCluster = new LogCluster(1, 3, LogCluster.SETTINGS, _ -> true);
         var zombie = new ScriptedWorker(brokenCluster);

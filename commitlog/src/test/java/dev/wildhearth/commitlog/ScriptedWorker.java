@@ -45,6 +45,18 @@ final class ScriptedWorker implements CommitStream.Listener {
     /** Returns the minimum read position, unless the fence is refused. */
     OptionalLong commitFence(ResourceId resourceId, FencingToken token) {
         stream.fenceResource(resourceId, token);
+        return waitForFenceResult();
+    }
+
+    /** Returns a new lease with the version of {@code previous}, and does not wait for its conditional fence. */
+    Lease startTransfer(Lease previous) {
+        var lease = new Lease(previous.resourceId, cluster.grantToken(), -1);
+        lease.version = previous.version;
+        stream.transferFence(lease.resourceId, lease.token, previous.token);
+        return lease;
+    }
+
+    OptionalLong waitForFenceResult() {
         cluster.waitUntil(() -> !fenceResults.isEmpty());
         return fenceResults.remove();
     }

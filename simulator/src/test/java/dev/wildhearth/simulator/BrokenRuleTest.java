@@ -8,14 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.Invariant;
 import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
-import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.ComparisonOperator;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.fault.RowDamage;
@@ -37,10 +39,12 @@ import org.junit.jupiter.api.Test;
 class BrokenRuleTest {
     private static final Position CHEST = Town.CHESTS.getFirst();
     private static final Action WITHDRAWAL = Actions.exchangeItems(CHEST, null, createStone(1));
+    private static final SimulationSettings SHORT_IDLE_TIMEOUT =
+            TestCluster.createSettings(Duration.ofSeconds(1), WorkerSettings.DEFAULTS.maxQueuedRequests());
 
     @Test
     void detectsMissingFenceCheck() {
-        assertForkedHistory(BrokenAssemblies::breakFenceCheck, cluster -> {
+        assertForkedHistory(SHORT_IDLE_TIMEOUT, BrokenAssemblies::breakFenceCheck, cluster -> {
             PlayerClient first = cluster.logIn(1);
             PlayerClient second = cluster.logIn(2);
             cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
@@ -57,7 +61,7 @@ class BrokenRuleTest {
 
     @Test
     void detectsReadBeforeFence() {
-        assertForkedHistory(BrokenAssemblies::breakFenceBeforeRead, cluster -> {
+        assertForkedHistory(SHORT_IDLE_TIMEOUT, BrokenAssemblies::breakFenceBeforeRead, cluster -> {
             PlayerClient first = cluster.logIn(1);
             PlayerClient second = cluster.logIn(2);
             cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
@@ -122,6 +126,10 @@ class BrokenRuleTest {
             disks.rollBackDisk(replicas.get(1));
             replicas.subList(0, 2).forEach(ClusterNode::ensureRunning);
             cluster.runMillis(3000);
+            if (replicas.getFirst().isServing()) {
+                // The edit is lost. The former leader might notice that and halt, before the checker can.
+                disks.rollBackDisk(replicas.getLast());
+            }
             cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
             cluster.logIn(2);
         });
@@ -131,9 +139,10 @@ class BrokenRuleTest {
     void detectsIgnoredViewCursor() {
         assertViolation(BrokenAssemblies::breakViewCursor, Invariant.MONOTONIC_VIEWS, cluster -> {
             List<NodeId> chunkStores =
-                    listStores(cluster, new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId());
+                    cluster.listInitialStores(new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId());
             PlayerClient player = cluster.logIn(LongStream.range(2, 100)
-                    .filter(playerId -> !chunkStores.containsAll(listStores(cluster, ResourceId.ofPlayer(playerId))))
+                    .filter(playerId ->
+                            !chunkStores.containsAll(cluster.listInitialStores(ResourceId.ofPlayer(playerId))))
                     .findFirst()
                     .orElseThrow());
             cluster.startClient(1, 1);
@@ -156,7 +165,7 @@ class BrokenRuleTest {
             ResourceId chunkId = new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId();
             WorldSettings world = cluster.servers.getSettings().world();
             ClusterNode store =
-                    cluster.servers.getNode(listStores(cluster, chunkId).getFirst());
+                    cluster.servers.getNode(cluster.listInitialStores(chunkId).getFirst());
             store.losePower();
             var damage = new RowDamage(store, world);
             damage.markMigrated(world.getPartition(chunkId));
@@ -165,35 +174,88 @@ class BrokenRuleTest {
         });
     }
 
-    private static List<NodeId> listStores(TestCluster cluster, ResourceId resourceId) {
-        WorldSettings world = cluster.servers.getSettings().world();
-        return PartitionMap.createInitial(cluster.simulation.getTopology(), world.partitionCount())
-                .assignments()
-                .get(world.getPartition(resourceId))
-                .servingStores();
+    @Test
+    void detectsProbeBeforeArrival() {
+        assertViolation(BrokenHandovers::breakProbeOrder, Invariant.NO_ISOLATED_SAVES, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            cluster.saveEdit(player, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
+            cluster.runMillis(50);
+            Fault isolation = cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.LOCK), List.of(getWorkerId(0)));
+            cluster.runMillis(100);
+            var withdrawal = cluster.startEdit(player, cluster.routeToWorker(0, WITHDRAWAL));
+            cluster.runMillis(100);
+            isolation.reversal().run();
+            cluster.waitUntilSaved(withdrawal);
+        });
+    }
+
+    @Test
+    void detectsUnconditionalTransfer() {
+        assertForkedHistory(SimulationSettings.DEFAULTS, BrokenHandovers::breakTransferCondition, cluster -> {
+            WorldSettings world = cluster.servers.getSettings().world();
+            int partition = world.getPartition(ResourceId.ofPlayer(1));
+            List<ClusterNode> stores = cluster.listInitialStores(ResourceId.ofPlayer(1)).stream()
+                    .map(cluster.servers::getNode)
+                    .toList();
+            PlayerClient recipient = cluster.logIn(1);
+            cluster.runMillis(5000);
+            MemoryRowStore olderRows = stores.getFirst().getRows().copy();
+            cluster.saveEdit(recipient, Actions.grantItems(List.of(createStone(1)), 0, 0));
+            recipient.getSdk().close();
+            PlayerClient sender = cluster.logIn(LongStream.range(2, 100)
+                    .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition)
+                    .findFirst()
+                    .orElseThrow());
+            cluster.runMillis(5000);
+
+            // Worker 0 reads the recipient's record from a store that has lost an edit, and does not write it.
+            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::crashProcess);
+            cluster.servers.waitUntil(
+                    () -> cluster.servers.sumMetric("log_fence_entries") == 0, () -> "fence entries are not evicted");
+            stores.forEach(ClusterNode::losePower);
+            new RowDamage(stores.getFirst(), world).revertRows(partition, olderRows, () -> true);
+            stores.getFirst().ensureRunning();
+            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::ensureRunning);
+            cluster.servers.getNodeIds(Role.WORKER).forEach(cluster::waitUntilOwningAreas);
+            cluster.runEdit(sender, cluster.routeToWorker(0, Actions.acceptTrade(1, 1)));
+
+            // The comparison replaces that copy and evicts the fence, but worker 0 still has the image.
+            stores.forEach(ClusterNode::ensureRunning);
+            cluster.servers.waitUntilServing();
+            cluster.waitUntil(new ComparisonOperator(cluster.servers).compareCopies()::isDone);
+            cluster.servers.waitUntilReplicated();
+            cluster.saveEdit(
+                    sender, cluster.routeToWorker(1, Actions.offerTrade(1, List.of(), List.of(createStone(1)))));
+        });
     }
 
     private static void assertViolation(
             BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
             Invariant expectedInvariant,
             Consumer<TestCluster> scenario) {
-        assertThat(runScenario(ServerAssembly::new, scenario).violations()).isEmpty();
-        assertThat(runScenario(brokenAssembly, scenario).violationCounts()).containsKey(expectedInvariant);
+        assertThat(runScenario(SHORT_IDLE_TIMEOUT, ServerAssembly::new, scenario)
+                        .violations())
+                .isEmpty();
+        assertThat(runScenario(SHORT_IDLE_TIMEOUT, brokenAssembly, scenario).violationCounts())
+                .containsKey(expectedInvariant);
     }
 
     /** A second write of one version stops its partition, so the checker cannot collect the final state. */
     private static void assertForkedHistory(
-            BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly, Consumer<TestCluster> scenario) {
-        assertThat(runScenario(ServerAssembly::new, scenario).violations()).isEmpty();
-        assertThatThrownBy(() -> runScenario(brokenAssembly, scenario))
+            SimulationSettings settings,
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
+            Consumer<TestCluster> scenario) {
+        assertThat(runScenario(settings, ServerAssembly::new, scenario).violations())
+                .isEmpty();
+        assertThatThrownBy(() -> runScenario(settings, brokenAssembly, scenario))
                 .hasMessageContaining("partition is stopped because the history has forked");
     }
 
     private static Verdict runScenario(
-            BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory, Consumer<TestCluster> scenario) {
-        try (var cluster = new TestCluster(
-                TestCluster.createSettings(Duration.ofSeconds(1), WorkerSettings.DEFAULTS.maxQueuedRequests()),
-                assemblyFactory)) {
+            SimulationSettings settings,
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory,
+            Consumer<TestCluster> scenario) {
+        try (var cluster = new TestCluster(settings, assemblyFactory)) {
             scenario.accept(cluster);
             return cluster.verifyRun();
         }

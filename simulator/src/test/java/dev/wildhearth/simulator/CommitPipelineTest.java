@@ -7,11 +7,9 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.WorkerClients;
-import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -29,7 +27,8 @@ class CommitPipelineTest {
     /** The batches that the worker has submitted, and whose acceptance it has not received. */
     private int uncommittedBatchCount;
 
-    private final TestCluster cluster = new TestCluster(createSettings(), InterceptingAssembly::new);
+    private final TestCluster cluster =
+            new TestCluster(TestCluster.createSettings(BATCH_INTERVAL).withWorkerCount(1), InterceptingAssembly::new);
     private final PlayerClient player = cluster.logIn(1);
 
     @AfterEach
@@ -73,21 +72,6 @@ class CommitPipelineTest {
 
         cluster.runMillis(100);
         assertThat(uncommittedBatchCount).isEqualTo(2);
-    }
-
-    private static SimulationSettings createSettings() {
-        WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
-        return SimulationSettings.DEFAULTS
-                .withWorkerCount(1)
-                .withWorker(new WorkerSettings(
-                        defaults.partitionCheck(),
-                        defaults.execution(),
-                        BATCH_INTERVAL,
-                        defaults.editDeadline(),
-                        defaults.idleLeaseTimeout(),
-                        defaults.maxQueuedRequests(),
-                        defaults.cacheBytes(),
-                        SimulationSettings.DEFAULTS.worker().limits()));
     }
 
     /** Loads chunk 0, and starts a batch interval. */

@@ -9,6 +9,7 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.protocol.Items;
@@ -29,6 +30,7 @@ import dev.wildhearth.worker.WorkerSettings;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +97,19 @@ final class TestCluster implements AutoCloseable {
                 SimulationSettings.DEFAULTS.worker().limits()));
     }
 
+    static SimulationSettings createSettings(Duration batchInterval) {
+        WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
+        return SimulationSettings.DEFAULTS.withWorker(new WorkerSettings(
+                defaults.partitionCheck(),
+                defaults.execution(),
+                batchInterval,
+                defaults.editDeadline(),
+                defaults.idleLeaseTimeout(),
+                defaults.maxQueuedRequests(),
+                defaults.cacheBytes(),
+                defaults.limits()));
+    }
+
     static SimulationSettings createSettings(int workerCount, WorkerLimits limits) {
         WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
         return SimulationSettings.DEFAULTS
@@ -149,6 +164,15 @@ final class TestCluster implements AutoCloseable {
 
     ClusterNode getWorker(int workerIndex) {
         return servers.getNode(getWorkerId(workerIndex));
+    }
+
+    /** Returns the stores of a resource's partition, unless a copy has moved. */
+    List<NodeId> listInitialStores(ResourceId resourceId) {
+        WorldSettings world = servers.getSettings().world();
+        return PartitionMap.createInitial(simulation.getTopology(), world.partitionCount())
+                .assignments()
+                .get(world.getPartition(resourceId))
+                .servingStores();
     }
 
     NodeId findOwner(Position position) {

@@ -1,0 +1,208 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.simulator.TestCluster.createStone;
+import static dev.wildhearth.simulator.TestCluster.getWorkerId;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.fault.Fault;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Worker 0 holds the sender's record, and worker 1 the recipient's. Each started edit takes 50 ms of simulated time. */
+class HandoverTest {
+    private static final Duration BATCH_INTERVAL = Duration.ofMillis(400);
+    private static final long RECIPIENT_ID = 2;
+    private static final Action GRANT = Actions.grantItems(List.of(createStone(1)), 0, 0);
+    private static final Action OFFER = Actions.offerTrade(RECIPIENT_ID, List.of(createStone(1)), List.of());
+
+    private final TestCluster cluster = new TestCluster(TestCluster.createSettings(BATCH_INTERVAL));
+    private final PlayerClient sender = cluster.logIn(1);
+    private final PlayerClient recipient = cluster.logIn(RECIPIENT_ID);
+    private final PlayerClient neighbor = cluster.logIn(3);
+
+    @BeforeEach
+    void distributeRecords() {
+        cluster.saveEdit(sender, cluster.routeToWorker(0, GRANT));
+        cluster.saveEdit(neighbor, cluster.routeToWorker(0, GRANT));
+        cluster.saveEdit(recipient, cluster.routeToWorker(1, GRANT));
+        cluster.simulation.runFor(BATCH_INTERVAL.multipliedBy(2));
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void tradeNeedsNoStoreRead() {
+        Fault outage = cluster.links.blockBothWays(
+                cluster.servers.getNodeIds(Role.WORKER), cluster.servers.getNodeIds(Role.CHUNKSTORE));
+
+        var offer = startEdit(sender, 0, OFFER);
+        assertThat(offer).isCompletedWithValueMatching(EditResult::isSaved);
+        var acceptance =
+                startEdit(recipient, 1, Actions.acceptTrade(1, offer.join().sequenceNumber()));
+        assertThat(acceptance).isCompletedWithValueMatching(EditResult::isSaved);
+
+        outage.reversal().run();
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
+    void editOvertakesOpenBatchOnOtherResources() {
+        // Long enough for the offer's probe to precede the neighbor's edit.
+        cluster.getWorker(1).pauseProcess();
+        var offer = startEdit(sender, 0, OFFER);
+        var batchedEdit = startEdit(neighbor, 0, GRANT);
+
+        cluster.getWorker(1).ensureRunning();
+        cluster.runMillis(50);
+
+        assertThat(offer).isCompletedWithValueMatching(EditResult::isSaved);
+        assertThat(batchedEdit).isNotDone();
+        cluster.waitUntilSaved(batchedEdit);
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
+    void editStaysBehindUnsubmittedBatchOnSameResource() {
+        cluster.getWorker(1).pauseProcess();
+        var offer = startEdit(sender, 0, OFFER);
+        var batchedEdit =
+                startEdit(neighbor, 0, Actions.offerTrade(sender.getPlayerId(), List.of(createStone(1)), List.of()));
+        assertThat(batchedEdit).isNotDone();
+
+        cluster.getWorker(1).ensureRunning();
+
+        List.of(offer, batchedEdit).forEach(cluster::waitUntilSaved);
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
+    void holderClosesBatchThatDelaysRelease() {
+        assertThat(startEdit(recipient, 1, GRANT)).isDone();
+        var batchedEdit = startEdit(recipient, 1, GRANT);
+        assertThat(batchedEdit).isNotDone();
+
+        var offer = startEdit(sender, 0, OFFER);
+
+        assertThat(List.of(batchedEdit, offer))
+                .allSatisfy(edit -> assertThat(edit).isCompletedWithValueMatching(EditResult::isSaved));
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
+    void imageOfRefusedBatchIsNotCarried() {
+        Fault delay = cluster.links.blockOneWay(List.of(getWorkerId(1)), cluster.servers.getNodeIds(Role.COMMITLOG));
+        var refusedEdit = startEdit(recipient, 1, GRANT);
+        var offer = startEdit(sender, 0, OFFER);
+        chooseRecipientBranch();
+        cluster.servers.waitUntilReplicated();
+
+        delay.reversal().run();
+
+        List.of(refusedEdit, offer).forEach(cluster::waitUntilSaved);
+        assertThat(cluster.servers.sumMetric("worker_refused_batches_total"))
+                .as("only the holder's")
+                .isEqualTo(1);
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void imageIsNotUsedWhilePartitionIsStopped() {
+        getRecipientStore().pauseProcess();
+        chooseRecipientBranch();
+        cluster.runMillis(200);
+
+        EditResult offer = cluster.runEdit(sender, cluster.routeToWorker(0, OFFER));
+
+        assertThat(offer.status()).isEqualTo(EditResult.Status.EXPIRED);
+        assertThat(offer.reason()).contains("partition is stopped");
+        getRecipientStore().ensureRunning();
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void choiceOfBranchInvalidatesImage() {
+        chooseRecipientBranch();
+        cluster.servers.waitUntilReplicated();
+        long imageCount = countCarriedImages(0);
+
+        cluster.saveEdit(sender, cluster.routeToWorker(0, OFFER));
+
+        assertThat(countCarriedImages(0)).isGreaterThan(imageCount);
+        assertThat(cluster.servers.sumMetric("worker_refused_batches_total")).isEqualTo(1);
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void transferPrecedesItsBatchAfterLogFailover() {
+        ClusterNode leader = cluster.servers.getNodes(Role.COMMITLOG).stream()
+                .filter(ClusterNode::isLeader)
+                .findFirst()
+                .orElseThrow();
+        leader.pauseProcess();
+        long imageCount = countCarriedImages(0);
+        var offer = startEdit(sender, 0, OFFER);
+        assertThat(countCarriedImages(0)).isGreaterThan(imageCount);
+
+        leader.crashProcess();
+
+        cluster.waitUntilSaved(offer);
+        leader.ensureRunning();
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
+    void largeRecordAndChunkAreReadFromStore() {
+        cluster.saveEdit(recipient, cluster.routeToWorker(1, Actions.grantItems(List.of(), 1024, 64)));
+        cluster.saveEdit(recipient, cluster.routeToWorker(1, Town.changeAllChunks()));
+        long imageCount = countCarriedImages(0);
+
+        cluster.saveEdit(sender, cluster.routeToWorker(0, OFFER));
+        cluster.saveEdit(sender, cluster.routeToWorker(0, Town.changeAllChunks()));
+
+        assertThat(countCarriedImages(0)).isEqualTo(imageCount);
+        assertNoRefusalOrViolation();
+    }
+
+    private ClusterNode getRecipientStore() {
+        return cluster.servers.getNode(
+                cluster.listInitialStores(ResourceId.ofPlayer(RECIPIENT_ID)).getFirst());
+    }
+
+    /** Evicts the fences of the recipient's partition, and stops it until {@link #getRecipientStore} confirms. */
+    private void chooseRecipientBranch() {
+        int partition = cluster.servers.getSettings().world().getPartition(ResourceId.ofPlayer(RECIPIENT_ID));
+        var choice = new CompletableFuture<Long>();
+        new LogAdminClient(cluster.servers.getAdminContext())
+                .chooseBranch(partition, getRecipientStore().getId(), choice::complete);
+        cluster.waitUntil(choice::isDone);
+    }
+
+    private CompletableFuture<EditResult> startEdit(PlayerClient player, int workerIndex, Action action) {
+        return cluster.startEdit(player, cluster.routeToWorker(workerIndex, action));
+    }
+
+    private long countCarriedImages(int workerIndex) {
+        return cluster.getWorker(workerIndex).getMachine().getMetrics().getValue("worker_carried_images_total");
+    }
+
+    private void assertNoRefusalOrViolation() {
+        assertThat(cluster.servers.sumMetric("worker_refused_batches_total")).isZero();
+        cluster.assertInvariantsHold();
+    }
+}
