@@ -7,9 +7,6 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.ArrayList;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The leases of one session: requests, grants, pins, revocations and releases. */
@@ -35,10 +32,6 @@ final class LeaseTable {
     private final ResourceCache cache;
     private final ResourceLoader loader;
 
-    /** Keeps the compiler from removing the loads of a prefetch. */
-    @SuppressWarnings("UnusedVariable")
-    private long prefetchSum;
-
     LeaseTable(Services services, Listener listener) {
         this.services = services;
         this.listener = listener;
@@ -52,7 +45,12 @@ final class LeaseTable {
 
     @Nullable
     Lease findLease(ResourceId resourceId) {
-        return leases.get(resourceId.value());
+        return findLease(resourceId.value());
+    }
+
+    @Nullable
+    Lease findLease(long resourceIdValue) {
+        return leases.get(resourceIdValue);
     }
 
     @Nullable
@@ -73,39 +71,6 @@ final class LeaseTable {
                 invalidateLease(lease);
             }
         }
-    }
-
-    /** Loads what {@code edits} use into the CPU cache. Each loop is short, so the misses of its iterations overlap. */
-    void prefetchLeases(List<PlayerTask> edits) {
-        for (PlayerTask edit : edits) {
-            prefetchSum += edit.prefetchRequest();
-        }
-        var resourceIds = new LongArrayList(4 * edits.size());
-        for (PlayerTask edit : edits) {
-            // A crowd's chunks are in the CPU cache already.
-            if (edit.isInHotArea()) {
-                continue;
-            }
-            ResourceSet resources = edit.getResources();
-            for (int index = 0; index < resources.size(); index++) {
-                resourceIds.add(resources.getResourceId(index).value());
-            }
-        }
-        var foundLeases = new Lease[resourceIds.size()];
-        for (int index = 0; index < foundLeases.length; index++) {
-            foundLeases[index] = leases.get(resourceIds.getLong(index));
-        }
-        var resources = new ArrayList<Resource>(foundLeases.length);
-        for (Lease lease : foundLeases) {
-            if (lease != null && lease.resource != null) {
-
-                resources.add(lease.resource);
-            }
-        }
-        for (Lease lease : foundLeases) {
-            prefetchSum += lease == null ? 0 : lease.prefetchFields();
-        }
-        prefetchSum += Resource.prefetchContents(resources);
     }
 
     /** Returns the lease at {@code index} of {@code resources}, and starts whatever it lacks: the grant or some contents. */

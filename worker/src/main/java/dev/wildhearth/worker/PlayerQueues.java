@@ -11,7 +11,7 @@ import java.util.Iterator;
  * pins, so a later edit never holds what an earlier one needs. While the first waits for a resource, their leases are
  * requested too, so that the handovers and reads overlap.
  */
-final class PlayerQueues {
+final class PlayerQueues implements PlayerTask.Backlog {
     private static final int BACKLOG_PREFETCH_COUNT = 32;
 
     /** The first request of each queue is in the scheduler or in {@link #deferredRequests}. */
@@ -20,11 +20,13 @@ final class PlayerQueues {
     private final ArrayDeque<PlayerTask> deferredRequests = new ArrayDeque<>();
     private final Services services;
     private final EditScheduler scheduler;
+    private final LeasePrefetcher prefetcher;
     private int queuedCount;
 
-    PlayerQueues(Services services, EditScheduler scheduler) {
+    PlayerQueues(Services services, EditScheduler scheduler, LeasePrefetcher prefetcher) {
         this.services = services;
         this.scheduler = scheduler;
+        this.prefetcher = prefetcher;
     }
 
     void admitRequest(PlayerTask task) {
@@ -67,7 +69,8 @@ final class PlayerQueues {
      * goes back to the gateway, since each of its edits would take a lease from the new owner. One from a closed
      * connection is dropped, since it would compete with its own resend.
      */
-    void advanceQueue(long playerId) {
+    @Override
+    public void advanceQueue(long playerId) {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
         PlayerTask predecessor = queue.removeFirst();
         queuedCount--;
@@ -91,7 +94,8 @@ final class PlayerQueues {
     }
 
     /** Loads the player's next requests and their resources into the CPU cache, which they left while queued. */
-    void prefetchBacklog(long playerId) {
+    @Override
+    public void prefetchBacklog(long playerId) {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
         if (queue.size() == 1) {
             return;
@@ -103,11 +107,12 @@ final class PlayerQueues {
             task.isPrefetchedInBacklog = true;
             tasks.add(task);
         }
-        scheduler.getLeases().prefetchLeases(tasks);
+        prefetcher.prefetchLeases(tasks);
     }
 
     /** Is called when the player's first request begins to wait for a resource. */
-    void requestBacklogResources(long playerId) {
+    @Override
+    public void requestBacklogResources(long playerId) {
         queuesByPlayer.get(playerId).stream().skip(1).forEach(this::requestResources);
     }
 

@@ -15,8 +15,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's request on a player record. Its reply is decided when it runs, and sent when its batch is committed. */
 abstract class PlayerTask extends PendingEdit {
+    /** The requests that wait behind a player's current one. */
+    interface Backlog {
+        void prefetchBacklog(long playerId);
+
+        void requestBacklogResources(long playerId);
+
+        void advanceQueue(long playerId);
+    }
+
     /** What every request needs. */
-    record Context(PlayerQueues queues, LeaseTable leases, CommitPipeline pipeline, WorkerMetrics metrics) {}
+    record Context(Backlog queues, LeaseTable leases, CommitPipeline pipeline, WorkerMetrics metrics) {}
 
     private final Context context;
 

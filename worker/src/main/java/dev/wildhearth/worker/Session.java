@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.lock.SessionId;
 final class Session {
     final EditScheduler scheduler;
     final LeaseTable leases;
+    final LeasePrefetcher prefetcher;
     final CommitPipeline pipeline;
     final PlayerQueues players;
     final RuleRunner rules;
@@ -22,7 +23,8 @@ final class Session {
         scheduler = new EditScheduler(services, this::isPaused, largeEdits);
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(services, leases);
-        players = new PlayerQueues(services, scheduler);
+        prefetcher = new LeasePrefetcher(leases);
+        players = new PlayerQueues(services, scheduler, prefetcher);
         rules = new RuleRunner(services.engine(), services.loop(), leases, load, sessionId);
         budgets = new PlayerBudgets(services.settings().limits().playerCostPerSecond());
         playerContext = new PlayerTask.Context(players, leases, pipeline, services.metrics());

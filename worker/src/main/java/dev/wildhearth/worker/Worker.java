@@ -62,8 +62,10 @@ public final class Worker implements Server {
         context.network()
                 .listen(
                         EditProtocol.PROTOCOL,
-                        connection ->
-                                new GatewayConnection(context.loop(), connection, () -> Optional.ofNullable(session)));
+                        connection -> new RequestHandler(
+                                context.loop(),
+                                new GatewayConnection(context.loop(), connection),
+                                () -> Optional.ofNullable(session)));
     }
 
     @Override
