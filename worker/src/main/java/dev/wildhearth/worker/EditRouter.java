@@ -11,6 +11,7 @@ import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Decides which edits belong on another worker, and records the uses of player records that later decisions need. */
@@ -63,19 +64,36 @@ final class EditRouter {
             ResourceId recordId = resources.getResourceId(index);
             if (isOtherPlayer(edit, recordId)) {
                 Lease lease = requireNonNull(leases.findLease(recordId));
-                ((PlayerRecord) requireNonNull(lease.resource)).getPosition().ifPresent(position -> {
-                    recordPlayerUse(edit, position);
-                    if (lease.isSurrendered) {
-                        contendedPlayers.addPlayer(recordId, position.getChunkId(), loop.getMonotonicNanos());
-                    }
-                });
+                lease.isUsedByOtherPlayer = true;
+                findPosition(lease).ifPresent(position -> recordPlayerUse(edit, position));
+                if (lease.isSurrendered) {
+                    recordContention(lease);
+                }
             }
+        }
+    }
+
+    /** An edit on a carried image runs before its fence is committed, so a revocation until then also shows contention. */
+    void onRevocationRequested(ResourceId resourceId) {
+        Lease lease = leases.findLease(resourceId);
+        if (lease != null && lease.isUsedByOtherPlayer && !lease.isFenced()) {
+            recordContention(lease);
         }
     }
 
     /** Notes that {@code edit} has used a player record that was last used at {@code playerPosition}. */
     void recordPlayerUse(PlayerRequest.Edit edit, BlockPosition playerPosition) {
         load.recordPlayerUse(edit.anchorChunk(), playerPosition.getChunkId(), placement);
+    }
+
+    private void recordContention(Lease lease) {
+        findPosition(lease)
+                .ifPresent(position ->
+                        contendedPlayers.addPlayer(lease.resourceId, position.getChunkId(), loop.getMonotonicNanos()));
+    }
+
+    private static Optional<BlockPosition> findPosition(Lease lease) {
+        return lease.resource instanceof PlayerRecord player ? player.getPosition() : Optional.empty();
     }
 
     private static boolean isOtherPlayer(PlayerRequest.Edit edit, ResourceId resourceId) {

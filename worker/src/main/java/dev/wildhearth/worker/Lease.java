@@ -38,6 +38,8 @@ final class Lease {
     boolean isSurrendered;
     /** Another session waits for the lease. */
     boolean isContended;
+    /** The resource is a player record, and another player's edit has used it. */
+    boolean isUsedByOtherPlayer;
     /** The lease is released or its copy is invalid, so late answers for it are ignored. */
     boolean isAbandoned;
     /**
@@ -101,6 +103,10 @@ final class Lease {
         return tokenValue != NOT_GRANTED;
     }
 
+    boolean isFenced() {
+        return minReadPosition >= 0;
+    }
+
     void recordGrant(FencingToken token) {
         tokenValue = token.value();
     }
@@ -160,7 +166,7 @@ final class Lease {
     CarriedImage captureImage() {
         if (!(resource instanceof PlayerRecord player)
                 || !isContended
-                || minReadPosition < 0
+                || !isFenced()
                 || player.getContentBytes() > CarriedImage.MAX_BYTES) {
             return null;
         }

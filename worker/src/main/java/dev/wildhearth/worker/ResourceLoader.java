@@ -82,7 +82,7 @@ final class ResourceLoader {
         if (lease.isAbandoned) {
             return;
         }
-        if (lease.minReadPosition < 0) {
+        if (!lease.isFenced()) {
             deferImage(lease, image);
             return;
         }

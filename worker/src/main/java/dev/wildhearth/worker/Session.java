@@ -2,6 +2,8 @@ package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
 
 /** All state that depends on one lock-service session. When that expires, the worker drops this object whole. */
 final class Session {
@@ -15,6 +17,7 @@ final class Session {
     final LoadTracker load = new LoadTracker();
     final LargeEditLimiter largeEdits = new LargeEditLimiter();
 
+    private final EditRouter router;
     private final PlayerTask.Context playerContext;
     private final ActionTask.Context actionContext;
     private final MachineStep.Context machineContext;
@@ -27,14 +30,9 @@ final class Session {
         players = new PlayerQueues(services, scheduler, prefetcher);
         rules = new RuleRunner(services.engine(), services.loop(), leases, load, sessionId);
         budgets = new PlayerBudgets(services.settings().limits().playerCostPerSecond());
+        router = new EditRouter(services.nodeId(), services.loop(), services.placement(), leases, load);
         playerContext = new PlayerTask.Context(players, leases, pipeline, services.metrics());
-        actionContext = new ActionTask.Context(
-                services.loop(),
-                rules,
-                new EditRouter(services.nodeId(), services.loop(), services.placement(), leases, load),
-                largeEdits,
-                budgets,
-                services.faults());
+        actionContext = new ActionTask.Context(services.loop(), rules, router, largeEdits, budgets, services.faults());
         machineContext =
                 new MachineStep.Context(services.loop(), rules, pipeline, services.suspensions(), services.metrics());
     }
@@ -47,6 +45,12 @@ final class Session {
 
     void startMachineStep(ScheduledMachine machine, long tick, long dueNanos) {
         scheduler.scheduleEdit(new MachineStep(machineContext, machine, tick, dueNanos), PendingEdit.Priority.MACHINE);
+    }
+
+    void onRevocationRequested(ResourceId resourceId, FencingToken token) {
+        leases.onRevocationRequested(resourceId, token);
+        router.onRevocationRequested(resourceId);
+        pipeline.expediteRelease(resourceId);
     }
 
     void abortEdits() {

@@ -189,10 +189,7 @@ public final class Worker implements Server {
 
         @Override
         public void onRevocationRequested(ResourceId resourceId, FencingToken token) {
-            withSession(current -> {
-                current.leases.onRevocationRequested(resourceId, token);
-                current.pipeline.expediteRelease(resourceId);
-            });
+            withSession(current -> current.onRevocationRequested(resourceId, token));
         }
 
         @Override
