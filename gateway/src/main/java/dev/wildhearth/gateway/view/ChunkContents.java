@@ -5,6 +5,7 @@ import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceDelta;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 /** A cached copy of a chunk, and its encoded snapshot. The terrain bytes are those of the store, and are never decoded. */
 final class ChunkContents {
@@ -16,6 +17,7 @@ final class ChunkContents {
     /** Has no terrain loaded. */
     private final Chunk chunk;
 
+    private final SnapshotChanges snapshotChanges;
     private final boolean hasContainers;
     private final PagePool pagePool;
     private final PagePool.Allocation terrain;
@@ -30,6 +32,7 @@ final class ChunkContents {
         this.hasContainers = hasContainers;
         this.chunk = chunk;
         this.pagePool = pagePool;
+        snapshotChanges = new SnapshotChanges(chunk);
         terrain = pagePool.storeBytes(chunk.getTerrain().getEncoding());
         chunk.setTerrain(null);
         initialBlockChangeCount = chunk.getBlockChangeCount();
@@ -49,12 +52,14 @@ final class ChunkContents {
         } else {
             chunk.applyBlockChanges(delta);
         }
+        snapshotChanges.addMutations(delta.mutations());
     }
 
     long estimateHeapBytes() {
         return chunk.estimateHeapBytes()
                 + terrain.getReservedBytes()
-                + (long) ENCODED_BLOCK_CHANGE_BYTES * chunk.getBlockChangeCount();
+                + (long) (ENCODED_BLOCK_CHANGE_BYTES + SnapshotChanges.MAX_BYTES_PER_CHANGE)
+                        * chunk.getBlockChangeCount();
     }
 
     boolean needsCompaction() {
@@ -78,22 +83,29 @@ final class ChunkContents {
     }
 
     private byte[] encodePrefix(int terrainBytes) {
-        ChunkSnapshot.Builder snapshot = ChunkSnapshot.newBuilder()
+        byte[] header = ChunkSnapshot.newBuilder()
                 .setChunkX(chunk.getId().getChunkX())
                 .setChunkZ(chunk.getId().getChunkZ())
-                .setVersion(chunk.getBlockVersion());
-        for (int blockChange : chunk.getBlockChanges()) {
-            snapshot.addBlockChanges(blockChange);
+                .setVersion(chunk.getBlockVersion())
+                .build()
+                .toByteArray();
+        IntList changes = snapshotChanges.listChanges();
+        var packedChanges = new ByteWriter(ENCODED_BLOCK_CHANGE_BYTES * changes.size());
+        for (int index = 0; index < changes.size(); index++) {
+            packedChanges.writeInt(changes.getInt(index));
         }
-        byte[] fields = snapshot.build().toByteArray();
-        var terrainPrefix = new ByteWriter(16);
-        FrameBuilder.writeFieldPrefix(terrainPrefix, ChunkSnapshot.TERRAIN_FIELD_NUMBER, terrainBytes);
 
-        var prefix = new ByteWriter(fields.length + 32);
-        FrameBuilder.writeFieldPrefix(
-                prefix, ServerFrame.CHUNK_SNAPSHOTS_FIELD_NUMBER, fields.length + terrainPrefix.size() + terrainBytes);
-        prefix.writeRaw(fields, 0, fields.length);
-        prefix.writeRaw(terrainPrefix.getBuffer(), 0, terrainPrefix.size());
+        var fields = new ByteWriter(header.length + packedChanges.size() + 32);
+        fields.writeRaw(header, 0, header.length);
+        if (!changes.isEmpty()) {
+            FrameBuilder.writeFieldPrefix(fields, ChunkSnapshot.BLOCK_CHANGES_FIELD_NUMBER, packedChanges.size());
+            fields.writeRaw(packedChanges.getBuffer(), 0, packedChanges.size());
+        }
+        FrameBuilder.writeFieldPrefix(fields, ChunkSnapshot.TERRAIN_FIELD_NUMBER, terrainBytes);
+
+        var prefix = new ByteWriter(fields.size() + 16);
+        FrameBuilder.writeFieldPrefix(prefix, ServerFrame.CHUNK_SNAPSHOTS_FIELD_NUMBER, fields.size() + terrainBytes);
+        prefix.writeRaw(fields.getBuffer(), 0, fields.size());
         return prefix.toByteArray();
     }
 }
