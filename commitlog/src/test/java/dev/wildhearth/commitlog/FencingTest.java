@@ -8,6 +8,7 @@ import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
 
 class FencingTest {
@@ -140,6 +141,20 @@ class FencingTest {
         assertThat(cluster.readValues(0)).containsExactly(1L, 2L);
         assertThat(cluster.readValues(1)).isEmpty();
         assertThat(cluster.sumMetric("stale_writes_rejected_total")).isZero();
+    }
+
+    @Test
+    void versionMismatchReachesEveryStore() {
+        var partitions = new ArrayList<Integer>();
+        cluster.stores.forEach(store -> store.getFeed().getComparisonLog().setMismatchListener(partitions::add));
+        var lease = firstWorker.acquireLease(CHUNK_ID);
+        assertThat(firstWorker.commitWrite(lease)).isTrue();
+
+        lease.version = 0;
+        assertThat(firstWorker.commitWrite(lease)).isFalse();
+
+        cluster.waitUntil(() -> partitions.size() == cluster.stores.size());
+        assertThat(partitions).containsOnly(LogCluster.WORLD.getPartition(CHUNK_ID));
     }
 
     @Test

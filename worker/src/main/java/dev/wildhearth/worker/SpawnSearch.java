@@ -1,18 +1,32 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.NaturalBlocks;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Finds where a new player can stand: in two free blocks, above one that is not air. */
 final class SpawnSearch {
+    private static final Logger LOGGER = LoggerFactory.getLogger(SpawnSearch.class);
     private static final int LAYER_BLOCKS = BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE;
 
     private SpawnSearch() {}
 
     /** Returns the position in {@code chunk} that is nearest to {@code origin}, or null if the chunk has none. */
     static @Nullable BlockPosition findFreePosition(Chunk chunk, BlockPosition origin) {
+        try {
+            return searchLayers(chunk, origin);
+        } catch (DecodingException e) {
+            // A store checks only the framing of terrain, and its next comparison replaces the copy.
+            LOGGER.error("A spawn chunk has malformed terrain: chunkId={} cause={}", chunk.getId(), e.getMessage());
+            return null;
+        }
+    }
+
+    private static @Nullable BlockPosition searchLayers(Chunk chunk, BlockPosition origin) {
         BlockPosition nearest = null;
         long nearestSquaredDistance = Long.MAX_VALUE;
         // The layers alternate above and below the origin, at increasing distance.
