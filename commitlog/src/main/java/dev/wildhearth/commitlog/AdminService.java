@@ -14,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 
 /** Appends markers, changes histories and reports the status of the storage tier. */
 final class AdminService extends LeaderService<LogAdminRequest> {
@@ -82,6 +83,10 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                 state.getFenceEntryCount(),
                 countUnderReplicatedPartitions(),
                 partitions.listBlockedPartitions(),
+                IntStream.range(0, partitions.getPartitionCount())
+                        .filter(index -> partitions.getPartition(index).lacksCopy())
+                        .boxed()
+                        .toList(),
                 partitions.getMap(),
                 partitionsByStore.entrySet().stream()
                         .map(entry -> createStoreStatus(entry.getKey(), entry.getValue()))

@@ -104,6 +104,14 @@ final class Partition {
         return countCompleteServingCopies() < getMajorityCount();
     }
 
+    /** Returns whether a store waits for a copy, and no store reports one. */
+    boolean lacksCopy() {
+        List<CopyState> states = copies.values().stream().map(Copy::state).toList();
+        return states.contains(CopyState.COPYING)
+                && !states.contains(CopyState.FLUSHED)
+                && !states.contains(CopyState.UNVERIFIED);
+    }
+
     /** Replaces the progress of {@code store}, which may decrease. A null {@code entry} withdraws it. */
     void recordProgress(NodeId store, ProgressReport.@Nullable Entry entry) {
         Copy copy = copies.get(store);

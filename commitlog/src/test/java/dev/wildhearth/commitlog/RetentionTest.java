@@ -44,6 +44,21 @@ class RetentionTest {
     }
 
     @Test
+    void reportsPartitionOfWhichNoStoreHasCopy() {
+        cluster.waitForConvergence();
+        for (MemoryStore store : evenStores) {
+            assertThat(cluster.fetchStatus().partitionsWithoutCopy()).isEmpty();
+            store.node.crash();
+            store.flushedCopies.remove(0);
+            store.copyDuration = Duration.ofMinutes(1);
+            store.startProcess();
+            cluster.simulation.runFor(Duration.ofSeconds(2));
+        }
+
+        assertThat(cluster.fetchStatus().partitionsWithoutCopy()).containsExactly(0);
+    }
+
+    @Test
     void silentMinorityBlocksNothingAndCopiesFromPeerOnReturn() {
         MemoryStore store = evenStores.getFirst();
         store.node.losePower();

@@ -108,6 +108,19 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         if (offlineCount > 0) {
             reasons.add("partitions have no running store: partition_count=" + offlineCount);
         }
+        // The log learns of a new copy only after its store has begun to serve.
+        Set<NodeId> settledStores = streamStatuses(Role.CHUNKSTORE)
+                .filter(store -> store.state().isSettled())
+                .map(NodeStatus::id)
+                .collect(Collectors.toSet());
+        List<Integer> lostPartitions = status.partitionsWithoutCopy().stream()
+                .filter(partition -> Collections.disjoint(
+                        status.partitionMap().assignments().get(partition).servingStores(), settledStores))
+                .toList();
+        if (!lostPartitions.isEmpty()) {
+            reasons.add("partitions have no intact copy on a running store: partition_count=%d first_partition=%d"
+                    .formatted(lostPartitions.size(), lostPartitions.getFirst()));
+        }
         if (!status.blockedPartitions().isEmpty()) {
             reasons.add("partitions are blocked until their stores flush: partition_count="
                     + status.blockedPartitions().size());

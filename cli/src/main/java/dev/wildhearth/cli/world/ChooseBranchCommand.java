@@ -56,21 +56,23 @@ final class ChooseBranchCommand implements Runnable {
             AdminSession session = AdminSession.open(cluster);
             var storesByPartition = new TreeMap<Integer, NodeId>();
             partitions.forEach(partition -> storesByPartition.put(partition, validateChoice(session, partition)));
-            storesByPartition.forEach((partition, store) -> chooseBranch(session, partition, store));
+            var positionsByPartition = new TreeMap<Integer, Long>();
+            storesByPartition.forEach(
+                    (partition, store) -> positionsByPartition.put(partition, session.chooseBranch(partition, store)));
+            positionsByPartition.forEach((partition, position) -> waitForResumption(session, partition, position));
         }
     }
 
-    private void chooseBranch(AdminSession session, int partition, NodeId store) {
-        long position = session.chooseBranch(partition, store);
+    private void waitForResumption(AdminSession session, int partition, long position) {
         Polling.waitUntil(
                 () -> session.fetchLogStatus().describeStop(partition).isEmpty(),
                 RESUMPTION_TIMEOUT,
-                () ->
-                        "the chosen store has not confirmed its branch; start it, or choose another: store=%s partition=%d"
-                                .formatted(store, partition));
+                () -> "the chosen store has not confirmed its branch; start it, or choose another: store=" + storeName);
         directoryOption
                 .getOutput()
-                .printf("Partition %d continues from position %d with the copy on %s.%n", partition, position, store);
+                .printf(
+                        "Partition %d continues from position %d with the copy on %s.%n",
+                        partition, position, storeName);
     }
 
     private NodeId validateChoice(AdminSession session, int partition) {

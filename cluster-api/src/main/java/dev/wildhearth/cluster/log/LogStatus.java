@@ -9,6 +9,7 @@ import java.util.Optional;
  *
  * @param retainedBytes size of the accepted records that the log still holds for stores
  * @param underReplicatedPartitionCount partitions that have fewer complete serving copies than they should
+ * @param partitionsWithoutCopy partitions whose reporting stores all lack an intact copy that can follow the log
  */
 public record LogStatus(
         long position,
@@ -17,6 +18,7 @@ public record LogStatus(
         int fenceEntryCount,
         int underReplicatedPartitionCount,
         List<Integer> blockedPartitions,
+        List<Integer> partitionsWithoutCopy,
         PartitionMap partitionMap,
         List<Store> stores,
         List<PartitionHistory.Entry> stoppedPartitions) {
