@@ -90,16 +90,20 @@ final class RuleGuard {
         timer.startCall(ruleId);
         try {
             return call.runWith(argument);
-        } catch (OutOfMemoryError e) {
-            watchdog.onHeapExhausted();
-            hasExhaustedHeap = true;
-            LOGGER.error("a game rule has exhausted the heap, so this worker will be replaced: ruleId={}", ruleId, e);
-            throw new RuleFaultException("rule exhausted the heap: ruleId=" + ruleId);
+        } catch (OutOfMemoryError _) {
+            throw suspendAfterHeapExhaustion();
         } finally {
-            if (!timer.tryFinishCall()) {
-                throw createTimeoutFault();
+            if (!timer.tryFinishCall() && !hasExhaustedHeap) {
+                throw timer.hasAllocatedTooMuch() ? suspendAfterHeapExhaustion() : createTimeoutFault();
             }
         }
+    }
+
+    private RuleFaultException suspendAfterHeapExhaustion() {
+        watchdog.onHeapExhausted();
+        hasExhaustedHeap = true;
+        LOGGER.error("a game rule has exhausted the heap, so this worker will be replaced: ruleId={}", ruleId);
+        return new RuleFaultException("rule exhausted the heap: ruleId=" + ruleId);
     }
 
     private <A, R, E extends Exception> @Nullable R runOnRuleThread(

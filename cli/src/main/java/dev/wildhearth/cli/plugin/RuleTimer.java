@@ -1,7 +1,9 @@
 package dev.wildhearth.cli.plugin;
 
+import com.sun.management.ThreadMXBean;
 import dev.wildhearth.api.RejectionException;
 import java.lang.constant.ConstantDescs;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -32,6 +34,11 @@ public final class RuleTimer {
     private static final int BLOCKED_CHECKS = TIMEOUT_CHECKS + 100;
 
     private static final int LOADING_TIMEOUT_CHECKS = 100;
+
+    /** Small objects can fill the heap without an error, while the collector pauses the process for seconds. */
+    private static final long MAX_ALLOCATED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+    private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final List<RuleTimer> ABORTING_TIMERS = new CopyOnWriteArrayList<>();
 
     private final IntConsumer onBlocked;
@@ -41,6 +48,8 @@ public final class RuleTimer {
     private int ruleId;
     private int checkCount;
     private int loadingCheckCount;
+    private long initialAllocatedBytes;
+    private boolean hasAllocatedTooMuch;
 
     /** {@code onBlocked} receives the id of a rule that ignores its abort. */
     RuleTimer(IntConsumer onBlocked) {
@@ -59,6 +68,7 @@ public final class RuleTimer {
         ruleId = newRuleId;
         checkCount = 0;
         loadingCheckCount = 0;
+        hasAllocatedTooMuch = false;
     }
 
     /** Returns false if the call has timed out. No interrupt of this timer remains or follows. */
@@ -75,6 +85,11 @@ public final class RuleTimer {
     /** Refers to the latest call, also after its end. */
     synchronized boolean hasTimedOut() {
         return checkCount > TIMEOUT_CHECKS;
+    }
+
+    /** Returns whether the latest call timed out early, because it had allocated a quarter of the heap. */
+    synchronized boolean hasAllocatedTooMuch() {
+        return hasAllocatedTooMuch;
     }
 
     /** Returns whether the latest call went on after its abort. */
@@ -97,6 +112,13 @@ public final class RuleTimer {
         if (checkCount > 0 && loadingCheckCount < LOADING_TIMEOUT_CHECKS && isLoadingClass(thread)) {
             loadingCheckCount++;
             return;
+        }
+        long allocatedBytes = THREADS.getThreadAllocatedBytes(thread.threadId());
+        if (checkCount == 0) {
+            initialAllocatedBytes = allocatedBytes;
+        } else if (checkCount <= TIMEOUT_CHECKS && allocatedBytes - initialAllocatedBytes > MAX_ALLOCATED_BYTES) {
+            hasAllocatedTooMuch = true;
+            checkCount = TIMEOUT_CHECKS;
         }
         if (++checkCount <= TIMEOUT_CHECKS) {
             return;

@@ -41,7 +41,7 @@ class BlockedWorkerIT {
 
                 public void registerRules(GameRegistry registry) {
                     registry.addAction(1000, new Fault<>(_ -> new java.util.concurrent.Semaphore(0).acquireUninterruptibly()));
-                    registry.addAction(1001, new Fault<>(_ -> { while (true) { RETAINED.add(new byte[100_000]); } }));
+                    registry.addAction(1001, new Fault<>(_ -> { while (true) { RETAINED.add(new byte[16]); } }));
                 }
             }
             """;
@@ -84,8 +84,7 @@ class BlockedWorkerIT {
         String reason =
                 awaitResult(player.submitAsync(createFaultyAction(1001))).reason();
 
-        // The collector's last attempts can take longer than the timeout.
-        assertThat(reason).isIn("rule exhausted the heap: ruleId=1001", "rule timed out: ruleId=1001");
+        assertThat(reason).isEqualTo("rule exhausted the heap: ruleId=1001");
         cluster.waitUntilReplaced();
         saveEdit(player, Actions.grantItems(List.of(), 0, 0));
     }
