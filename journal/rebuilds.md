@@ -38,37 +38,50 @@ source has one read in progress.
 A small cache exposed a deadlock: block compaction dirtied entries after the last checkpoint, the feed paused, and no position
 advanced to cause a flush. A partition with dirty entries is now flushed whatever its position.
 
+## Replay on several threads
+
+The first replay passed records to the feed's own path. With three stores it kept the event loop 96% busy for 55 s, and it loaded
+the custom data of every edited resource. `RowReplay` now applies each partition's pages on a thread pool, straight into the rows,
+while the open partition is an inert placeholder that is reopened afterwards. The last replay then ended after 21 s. Closing the
+partition first was rejected, because peers take a missing copy for a lost one.
+
+## Comparing new copies
+
+Hashing 201 MB of loaded chunks took 600 ms of CPU for the scan with a lookup per row, and 160 ms with cursors. Larger batches and
+bypassing the block cache gained nothing measurable. SHA-256 took 170 ms. A chunk with stored terrain and pending block changes is
+recompressed for its hash: 350 us with six changes, and 210 us since a palette is built with a table instead of a hash set. These are single
+runs on a shared machine. Skipping the recompression for bulk-loaded terrain was rejected, since it would help benchmarks only.
+
 ## `repair.yaml` on separate machines
 
-Both runs had 6 gateways, 12 workers and 6 bot machines, no restarts for cold caches or the audit, and faults at fixed times from a
-script. No edit failed. **Neither passes.**
+Each column is one run, with 6 gateways, 12 workers and 6 bot machines, and with faults at fixed times from a script. The second
+runs had the parallel replay and the faster hashing, other machines, and the restarts for cold caches and the audit, which the
+first omitted. No edit failed, and each partition was copied once. **None passes.**
 
-| | `one_machine` size, 3 stores x 8 cores | `full` size, 30 stores x 3 cores | Limit |
-|---|---|---|---|
-| Wiped store: data; copies | 6.9 GB; 256 of 256 partitions | 10.5 GB; 26 of 26 | |
-| Until the last copy | 62 s | 75 s | |
-| Until redundancy, with comparisons | **70 s** | **153 s** | 45; 120 |
-| Truncated file | 15 s | 23 s | 45; 120 |
-| Return after 240 s: copies; bytes received | 0; 663 MB in the phase | 0; 79 MB | 1,500 MB |
-| Until redundancy | **Last replay after 55 s** | **36 s** | 30 |
-| Worst `ack` p99 of a group and phase | **129 ms**, in the rebuild | 89 ms in faults; **101** before them | 100 |
-| Worst visibility p99 | **292 ms**, in the rebuild | 109 ms | 200 |
-| Invariants | 14 of 14 | Not checked | |
+| | `one_machine` size, 3 stores x 8 cores | Second run | `full` size, 30 stores x 3 cores | Second run, 4 cores | Limit |
+|---|---|---|---|---|---|
+| Wiped store | 6.9 GB | The same | 10.5 GB | The same | |
+| Until the last copy | 62 s | Not recorded | 75 s | 54 s | |
+| Until redundancy, with comparisons | **70 s** | **51 s** | **153 s** | 61 s | 45; 120 |
+| Truncated file | 15 s | 13 s | 23 s | 26 s | 45; 120 |
+| Return after 240 s: bytes received | 663 MB | 765 MB | 79 MB | 79 MB | 1,500 MB |
+| Until redundancy | **Over 55 s** | 23 s | **36 s** | **33 s** | 30 |
+| Worst `ack` p99 of a group and phase | **129 ms** | **131 ms** | **101 ms** | 89 ms | 100 |
+| Worst visibility p99 | **292 ms** | **239 ms** | 109 ms | 91 ms | 200 |
+| Invariants | 14 of 14 | 14 of 14 | Not checked | 14 of 14 | |
 
 What remains:
 
-- The first column's rebuild is bound by the link, and its two sources' loops were 50 to 96% busy with players.
-- In the second, all 26 comparisons ran interleaved, so the first ended 67 s after the first copy, and the last 78 s after the last
-  copy. The second fault fell into that time.
-- Replay applies every delta on the event loop, which was 96% busy with three stores. Applying partitions on several threads is untried.
-  With 30 stores, 11 s of the 36 were the start of the process.
-- `bench` exports the initial state through one machine, at 140 MB/s. The export and the audit were disabled for the 100 GB.
-- No run was made on one quiet machine, so 200 MiB/s has not been shown. A lost machine's rebuild was tested only in the planner.
+- With three stores, two of them serve all 12,000 players during a fault, with loops 50 to 96% busy. The link bounded the first rebuild.
+- Of the last run's 33 s, 14 were the start of the process, on a machine that then lost a fifth of its CPU time to steal. In the next
+  17 s, the busiest partition replayed alone at 4 MB/s, and 18 partitions whose records the log still had caught up through the event loop.
+  Untried: requesting a page while the previous one is applied, and using `RowReplay` for any large backlog.
+- No run was made on one quiet machine. A lost machine's rebuild was tested only in the planner.
 
 ## Tests
 
 | Row | Test |
 |---|---|
 | E6 | `CatchUpTest.logKeepsRecordsOfCopiesInProgress`, `copyThatOutlastsLogRetentionIsNotRepeated` |
-| E7 | `CatchUpTest.returningStoreTransfersOnlyMissedRecords`, `missingBlockForcesCopyOnlyIfEveryPeerLacksOne` |
+| E7 | `CatchUpTest.returningStoreTransfersOnlyMissedRecords`, `missingBlockForcesCopyOnlyIfEveryPeerLacksOne`, `replayResumesAfterCrashes` |
 | Sorted files, rate, spread | `RocksRebuildTest`, `CopyRateTest`, `MovePlannerTest` |

@@ -16,7 +16,7 @@ import java.time.Duration;
  * @param auditBytes uncompressed size of the audit trail, above which its oldest records are deleted
  * @param auditRetention age at which audit records are deleted
  * @param copyBytesPerSecond limit on the rate of copying from peers, which otherwise adapts to the load
- * @param threadCount threads that generate terrain
+ * @param threadCount threads that generate terrain or replay audit trails
  */
 public record ChunkStoreSettings(
         long cacheBytes,
