@@ -104,7 +104,7 @@ public final class Gateway implements Server {
                 : State.SERVING;
     }
 
-    /** The players stay connected meanwhile, because no other gateway could save their edits. */
+    /** The players stay connected meanwhile, because the cause is usually behind all gateways. */
     @Override
     public List<String> getProblems() {
         return services.router().findProblem().stream().toList();

@@ -12,44 +12,50 @@ class ReadinessTest {
     private final TestClient client = fixture.logIn("1");
 
     @Test
-    void reportsProblemUntilWorkersCommitAgainAlsoWithoutPlayers() {
-        fixture.workers.forEach(worker -> worker.isStalled = true);
+    void reportsProblemUntilEditIsSaved() {
+        stallWorkers();
         client.sendEdit(1, SPAWN);
-        fixture.runMillis(2000);
+        fixture.runMillis(4000);
         assertThat(gateway.getProblems()).isEmpty();
 
-        fixture.runMillis(4000);
-        assertThat(gateway.getProblems()).singleElement().asString().contains("cannot commit", "worker-0");
+        fixture.runMillis(2000);
+        assertThat(gateway.getProblems()).singleElement().asString().contains("waiting_count=1");
+
+        fixture.workers.forEach(worker -> worker.interceptor = _ -> null);
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+        assertThat(gateway.getProblems()).isEmpty();
+    }
+
+    @Test
+    void becomesReadyWithoutPlayers() {
+        stallWorkers();
+        client.sendEdit(1, SPAWN);
+        fixture.runMillis(6000);
         client.closeConnection();
-        fixture.runMillis(60_000);
+        fixture.runMillis(2000);
         assertThat(gateway.getProblems()).isNotEmpty();
 
-        fixture.workers.forEach(worker -> worker.isStalled = false);
-        fixture.runMillis(500);
+        fixture.runMillis(15_000);
+
         assertThat(gateway.getProblems()).isEmpty();
     }
 
     @Test
-    void staysReadyWhileOneWorkerIsStalled() {
-        fixture.workers.getFirst().isStalled = true;
+    void staysReadyWhileEditsOfOnlyOnePlayerWait() {
+        TestClient otherClient = fixture.logIn("2");
+        stallWorkers();
         client.sendEdit(1, SPAWN);
 
-        assertNoProblemFor20Seconds();
-        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
-    }
-
-    @Test
-    void staysReadyWhileOnlyEditWaits() {
-        fixture.workers.forEach(worker -> worker.interceptor = edit -> new PlayerReply.Retry(edit.requestId()));
-        client.sendEdit(1, SPAWN);
-
-        assertNoProblemFor20Seconds();
-    }
-
-    private void assertNoProblemFor20Seconds() {
-        for (int elapsedMillis = 0; elapsedMillis < 20_000; elapsedMillis += 100) {
-            fixture.runMillis(100);
+        for (int sequenceNumber = 1; sequenceNumber <= 20; sequenceNumber++) {
+            otherClient.sendEdit(sequenceNumber, SPAWN);
+            fixture.runMillis(1000);
             assertThat(gateway.getProblems()).isEmpty();
         }
+    }
+
+    /** Only player 1 is affected. */
+    private void stallWorkers() {
+        fixture.workers.forEach(worker ->
+                worker.interceptor = edit -> edit.playerId() == 1 ? new PlayerReply.Retry(edit.requestId()) : null);
     }
 }

@@ -50,8 +50,7 @@ public final class RequestRouter {
     private final Long2ObjectMap<PendingRequest> requestsByKey = new Long2ObjectOpenHashMap<>(4096);
     private final Metrics.Counter resendCounter;
     private final IsolationDetector isolation;
-    private final OutageDetector outage =
-            new OutageDetector(workerId -> getLink(workerId).sendPing());
+    private final OutageDetector outage = new OutageDetector();
     private long lastRequestKey;
 
     private boolean hasSuspendedWorker;
@@ -86,13 +85,9 @@ public final class RequestRouter {
         return isolation.isIsolated();
     }
 
-    /** Returns why no request completes, if the workers know it. */
+    /** Describes an outage in which requests wait and none is saved. */
     public Optional<String> findProblem() {
-        return outage.findProblem();
-    }
-
-    OutageDetector getOutageDetector() {
-        return outage;
+        return outage.findProblem(requestsByKey.size());
     }
 
     IsolationDetector getIsolationDetector() {
@@ -156,6 +151,7 @@ public final class RequestRouter {
     }
 
     void handleReply(PlayerReply reply) {
+        outage.recordReply(reply);
         PendingRequest request = requestsByKey.get(reply.requestId() >>> PendingRequest.TRANSMISSION_BITS);
         if (request != null) {
             requireNonNull(request.queue).handleReply(request, reply);
@@ -201,7 +197,7 @@ public final class RequestRouter {
 
     private void checkProgress() {
         isolation.checkSilence(!requestsByKey.isEmpty());
-        outage.checkWorkers(placement.getLiveWorkers());
+        outage.checkProgress(!requestsByKey.isEmpty());
         queues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);
         long failingCount = links.values().stream()

@@ -105,11 +105,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     @Override
     public void onMessage(EditProtocol.Replies message) {
         router.getIsolationDetector().recordWorkerMessage(workerId);
-        boolean isStalled = EditProtocol.Replies.STALLED.equals(message);
-        if (isStalled || message.replies().isEmpty()) {
-            router.getOutageDetector().recordPingAnswer(workerId, isStalled);
-        }
-        if (isStalled) {
+        if (EditProtocol.Replies.STALLED.equals(message)) {
             return;
         }
         hasAnswered = true;
@@ -117,10 +113,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
         for (PlayerReply reply : message.replies()) {
-            if (!(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect)) {
-                hasCompletedSinceCheck = true;
-                router.getOutageDetector().recordCompletion();
-            }
+            hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);
             router.handleReply(reply);
         }
     }
