@@ -38,7 +38,7 @@ public record JvmSettings(
 
     public static final String SECTION = "jvm";
     public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, false, true, Map.of());
-    static final String ALL_NODES = "all";
+    private static final String ALL_NODES = "all";
 
     public JvmSettings {
         Ranges.requireAtLeast("memory_limit_bytes", memoryLimitBytes, 0);

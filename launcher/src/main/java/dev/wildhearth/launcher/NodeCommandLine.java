@@ -13,7 +13,6 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** Builds the command that runs a node from this process's class path, sized for sharing a machine. */
 record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collection<NodeId> machineNodes) {
@@ -64,9 +63,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         }
         command.add("-XX:ErrorFile=" + directory.getLogFile(nodeId).resolveSibling(nodeId + "-crash.log"));
         command.add("-Djava.io.tmpdir=" + directory.getTemporaryDirectory(nodeId));
-        List<String> overrides = Stream.of(JvmSettings.ALL_NODES, nodeId.role().toString(), nodeId.toString())
-                .flatMap(key -> settings.options().getOrDefault(key, List.of()).stream())
-                .toList();
+        List<String> overrides = settings.listOptions(nodeId);
         if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
             command.add(
                     "-Xms" + (settings.reserveHeaps() ? heapMib : Math.min(heapMib / 2, MAX_INITIAL_HEAP_MIB)) + "m");
