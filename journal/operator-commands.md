@@ -2,16 +2,27 @@
 
 ## Problem
 
-The commands assumed one operator, one PID namespace, no supervisor and no crash. With the release's commands:
+The commands assumed one operator, one PID namespace, no supervisor and no crash. The tests below use new classes, so each row was
+also run on real processes of both versions, as in [reloaded-files.md](reloaded-files.md).
 
-- With another process's pid in a node's lock file, as a nested PID namespace leaves it, `cluster down` killed that process, printed
-  `Stopped 1 nodes`, and left the node running.
-- Of two concurrent `cluster init`, both wrote keys, and one failed halfway through the replicas' state.
-- After an `init` that had not reached `cluster.yaml`, the next one refused the directory.
-- `cluster restart` in an exported administrator's directory exited with 0.
+| Row | Input | Release | Now |
+|---|---|---|---|
+| A15 | `down` in another PID namespace, where the recorded pid is a `sleep` | Kills it, and prints `Stopped 1 nodes` | An error; it survives |
+| A16 | Two `cluster init` at once | Both write keys, and one fails halfway | One initializes, and the other changes nothing |
+| | `init` after one that had not reached `cluster.yaml` | Refused | Starts over |
+| C1 | Full disks on all log replicas | All `serving`; `/ready` is 200 everywhere | `failing`, with the cause; 503 on replicas and the gateway |
+| C1 | A listed store that never started | `fully replicated` | `degraded`, with its id |
+| C4 | A loop that restarts the node, as the unit does; `down`, then `restart` | It comes back; then it runs outside the loop | Stays stopped; runs inside |
+| C9 | A machine whose plug-in is removed | No log line | `suspending a machine`, with its position and `unknown machine: ruleId=2002` |
+| C9 | A `noexec` bind mount | `UnsatisfiedLinkError` with a stack trace | A message that names `noexec` |
+| C12 | `restart --host` on three hosts at once | Two lock replicas stop 3 ms apart | One at a time |
+| C13 | `restart` and `down` in `admin`; `down --host` without nodes | Exit code 0 | Errors |
+| C14 | Two of three replicas in one zone: `init`, `add`, `remove`, `status` | Silent | Each names the zone |
+| C14 | `down --host` on two hosts at once | Both stop | One stops, and one is refused |
+| C15 | The log leader's fsync hangs; restart a follower | All `serving`; the follower is stopped, and edits time out | The leader hands over and is `failing`; refused; edits are saved |
 
-The other causes come from reading the code. No systemd and no JDK newer than 25 was available, so the tests use a mock of
-`systemctl` and invented JVM flags.
+Not reproduced: C6, because no JDK newer than 25 was available, so its test invents flags (JDK 25 does warn that `ShenandoahPacing`
+is deprecated); and the 94 s of `audit --player` (C9), which need a large trail. C4 used a mock of `systemctl`, not systemd.
 
 ## Decisions
 
@@ -24,11 +35,21 @@ peers would need timeouts, and a mutating request on a port that the monitor's c
 file, its node reports that, and the peers' statuses are read afterwards: one-bit mutual exclusion, with the node id as the
 tie-break. The kernel ends the claim of a dead command.
 
+`down` makes the same claims, for all its replicas, and counts those of others as stopped. The node id cannot break its ties: a `down`
+of `lock-0` and `commitlog-1` and a `restart` of `commitlog-0` would each wait for the other. So it always withdraws, and retries at random.
+
 **systemd.** `Restart=on-failure` and a special exit code would handle `down` and `restart` without privileges, but the next `up`
 would still start the node outside the unit. So a node records its unit, and the commands call `systemctl`.
 
 **Health.** A server states its own problems, and `ClusterHealth` draws the conclusions for both `status` and the console. A test
 write by `status` would need the administrator's credential and make stores take snapshots, and it would not say why it failed.
+
+**A gateway's readiness.** It stayed 200 while the log saved nothing. Keeping that would spare load balancers an empty pool, but a
+login needs the log too, so an empty pool refuses nobody who could have played. What matters is that the state ends without new players.
+The first version used the workers' answers to pings. With one stalled worker it made an idle gateway unready, and with a majority rule
+it failed on real processes: after 10 s an overdue revocation ended the stalled worker's session, and workers that wait only for fences
+answer as ready. Now the gateway observes only its own requests, and becomes ready again once none waits. A worker that waits only for
+fences still says `serving`.
 
 **Crashes.** `DurableFiles` reports each step to an observer, and the tests copy the directory there. Throwing an exception at the
 step would run `finally` blocks, which a crash does not. The images model a killed process, not lost writes; each step is synced.
@@ -49,11 +70,11 @@ Going through the steps found these faults:
 | A15 | `ProcessControlTest.signalsHolderOfLockAndNotRecordedPid` and `refusesToStopNodeOutsideItsPidNamespace` |
 | A16, concurrency | `ClusterCommandTest.initializesOnceForConcurrentCommands` |
 | Crashes | `CommandCrashTest`, `BackupTest.repeatsRestoreThatWasInterruptedAtAnyStep`, `ClusterDirectoryTest.completesInterruptedMoveOfInitialStateToAnotherVolume` |
-| C1 | `SeveralHostsIT.reportsFullDisksOfLog`, `ClusterHealthTest`, `TransportTest.servesReadinessAndMetrics`. The console's browser test has a new assertion, which was not run for lack of Chromium. |
+| C1 | `SeveralHostsIT.reportsFullDisksOfLog`, `ClusterHealthTest`, `TransportTest.servesReadinessAndMetrics`, `ReadinessTest`, and the console's browser test. |
 | C15 | `SeveralHostsIT.refusesRestartOfFollowerWhileSyncOfLeaderHangs` |
 | C4 | `ProcessControlTest.controlsSupervisedNodeThroughSystemctl` and `leavesSupervisedNodeRunningIfSystemctlFails` |
 | C6 | `JvmFlagsTest` |
 | C9 | `CommandOutputTest` |
 | C12 | `RestartTurnTest`, `SeveralHostsIT.restartsReplicasOfThreeHostsInTurn` |
 | C13 | `ClusterCommandTest.explainsWhyNoNodeIsSelected` |
-| C14 | `ClusterCommandTest.namesZoneWithMajority`, `SeveralHostsIT.refusesToBreakMajorityUnlessForced` |
+| C14 | `ClusterCommandTest.namesZoneWithMajority`, `StopTurnTest`, `SeveralHostsIT.refusesToBreakMajorityUnlessForced` and `stopsOneOfThreeReplicasForConcurrentCommands` |

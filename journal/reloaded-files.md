@@ -6,9 +6,27 @@ A node follows several files that an operator replaces: the cluster file, certif
 had its own reader, and each failed in its own way. A reload had fewer checks than start-up. A failed one was remembered as the
 current version, so it was never retried, and only a log line (for key sets not even that) told of it.
 
-Reproduced with the release's commands: `--set world.seed=010` recorded seed 8, an empty `world-identity` was blamed on
-`cluster.yaml`, and an export contains `gateway-0-players.pem` under the name that the manual tells the operator to replace. The
-other causes below come from reading the release's code. Their tests use the new classes, so they were not run against it.
+The tests below use new classes, so they do not compile against the release. Each row was therefore also run on real processes of
+both versions: 12 nodes in three exported directories, on three loopback addresses, with the SDK as the player.
+
+| Row | Input | Release | Now |
+|---|---|---|---|
+| A8 | Overwrite the jar, then run a rule that loads a class for the first time | Answers `version-2` | `version-1` |
+| A22 | Half of a jar, and restart both workers | Succeeds; `unknown action` | Refused with the name; the workers keep running |
+| A22 | A second jar with the same rule id | The worker stays down, with a stack trace | Refused before the worker stops |
+| A23 | Jars only on the hosts; `s3://bucket/day` | `Verified` without `plugins/`; `Verified` in `s3:` | Has the running jar; refused |
+| A13 | Remove a key, and add one on brainpoolP256r1 | The removed key logs in; no log line | Refused; the log and `status` name the skipped key |
+| A13 | A key of 1,024 bits | Logs in | Refused |
+| A14 | `sub` of `007` and `+7` | Both log in | Both refused |
+| A16 | `seed:` `010`, `1:30`, `0b11`, `0x10` | 8, 90, 3, 16 | Three errors, and 16 |
+| A19 | Truncate before the second host | 6 of 6 edits time out; all `serving` | 6 of 6 saved, with warnings. Also refused with `world` first. |
+| C2 | Another private key | `reloaded`; no login succeeds | The old certificate stays, with a warning |
+| C5 | A new address in `jdk.net.hosts.file`, and start a lock replica there (one run each, on a busy machine) | `cluster up` takes 23 s | 6.6 s, the JVMs' start included |
+| C10 | `strace` of a gateway while `cluster.yaml` is copied | No fsync of it | One |
+| C11 | A public certificate and a newer jar on the host; export and copy | Both are replaced, the certificate live | Both stay |
+| C16 | Garbage in `world-identity`; a certificate with 5 days left | Blames `cluster.yaml`; no warning | Names the file; warns |
+
+Not run on the release: two issuers (A14), `chown` of a key set (A13), the SDK's half of C5, and a half-upgraded cluster (C16).
 
 ## Decisions
 
@@ -24,7 +42,8 @@ stops renewing. Time without a valid session does not count, or every outage of 
 
 **Key sets** are parsed key by key. Failing closed on a file that does not parse was rejected: a half-copied file would lock out
 all players. Two issuers with the short form are refused, although the release accepted them, because no default can keep their
-players apart without changing ids. A permission that the issuer may not grant refuses the token. Dropping it silently would hide
+players apart without changing ids. At first explicit ranges could not overlap either, which left a studio with two
+issuers for the same accounts no way to upgrade; `shares_players_with` states that intent. A permission that the issuer may not grant refuses the token. Dropping it silently would hide
 the mistake.
 
 **Certificates.** The first version refused the pair of credential and authorities as one value. An existing transport test showed
@@ -34,7 +53,8 @@ the same. An expired certificate is refused as a replacement, but only warned of
 
 **Plug-ins** are copied at start-up, and the copy is validated, so there is no window between check and use. Keeping the bytes in
 the heap was rejected, because heaps start at 128 MiB. `JarFile` compares no CRC, so the validator does. A backup fetches the copy
-from a worker, and fails if two workers differ.
+from a worker, and fails if two workers differ. Rule ids are known only to the plug-ins' code, so `restart` registers them in a child
+process first. The command's own process would lack the worker's system properties, and a plug-in could hang or end it.
 
 **Exports.** Making the administrator's directory the source of plug-ins and public certificates is the simplest rule, but hosts
 that followed the old manual would be downgraded by their next export, and certificate renewal tools run on the host. So the host
@@ -51,7 +71,7 @@ variants of a key set, 14 read the same, four were refused as JSON, and seven ha
 | Row | Test |
 |---|---|
 | A8 | `PluginSnapshotTest.runsBytesOfStartAfterJarIsOverwritten` |
-| A22 | `PluginSnapshotTest.refuses*`, `SeveralHostsIT.backsUpRunningJarAndRefusesRestartWithDamagedOne` |
+| A22 | `PluginSnapshotTest.refuses*`, `ClassPathTest`, `SeveralHostsIT.backsUpRunningJarAndRefusesRestartWithDamagedOne` and `refusesRestartWithRuleIdOfTwoPlugins` |
 | A23 | The same `SeveralHostsIT` test, `ClusterCommandTest.refusesOutputThatIsNoLocalPath` |
 | A13 | `TokenVerifierFactoryTest`, `JwtVerifierTest.refusesTokenOfShortRsaKey`, `ClusterConfigTest.retriesFailedReloadOfUnchangedFile` |
 | A14 | `JwtVerifierTest.acceptsOneSpellingOfPlayerId` and `confinesIssuerToItsPlayerIdsAndPermissions`, `TokenVerifierFactoryTest.refusesIssuersThatSharePlayerIds` |
