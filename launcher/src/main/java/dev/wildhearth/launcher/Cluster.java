@@ -156,7 +156,9 @@ public final class Cluster implements Closeable {
                 () -> {
                     for (NodeStatus status : fetchStatuses(remainingNodes)) {
                         latestStatuses.put(status.id(), status);
-                        if (status.state() == NodeStatus.State.DOWN && !units.isSupervised(status.id())) {
+                        boolean isDown = status.state() == NodeStatus.State.DOWN
+                                || (!status.hasAnswered() && processes.hasExited(status.id()));
+                        if (isDown && !units.isSupervised(status.id())) {
                             throw new ClusterException("node is down: id=%s log=%s%n%s"
                                     .formatted(
                                             status.id(),

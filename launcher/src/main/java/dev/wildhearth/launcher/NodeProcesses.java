@@ -69,6 +69,11 @@ final class NodeProcesses {
         return hasLiveChild(nodeId) && !ProcessLock.isHeld(directory.getLockFile(nodeId));
     }
 
+    /** Returns whether this process has started the node, which has since exited. */
+    boolean hasExited(NodeId nodeId) {
+        return children.containsKey(nodeId) && !isRunning(nodeId);
+    }
+
     /** Returns the pid at which this process can signal the node. */
     OptionalLong findPid(NodeId nodeId) {
         Process child = children.get(nodeId);

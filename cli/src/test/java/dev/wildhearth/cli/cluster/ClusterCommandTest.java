@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wildhearth.cli.CommandResult;
+import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.HostConfig;
 import java.io.IOException;
@@ -84,6 +86,14 @@ class ClusterCommandTest {
                 .contains("role=lock zone=zone-0");
         assertThat(runCommand(root, "cluster remove --id lock-1 --timeout 1ms").output())
                 .contains("role=lock zone=zone-0 ids=[lock-0, lock-2, lock-3]");
+    }
+
+    @Test
+    void namesMissingKeyOfNodeThatItStarts() throws IOException {
+        runCommand(root, "cluster init " + TestClusters.LAYOUT_OPTIONS).assertSuccess();
+        Files.delete(new ClusterDirectory(root).getCredentialFile(NodeId.parse("worker-0")));
+
+        runCommand(root, "cluster up --id worker-0 --no-console").assertFailure("node is down", "worker-0.pem");
     }
 
     @Test
