@@ -72,11 +72,27 @@ the segment size. It also closes a connection whose output has not advanced for 
 
 ## Bystanders
 
-**The target of 1.25 was missed** in the one run of `town-abuse.yaml`: the ratio of p99s was 18 to 19, and all 14 invariants
-held. The run was invalid, with a generator lag of 31 ms on a machine whose load average was about 50 on 32 cores. The p99 of
-single seconds was 39-51 ms just before the abuse, 340-520 in its first 3 s, 83-350 for the next 18 s, and 26-49 for 12 s.
-It then reached 1,230 while the servers' CPU use fell by more than half, which suggests a stall of the machine. The first rise
-starts with the abuse, so it is probably real. The initial bursts are a guess at its cause; no group was run alone.
+On an otherwise idle machine, `town-abuse.yaml` meets the target of 1.25 at 4d21609: the ratios of p99s were 1.056 for the
+town, 1.045 for builders and 1.074 for explorers, with all 14 invariants. That was before the two changes below.
+
+Every run on a shared machine, with a load average of 40 to 90 on 32 cores, was invalid through generator lag, and gave
+ratios up to 33. `nice` did not help, because each node has its own session, and so its own scheduler autogroup. Flight
+recordings of those runs still show what each group costs. The figures are samples of 10 ms, in the 20 s before and after the start.
+
+| Group alone | Event loop | Samples | Largest addition |
+|---|---|---|---|
+| Repeated logins | Gateway | 420 to 414; 380 to 393 | Encoding the town's snapshots: 18 |
+| Unknown fields | Gateway | 430 to 509; 426 to 489 | The same, 21 and 34, because these players are disconnected and log in again |
+| Conveyors | The town's worker | 341 to 389 | Machine steps, 37, and quota checks with their rejections, 36 |
+
+Distant explosions were not run alone. No cost grew without bound, so no limit was changed. Two things were:
+
+- **Snapshots.** A login scanned and encoded the changes of 30 busy chunks, about 4 ms on the event loop. New changes are now merged
+  into the previous list. With 30 chunks of 3,000 scattered changes and 60 new ones each, a login took 1.8, 1.6 and 2.5 ms of CPU time, from 6.9, 7.1
+  and 8.3, in alternate runs. Appending them without merging would be faster, but would repeat blocks within a snapshot, which no client has had to handle.
+- **Cold code.** In the first 5 s of the whole abuse, a gateway deoptimized 161 times, the town's worker 68 and the bots 93, against
+  at most 22 in the 5 s before. The first disconnects and rejections take branches that the compiler had omitted. That probably explains the
+  first seconds' rise on a machine with no spare core for compiling. Abusive bots now have their own process; the servers pay once after each start.
 
 ## Tests
 
