@@ -39,7 +39,7 @@ public final class HandoverBenchmark {
     private static final int WORKER_COUNT = 60;
     private static final int SIDE_AREAS = 32;
     private static final int TRADER_COUNT = 2000;
-    private static final double TRADER_EDITS_PER_SECOND = 2;
+    private static final double PLAYER_EDITS_PER_SECOND = 2;
 
     /** Gives the 400 offers per second of scenarios/standard.yaml. */
     private static final double OFFER_FRACTION = 0.1;
@@ -48,12 +48,18 @@ public final class HandoverBenchmark {
     private static final int BACKGROUND_PLAYER_COUNT = 1024;
 
     private static final double BACKGROUND_EDITS_PER_SECOND = 16;
+
+    /** These players walk in straight lines, and edit the chunk in which they are. */
+    private static final int EXPLORER_COUNT = 300;
+
+    private static final double EXPLORER_BLOCKS_PER_SECOND = 5.6;
     private static final Duration MEASURED_DURATION = Duration.ofSeconds(6);
 
     private enum EditClass {
         OFFER,
         ACCEPTANCE,
         TRADER_BLOCK_EDIT,
+        EXPLORER_BLOCK_EDIT,
         BACKGROUND_BLOCK_EDIT
     }
 
@@ -111,7 +117,7 @@ public final class HandoverBenchmark {
     }
 
     private void logInPlayers(RunEvidence evidence) {
-        for (int index = 0; index < TRADER_COUNT + BACKGROUND_PLAYER_COUNT; index++) {
+        for (int index = 0; index < TRADER_COUNT + BACKGROUND_PLAYER_COUNT + EXPLORER_COUNT; index++) {
             ClientSettings settings = ClientSettings.DEFAULTS
                     .withoutViews()
                     .withInitialGatewayIndex(
@@ -132,10 +138,11 @@ public final class HandoverBenchmark {
         latenciesByClass.forEach((editClass, latencies) -> {
             latencies.sort(null);
             System.out.printf(
-                    "class=%s count=%d p50_ms=%.1f p99_ms=%.1f%n",
+                    "class=%s count=%d p50_ms=%.1f p90_ms=%.1f p99_ms=%.1f%n",
                     editClass,
                     latencies.size(),
                     latencies.getLong(latencies.size() / 2) / 1e6,
+                    latencies.getLong(latencies.size() * 9 / 10) / 1e6,
                     latencies.getLong(latencies.size() * 99 / 100) / 1e6);
         });
         long editCount =
@@ -150,20 +157,27 @@ public final class HandoverBenchmark {
         private final WildhearthClient sdk;
         private final Position position;
         private final boolean isTrader;
+        private final boolean isExplorer;
+        private final double headingRadians = random.nextDouble(2 * Math.PI);
         private boolean isBlockPlaced;
 
         Player(int index, PlayerClient client) {
             sdk = client.getSdk();
             isTrader = index < TRADER_COUNT;
+            isExplorer = index >= TRADER_COUNT + BACKGROUND_PLAYER_COUNT;
             int areaIndex = index % (SIDE_AREAS * SIDE_AREAS);
             int chunkX = areaIndex % SIDE_AREAS * AreaId.SIDE_CHUNKS + 1 + index / (SIDE_AREAS * SIDE_AREAS);
             int chunkZ = areaIndex / SIDE_AREAS * AreaId.SIDE_CHUNKS + 1;
+            if (isExplorer) {
+                chunkX = random.nextInt(AreaId.SIDE_CHUNKS * 2, AreaId.SIDE_CHUNKS * (SIDE_AREAS - 2));
+                chunkZ = random.nextInt(AreaId.SIDE_CHUNKS * 2, AreaId.SIDE_CHUNKS * (SIDE_AREAS - 2));
+            }
             position = Actions.createPosition(
                     chunkX * BlockPosition.CHUNK_SIDE + 8, Town.BUILDING_HEIGHT, chunkZ * BlockPosition.CHUNK_SIDE + 8);
         }
 
         void scheduleEdit() {
-            double editsPerSecond = isTrader ? TRADER_EDITS_PER_SECOND : BACKGROUND_EDITS_PER_SECOND;
+            double editsPerSecond = isTrader || isExplorer ? PLAYER_EDITS_PER_SECOND : BACKGROUND_EDITS_PER_SECOND;
             simulation.schedule(Duration.ofNanos((long) (random.nextExponential() * 1e9 / editsPerSecond)), () -> {
                 if (isTrader && random.nextDouble() < OFFER_FRACTION) {
                     offerTrade();
@@ -175,10 +189,24 @@ public final class HandoverBenchmark {
         }
 
         void editBlock() {
+            if (isExplorer) {
+                exploreChunk();
+                return;
+            }
             Action action =
                     isBlockPlaced ? Actions.breakBlock(position) : Actions.placeBlock(position, NaturalBlocks.STONE);
             isBlockPlaced = !isBlockPlaced;
             submitEdit(isTrader ? EditClass.TRADER_BLOCK_EDIT : EditClass.BACKGROUND_BLOCK_EDIT, action, _ -> {});
+        }
+
+        private void exploreChunk() {
+            double distanceBlocks = EXPLORER_BLOCKS_PER_SECOND * simulation.getNowNanos() / 1e9;
+            Position target = Actions.createPosition(
+                    position.getX() + (int) (distanceBlocks * Math.cos(headingRadians)),
+                    Town.BUILDING_HEIGHT + 1,
+                    position.getZ() + (int) (distanceBlocks * Math.sin(headingRadians)));
+            sdk.moveTo(target);
+            submitEdit(EditClass.EXPLORER_BLOCK_EDIT, Actions.triggerExplosion(List.of(target), 1), _ -> {});
         }
 
         private void offerTrade() {

@@ -24,6 +24,7 @@ final class ActionTask extends PlayerTask {
             EventLoop loop,
             RuleRunner rules,
             EditRouter router,
+            ChunkLookahead lookahead,
             LargeEditLimiter largeEdits,
             PlayerBudgets budgets,
             FaultReporter faults) {}
@@ -289,7 +290,10 @@ final class ActionTask extends PlayerTask {
         ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(request.sequenceNumber(), outcome));
         BlockPosition playerPosition = request.actor().position();
         if (!playerPosition.equals(player.getPosition().orElse(null))) {
-            player.getPosition().ifPresent(previous -> context.router().recordPlayerUse(request, previous));
+            player.getPosition().ifPresent(previous -> {
+                context.router().recordPlayerUse(request, previous);
+                context.lookahead().onPlayerMoved(previous, playerPosition, getResources());
+            });
             ResourceChange.applyMutation(changes, player, new Mutation.SetPosition(playerPosition));
         }
         executionNanos = nowNanos;

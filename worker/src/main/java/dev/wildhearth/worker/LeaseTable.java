@@ -80,6 +80,10 @@ final class LeaseTable {
         return lease;
     }
 
+    void requestChunkWithTerrain(ResourceId chunkId) {
+        loader.requestParts(requestLease(chunkId), true, false);
+    }
+
     Lease requestLease(ResourceId resourceId) {
         Lease lease = findLease(resourceId);
         if (lease == null) {

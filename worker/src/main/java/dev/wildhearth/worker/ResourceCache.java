@@ -79,7 +79,7 @@ final class ResourceCache {
         return totalBytes <= hardLimitBytes;
     }
 
-    private boolean isFull() {
+    boolean isFull() {
         return totalBytes > services.settings().cacheBytes();
     }
 

@@ -12,6 +12,7 @@ final class Session {
     final LeasePrefetcher prefetcher;
     final CommitPipeline pipeline;
     final PlayerQueues players;
+    final ChunkLookahead lookahead;
     final RuleRunner rules;
     final PlayerBudgets budgets;
     final LoadTracker load = new LoadTracker();
@@ -31,8 +32,10 @@ final class Session {
         rules = new RuleRunner(services.engine(), services.loop(), leases, load, sessionId);
         budgets = new PlayerBudgets(services.settings().limits().playerCostPerSecond());
         router = new EditRouter(services.nodeId(), services.loop(), services.placement(), leases, load);
+        lookahead = new ChunkLookahead(services.world(), leases, router);
         playerContext = new PlayerTask.Context(players, leases, pipeline, services.metrics());
-        actionContext = new ActionTask.Context(services.loop(), rules, router, largeEdits, budgets, services.faults());
+        actionContext = new ActionTask.Context(
+                services.loop(), rules, router, lookahead, largeEdits, budgets, services.faults());
         machineContext =
                 new MachineStep.Context(services.loop(), rules, pipeline, services.suspensions(), services.metrics());
     }
@@ -50,6 +53,7 @@ final class Session {
     void onRevocationRequested(ResourceId resourceId, FencingToken token) {
         leases.onRevocationRequested(resourceId, token);
         router.onRevocationRequested(resourceId);
+        lookahead.onRevocationRequested(resourceId);
         pipeline.expediteRelease(resourceId);
     }
 

@@ -117,6 +117,7 @@ public final class Worker implements Server {
             return;
         }
         long nowNanos = services.loop().getMonotonicNanos();
+        session.lookahead.onTick();
         session.players.scheduleDeferredRequests();
         session.scheduler.checkDeadlines(nowNanos);
         session.leases.getCache().evictResources(nowNanos);
