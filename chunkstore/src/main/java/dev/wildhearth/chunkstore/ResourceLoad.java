@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 final class ResourceLoad {
     private static final byte[] ABSENT = new byte[0];
 
+    /** The rows of the largest resource, and their decoded copy. */
+    private static final long MAX_LOAD_BYTES = 2L * Resource.MAX_CONTENT_BYTES;
+
     private final int partition;
     private final ResourceId id;
     private final boolean needsState;
@@ -51,8 +54,28 @@ final class ResourceLoad {
         isWritten = entry.resource != null && entry.resource.getVersion() > 0;
     }
 
-    /** Runs {@code loads} with one database call for each table. */
-    static List<ResourceLoad> runLoads(List<ResourceLoad> loads, RowReader rows, ChunkGenerator generator)
+    /**
+     * Runs the first of {@code loads}, and returns those. Sizes are unknown before the read, so it takes as many at a time
+     * as fit {@code maxBytes} at the largest size, and stops once the results take a quarter of that.
+     */
+    static List<ResourceLoad> runLoads(
+            List<ResourceLoad> loads, long maxBytes, RowReader rows, ChunkGenerator generator) throws IOException {
+        int sliceSize = Math.clamp(maxBytes / MAX_LOAD_BYTES, 1, loads.size());
+        long byteCount = 0;
+        int loadCount = 0;
+        do {
+            List<ResourceLoad> slice = loads.subList(loadCount, Math.min(loads.size(), loadCount + sliceSize));
+            runSlice(slice, rows, generator);
+            for (ResourceLoad load : slice) {
+                byteCount += load.estimateHeapBytes();
+            }
+            loadCount += slice.size();
+        } while (loadCount < loads.size() && byteCount < maxBytes / 4);
+        return loads.subList(0, loadCount);
+    }
+
+    /** Makes one database call for each table. */
+    private static void runSlice(List<ResourceLoad> loads, RowReader rows, ChunkGenerator generator)
             throws IOException {
         readTable(rows, Table.STATE, loads, load -> load.needsState, (load, value) -> {
             load.state = value;
@@ -77,7 +100,6 @@ final class ResourceLoad {
         readTable(rows, Table.GENERATED_TERRAIN, loads, ResourceLoad::lacksTerrain, setTerrain);
         readTable(rows, Table.PADDING, loads, load -> load.paddedChunkBytes > 0, (load, value) -> load.padding = value);
         loads.forEach(load -> load.computeResults(generator));
-        return loads;
     }
 
     /** Gives {@code entry} the parts that it still lacks. */
@@ -90,6 +112,15 @@ final class ResourceLoad {
         if (entry.terrain == null && terrain.length > 0) {
             entry.terrain = terrain;
         }
+    }
+
+    private long estimateHeapBytes() {
+        return (resource == null ? 0 : resource.estimateHeapBytes())
+                + state.length
+                + customData.length
+                + changes.length
+                + terrain.length
+                + padding.length;
     }
 
     private boolean hasGap() {

@@ -35,6 +35,10 @@ final class ResourceLoader {
     private final StoreContext context;
     private final ResourceCache cache;
     private final ChunkGenerator generator;
+
+    /** The batches of all threads together stay within the size of the cache. */
+    private final long maxBatchBytes;
+
     private final BatchQueue stateQueue;
     private final BatchQueue workerQueue;
     private final BatchQueue viewQueue;
@@ -47,6 +51,7 @@ final class ResourceLoader {
         this.cache = cache;
         generator = new ChunkGenerator(context.world());
         int threadCount = Math.clamp(context.settings().threadCount(), STATE_THREAD_COUNT, MAX_TERRAIN_THREAD_COUNT);
+        maxBatchBytes = context.settings().cacheBytes() / (STATE_THREAD_COUNT + 2 * threadCount);
         stateQueue = new BatchQueue("store-state", STATE_THREAD_COUNT, STATE_BATCH_SIZE);
         workerQueue = new BatchQueue("store-read", threadCount, WORKER_BATCH_SIZE);
         viewQueue = new BatchQueue("store-view", threadCount, VIEW_BATCH_SIZE);
@@ -139,15 +144,17 @@ final class ResourceLoader {
                 context.storage()
                         .submitRead(
                                 executor,
-                                rows -> ResourceLoad.runLoads(loads, rows, generator),
+                                rows -> ResourceLoad.runLoads(loads, maxBatchBytes, rows, generator),
                                 results -> finishBatch(batch, results));
             }
         }
 
         private void finishBatch(List<Request> batch, Optional<List<ResourceLoad>> results) {
+            int loadCount = results.map(List::size).orElse(batch.size());
+            batch.subList(loadCount, batch.size()).reversed().forEach(requests::addFirst);
             idleThreadCount++;
             startBatches();
-            for (int index = 0; index < batch.size(); index++) {
+            for (int index = 0; index < loadCount; index++) {
                 byte[] padding = NO_PADDING;
                 if (results.isPresent()) {
                     ResourceLoad load = results.get().get(index);
