@@ -106,7 +106,7 @@ class HandoverTest {
 
     @Test
     void imageOfRefusedBatchIsNotCarried() {
-        Fault delay = cluster.links.blockOneWay(List.of(getWorkerId(1)), cluster.servers.getNodeIds(Role.COMMITLOG));
+        Fault delay = blockCommits(1);
         var refusedEdit = startEdit(recipient, 1, GRANT);
         var offer = startEdit(sender, 0, OFFER);
         chooseRecipientBranch();
@@ -150,10 +150,7 @@ class HandoverTest {
 
     @Test
     void transferPrecedesItsBatchAfterLogFailover() {
-        ClusterNode leader = cluster.servers.getNodes(Role.COMMITLOG).stream()
-                .filter(ClusterNode::isLeader)
-                .findFirst()
-                .orElseThrow();
+        ClusterNode leader = getLeader(Role.COMMITLOG);
         leader.pauseProcess();
         long imageCount = countCarriedImages(0);
         var offer = startEdit(sender, 0, OFFER);
@@ -162,6 +159,73 @@ class HandoverTest {
         leader.crashProcess();
 
         cluster.waitUntilSaved(offer);
+        leader.ensureRunning();
+        assertNoRefusalOrViolation();
+    }
+
+    @Test
+    void editThatArrivedAfterProbeStaysOutOfDirectBatch() {
+        cluster.getWorker(1).pauseProcess();
+        var offer = startEdit(sender, 0, OFFER);
+        Fault isolation = cluster.links.blockOneWay(List.of(getWorkerId(0)), cluster.servers.getNodeIds(Role.LOCK));
+        var laterEdit = startEdit(sender, 0, GRANT);
+
+        cluster.getWorker(1).ensureRunning();
+        cluster.simulation.runFor(BATCH_INTERVAL.multipliedBy(2));
+
+        assertThat(offer).isCompletedWithValueMatching(EditResult::isSaved);
+        assertThat(laterEdit).isNotDone();
+        isolation.reversal().run();
+        cluster.waitUntilSaved(laterEdit);
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void delayedTransferIsRefusedAfterLaterHolderHasWritten() {
+        Fault delay = blockCommits(0);
+        long imageCount = countCarriedImages(0);
+        var offer = startEdit(sender, 0, OFFER);
+        assertThat(countCarriedImages(0)).isGreaterThan(imageCount);
+        cluster.getWorker(0).pauseProcess();
+        cluster.saveEdit(recipient, cluster.routeToWorker(1, GRANT));
+
+        delay.reversal().run();
+        cluster.getWorker(0).ensureRunning();
+
+        cluster.waitUntilSaved(offer);
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void rejectionOnImageIsAnsweredOnlyAfterCommit() {
+        Fault delay = blockCommits(0);
+        long imageCount = countCarriedImages(0);
+        var acceptance = startEdit(sender, 0, Actions.acceptTrade(RECIPIENT_ID, 1));
+        assertThat(countCarriedImages(0)).isGreaterThan(imageCount);
+        chooseRecipientBranch();
+        assertThat(acceptance).isNotDone();
+
+        delay.reversal().run();
+
+        assertThat(cluster.waitForResult(acceptance).isSaved()).isFalse();
+        assertThat(cluster.servers.sumMetric("worker_refused_batches_total")).isEqualTo(1);
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void releaseThatIsResentToNewLockLeaderCarriesNoImage() {
+        ClusterNode leader = getLeader(Role.LOCK);
+        cluster.getWorker(1).pauseProcess();
+        long imageCount = countCarriedImages(0);
+        var offer = startEdit(sender, 0, OFFER);
+        leader.pauseProcess();
+        cluster.getWorker(1).ensureRunning();
+        cluster.runMillis(50);
+
+        leader.crashProcess();
+
+        cluster.waitUntilSaved(offer);
+        assertThat(countCarriedImages(0)).isEqualTo(imageCount);
         leader.ensureRunning();
         assertNoRefusalOrViolation();
     }
@@ -177,6 +241,17 @@ class HandoverTest {
 
         assertThat(countCarriedImages(0)).isEqualTo(imageCount);
         assertNoRefusalOrViolation();
+    }
+
+    private ClusterNode getLeader(Role role) {
+        return cluster.servers.getNodes(role).stream()
+                .filter(ClusterNode::isLeader)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private Fault blockCommits(int workerIndex) {
+        return cluster.links.blockOneWay(List.of(getWorkerId(workerIndex)), cluster.servers.getNodeIds(Role.COMMITLOG));
     }
 
     private ClusterNode getRecipientStore() {
