@@ -21,7 +21,7 @@ import java.util.List;
 
 /** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
 public record PlayerTransport(NodeContext context) implements Scheduler, Transport {
-    /** Players from this id up may only teleport. */
+    /** Players from this id up may only teleport and trigger explosions. */
     public static final long FIRST_TELEPORTING_PLAYER_ID = 500_000;
 
     /** Players from this id up have no permission. */
@@ -89,7 +89,7 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
         if (playerId < FIRST_TELEPORTING_PLAYER_ID) {
             return List.of(Actor.ADMIN_PERMISSION, Actor.REMOTE_PERMISSION, Actor.TELEPORT_PERMISSION);
         }
-        return playerId < FIRST_ORDINARY_PLAYER_ID ? List.of(Actor.TELEPORT_PERMISSION) : List.of();
+        return playerId < FIRST_ORDINARY_PLAYER_ID ? List.of(Actor.TELEPORT_PERMISSION, "explode") : List.of();
     }
 
     static void acceptPlayers(NodeContext gatewayContext, Gateway gateway) {

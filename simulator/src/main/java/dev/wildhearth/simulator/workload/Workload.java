@@ -3,7 +3,6 @@ package dev.wildhearth.simulator.workload;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.client.Action;
-import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.protocol.game.ActionId;
@@ -74,7 +73,7 @@ public final class Workload {
         isStopped = true;
     }
 
-    /** Requires that every edit gets an outcome, every player can save an edit, and machines step. */
+    /** Requires that every edit gets an outcome, every player can save an edit on all chunks, and machines step. */
     public void checkProgress() {
         waitUntilResolved();
         var savedClients = new HashSet<PlayerClient>();
@@ -85,7 +84,7 @@ public final class Workload {
                     replaceClosedClients();
                     for (PlayerClient client : clients) {
                         if (!savedClients.contains(client) && client.getSdk().getPendingEditCount() == 0) {
-                            client.getSdk().submit(createValidAction(client), result -> {
+                            client.getSdk().submit(Town.changeAllChunks(), result -> {
                                 if (result.isSaved()) {
                                     savedClients.add(client);
                                 }
@@ -151,11 +150,6 @@ public final class Workload {
             case 1 -> client.getSdk().close();
             default -> client.getSdk().reconnect();
         }
-    }
-
-    /** An administrator's action uses all chunks. No game state makes either fail. */
-    private static Action createValidAction(PlayerClient client) {
-        return client.isAdmin() ? Town.changeAllChunks() : Actions.cancelTrade(client.getPlayerId(), 1);
     }
 
     private void submitAction(PlayerClient client, Action action) {
