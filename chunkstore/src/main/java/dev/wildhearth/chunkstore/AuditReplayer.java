@@ -123,6 +123,7 @@ final class AuditReplayer implements PartitionTable.Listener {
     private final class Replay {
         private final Partition partition;
         private final RowReplay rowReplay;
+        private final AuditPageReader pageReader;
 
         /** The first element is the current source. */
         private final ArrayDeque<NodeId> sources;
@@ -133,6 +134,8 @@ final class AuditReplayer implements PartitionTable.Listener {
             this.partition = partition;
             this.rowReplay = rowReplay;
             sources = new ArrayDeque<>(client.rankPeers(partition.index));
+            int pageBytes = Math.clamp(context.settings().cacheBytes() / CACHE_BYTES_PER_PAGE_BYTE, 1, MAX_PAGE_BYTES);
+            pageReader = new AuditPageReader(client::sendBulkRequest, partition.index, pageBytes);
         }
 
         void requestPage() {
@@ -143,10 +146,9 @@ final class AuditReplayer implements PartitionTable.Listener {
                 abandonAttempt();
                 return;
             }
-            int pageBytes = Math.clamp(context.settings().cacheBytes() / CACHE_BYTES_PER_PAGE_BYTE, 1, MAX_PAGE_BYTES);
-            var request = new PeerProtocol.ReadRecords(partition.index, rowReplay.getPosition(), pageBytes);
-            client.sendBulkRequest(sources.element(), request, response -> {
-                if (response instanceof PeerProtocol.Records page && page.endPosition() > request.afterPosition()) {
+            long afterPosition = rowReplay.getPosition();
+            pageReader.readPage(sources.element(), afterPosition, response -> {
+                if (response instanceof PeerProtocol.Records page && page.endPosition() > afterPosition) {
                     long nowMillis = context.getLoop().getWallClockMillis();
                     context.storage()
                             .submitRead(
