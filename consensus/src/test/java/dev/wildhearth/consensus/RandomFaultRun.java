@@ -31,8 +31,10 @@ final class RandomFaultRun {
     private final Map<NodeId, SimulatedDisk.Image> backups = new TreeMap<>();
     /** The nodes whose disks have lost data and that have not rejoined since. */
     private final Set<SimulatedNode> damagedNodes = new HashSet<>();
-    /** No leader may have seen these nodes listed, so none need tell them that they have retired. */
+    /** The nodes that a file dropped without naming them as retiring. */
     private final Set<SimulatedNode> omittedNodes = new HashSet<>();
+    /** The nodes that have served, and so have been voters. */
+    private final Set<SimulatedNode> servedNodes = new HashSet<>();
     /** Whether the group also grows and shrinks, during which it tolerates only a minority of three. */
     private final boolean changesSize;
 
@@ -83,9 +85,14 @@ final class RandomFaultRun {
         simulation.waitUntil(
                 () -> simulation.getNodes().stream()
                         .allMatch(node -> group.getTargetNodes().contains(node)
-                                || omittedNodes.contains(node)
+                                || canBeUnknownToGroup(node)
                                 || group.isInState(node, Server.State.RETIRED)),
                 SimulatedGroup.TIMEOUT);
+    }
+
+    /** A node that was omitted before any leader saw it listed has no removal to learn of. */
+    private boolean canBeUnknownToGroup(SimulatedNode node) {
+        return omittedNodes.contains(node) && !servedNodes.contains(node);
     }
 
     private void runLoad(int stepCount) {
@@ -99,6 +106,7 @@ final class RandomFaultRun {
                     }
                     if (service.isServing()) {
                         damagedNodes.remove(node);
+                        servedNodes.add(node);
                     }
                 }
             }
