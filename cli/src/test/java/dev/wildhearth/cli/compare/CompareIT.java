@@ -10,12 +10,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Runs Wildhearth's side of the comparison, which needs no peer. */
 class CompareIT {
     @Test
-    void reportsVerifiedEditsAndGrants(@TempDir Path outputDirectory) throws IOException {
+    void reportsVerifiedEditsAndGrants(@TempDir(cleanup = CleanupMode.ON_SUCCESS) Path outputDirectory)
+            throws IOException {
         var arguments = new ArrayList<>(List.of("compare", "--output=" + outputDirectory));
         arguments.addAll(List.of("--systems=wildhearth", "--workloads=town,lease_grants", "--rounds=1"));
         arguments.addAll(List.of("--duration=300ms", "--warm-up=1s", "--workers=1", "--gateways=1", "--players=20"));
