@@ -193,6 +193,7 @@ class HandoverTest {
         cluster.getWorker(0).ensureRunning();
 
         cluster.waitUntilSaved(offer);
+        assertThat(cluster.servers.sumMetric("stale_writes_rejected_total")).isPositive();
         cluster.assertInvariantsHold();
     }
 
