@@ -2,7 +2,6 @@ package dev.wildhearth.world;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** The slots of a chest, machine or inventory. It changes only through {@link Resource#apply(Mutation)}. */
@@ -26,7 +25,7 @@ public final class Container {
     }
 
     public ItemStack getSlot(int slotIndex) {
-        long slot = Objects.checkIndex(slotIndex, spec.slotCount()) < slots.length ? slots[slotIndex] : 0;
+        long slot = checkSlotIndex(slotIndex) < slots.length ? slots[slotIndex] : 0;
         return slot == 0 ? ItemStack.EMPTY : new ItemStack((int) (slot >>> 32), (int) slot, getUniqueId(slotIndex));
     }
 
@@ -69,7 +68,7 @@ public final class Container {
     }
 
     void setSlot(int slotIndex, ItemStack stack) {
-        if (Objects.checkIndex(slotIndex, spec.slotCount()) >= slots.length) {
+        if (checkSlotIndex(slotIndex) >= slots.length) {
             resizeArrays(Math.min(spec.slotCount(), Math.max(slotIndex + 1, 2 * slots.length)));
         }
         slots[slotIndex] = ((long) stack.type() << 32) | stack.count();
@@ -84,6 +83,15 @@ public final class Container {
     private void resizeArrays(int length) {
         slots = Arrays.copyOf(slots, length);
         uniqueIds = uniqueIds == null ? null : Arrays.copyOf(uniqueIds, length);
+    }
+
+    /** Rules see the type of this exception, so it does not depend on whether the slot is allocated. */
+    private int checkSlotIndex(int slotIndex) {
+        if (slotIndex < 0 || slotIndex >= spec.slotCount()) {
+            throw new ArrayIndexOutOfBoundsException(
+                    "slotIndex=%d slotCount=%d".formatted(slotIndex, spec.slotCount()));
+        }
+        return slotIndex;
     }
 
     private long getUniqueId(int slotIndex) {
