@@ -1,9 +1,74 @@
 # Independent promise check
 
 The `checker` module reads the servers' own audit trails and was written with them, so both could share a wrong
-assumption. This check shares no code with it, and judges only what clients send and receive. **On `208c733` it found no
-broken promise in ten runs with 1,135,715 saved edits**, and on `5b0afc6` none in six runs with 509,012. The check of `4e0a101`
+assumption. This check shares no code with it, and judges only what clients send and receive. **On `5a82b0c` it found no
+lost edit and no wrong answer in nine runs with 810,779 saved edits. On overloaded cores, five runs exceeded the 200 ms of P4,
+and one of 4,000 simulator seeds failed on liveness.** On `208c733` it found no
+broken promise in ten runs with 1,135,715 saved edits, and on `5b0afc6` none in six runs with 509,012. The check of `4e0a101`
 found no wrong answer in ten runs with 845,187 saved edits, but on saturated cores, visibility exceeded its 200 ms twice.
+
+## Runs on `5a82b0c`
+
+Three clusters and the simulator shared 32 cores with other builds and tests, at load averages of about 70 to 260.
+
+| Seed | Replicas | Faults and settings | Saved edits | Expired | Slowest delta |
+|---|---|---|---|---|---|
+| 81001 | 3 | All 15 store faults; retention budget of 4 MiB; 32 partitions | 169,848 | 0 | **363 ms** |
+| 81007 | 3 | 5 store faults; 16 MiB; 256 partitions | 94,411 | 0 | **428 ms** |
+| 81004 | 5 | 3 store faults; 5 stores; 4 MiB; `random` routing | 21,615 | 52 | 127 ms |
+| 81002 | 5 | Three times two lost disks in each group; 6 membership changes; a snapshot every 1,000 entries | 135,496 | 23 | **277 ms** |
+| 81008 | 3 | 3 membership changes | 38,744 | 25 | **353 ms** |
+| 81006 | 5 | Trading; 10 fault rounds with 57 overlapping faults | 200,368 | 0 | 149 ms |
+| 81003 | 3 | Trading; 7 rounds with 44; `random` routing | 28,400 | 17 | 165 ms |
+| 81009 | 5 | Trading; 3 rounds with 16; `random` routing; worker cache of 512 KiB | 17,726 | 80 | **851 ms** |
+| 81005 | 3 | `PromisesIT`: all 14 of `FaultType`; backup under load, and restore | 104,171 | 399 | 106 ms |
+
+All but 81005 used the [same workload and checker](#method) from a driver outside the repository, with three new schedules.
+Each ran for a fixed time, so a slow run has fewer faults. After each fault, all nodes had to serve, the world had to be
+fully replicated, and every player had to save edits.
+
+- **Store faults.** Flipped bits, truncation or deletion of table, write-ahead, audit, manifest and `CURRENT` files; wiped and
+  rolled-back disks; stops of 15-25 s. Some repairs were interrupted by two crashes. After file damage, all workers restarted, so that they read from the stores.
+- **Replica faults.** A minority of both groups, with the leaders, was wiped, rolled back or corrupted at once. Replacing,
+  growing and shrinking were interrupted by kills of one node, its role or the cluster.
+- **Trading.** Each player step offered up to three more trades, half of them to four players. Up to three nodes at once were paused,
+  killed, delayed, cut off from one role in either direction, or had their clock stepped.
+
+| Promise | Result |
+|---|---|
+| P1, P2, P3; the order of P4 | No violation of any check |
+| P4, 200 ms | **Not shown.** Five runs exceeded it before their first fault. Three rehearsals on `09f4fd2`, each alone on 8 cores, had 88, 94 and 106 ms. Two on the shared cores had 461 ms there, and 101 ms on `e5e3c22`. |
+| P5 | Clients sent 1,244 edits during six outages of the lock majority in the trading runs, and none was answered `SAVED` meanwhile |
+| Final outcomes, resends, logins, submission order, confirmations | No violation in 596 expired edits, 29,666 repeated replies, 32,453 edits of superseded clients and 245,870 confirmations |
+| A carried image is never stale | `BALANCES` and `ONE_HISTORY` held for 90,938 saved trades and at least 91,995 carried images |
+| A store repairs damaged files by itself, and serves no damaged row | Held for 14 faults. In 81001 and 81007, new workers and gateways then read the same final state from each store alone. |
+| A store behind the log's retention catches up from a peer | At least 134,846 replayed audit records |
+| Copies agree | `world compare` had no finding after any of the driver's runs; no sample showed an outvoted copy or a delta conflict |
+| Two of five disks may be lost; a crash in a membership change needs only a restart | Held for 12 lost disks and 9 changes |
+
+Not checked on this commit: a real power loss, separate machines, the upgrade from 0.1.0, wrong rows and forks on real stores, damage
+while a store runs, foreign directories, a rollback of a majority, quotas and cost limits, and faulty plug-ins.
+
+### Simulator seed 81001692
+
+Of 4,000 seeds from 81,000,000, this one fails with `liveness: edits have no outcome`. It is not fixed.
+
+1. Stores 1, 2 and 3 hold partition 3, and all crash. Store 1 gets a wrong row and restarts.
+2. Store 3 exceeds the seed's `store_replacement_timeout` of 3 s. Store 0 copies the partition from store 1, matches it, and replaces store 3.
+3. Store 2 returns. Stores 0 and 1 have one vote together, so no two independent copies agree, and the partition stops.
+4. Store 3 returns with a copy that predates the wrong row. It is no longer assigned and has no vote, so the partition stays stopped.
+
+The two waiting players have their records in partition 3, and the simulator has no operator who chooses a branch. A diagnostic
+replay that chose store 2 replaced both wrong copies and passed every check. Stopping is the documented result, and all
+three copies had a fault. The cluster could still resume by itself if a replaced store's copy caught up and voted.
+While those edits waited, gateways repeatedly suspended their worker, because it completed no other request.
+
+### Other findings
+
+- `RandomFaultRun` exempted every omitted node from ending as `RETIRED`. In 1,000 seeds from 90,000 that was 640 nodes, of which
+  only 5 were unknown to their group. It now exempts only an omitted node that has never served, which selects those 5.
+- If a finished `cluster remove` is repeated while the group is down, its timeout says that the node "stays listed as
+  retiring", although it is unlisted.
 
 ## Runs on `208c733`
 
@@ -192,7 +257,7 @@ request another rejoin entry at each heartbeat. The regression test fails withou
 
 ## Not checked here
 
-These rest on the project's own tests:
+In the checks up to `208c733`, these rested on the project's own tests:
 
 - every promise at more than 80 editing players, including lock convoys and failover with 200,000 leases ([scale](scale.md));
 - the pace of a gateway's drain, which at 600 players a second takes under 70 ms here, and the limit on hedged reads;
