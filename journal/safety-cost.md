@@ -60,3 +60,22 @@ limit is 1.25.
 
 Single seconds are worse than the phase: the highest p99 of one second was 37 and 36 ms with the abusive players, and 32 and
 18 ms without them.
+
+## `repair.yaml`
+
+The one run at `one_machine` size, at b12d37e, **fails**: it misses 23 limits. It was valid, had no steal time, and kept all 14
+invariants. No session expired and no process exited.
+
+| Metric | Value | Limit |
+|---|--:|--:|
+| `redundancy_restored_s` after the lost disk and the damaged file | 112 | 45 |
+| `redundancy_restored_s` after the long outage | Not within the run | 30 |
+| `store_transfer_bytes` in the long outage | 7.5 GB, of 14.5 GB in the run | 1.5 GB |
+| `failed_fraction` | 0.036 | 0 |
+| Worst group's `ack` p99 | Infinite in every phase | 100 ms |
+| Visibility p99 in `steady`, `lost_disk`, `damaged_file` and `long_outage` | 1,477, 9,191, 5,628 and 4,628 ms | 200 ms |
+
+The servers used 14.9 of their 16 cores, and the stores 6.5, against 1.8 in `standard.yaml`. Edits timed out in every 10 s of the
+first 160 s, so also before the first fault, and again from 190 to 250 s. The cause is not established. A lack of processors fits
+these figures, but nothing was profiled. The stores also logged 256 damaged copies, and one database repair with the reason
+"the chain of writes is broken", although the fault truncates a single file.
