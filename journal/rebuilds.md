@@ -1,7 +1,7 @@
 # Rebuilds and catch-up
 
 A wiped store never finished its rebuild while players edited (E6), and a store that had been down for three minutes copied
-all of its data again (E7). Both were reproduced in simulation, not on the release's processes.
+all of its data again (E7). Both were reproduced in simulation, and E6 later also [on the release's processes](#filling-and-wiping-a-store).
 
 - **E6.** Every reconciliation reported copies in progress as lost, and each such report lets the log drop what the peers have
   flushed. With that report put back, `CatchUpTest` sees the last reports at positions 4,804 to 9,161 instead of about 200.
@@ -56,7 +56,7 @@ runs on a shared machine. Skipping the recompression for bulk-loaded terrain was
 
 Each column is one run, with 6 gateways, 12 workers and 6 bot machines, and with faults at fixed times from a script. The second
 runs had the parallel replay and the faster hashing, other machines, and the restarts for cold caches and the audit, which the
-first omitted. No edit failed, and each partition was copied once. **None passes.**
+first omitted. No edit failed, and each partition was copied once. **None of these four passes.**
 
 | | `one_machine` size, 3 stores x 8 cores | Second run | `full` size, 30 stores x 3 cores | Second run, 4 cores | Limit |
 |---|---|---|---|---|---|
@@ -70,13 +70,75 @@ first omitted. No edit failed, and each partition was copied once. **None passes
 | Worst visibility p99 | **292 ms** | **239 ms** | 109 ms | 91 ms | 200 |
 | Invariants | 14 of 14 | 14 of 14 | Not checked | 14 of 14 | |
 
-What remains:
-
 - With three stores, two of them serve all 12,000 players during a fault, with loops 50 to 96% busy. The link bounded the first rebuild.
 - Of the last run's 33 s, 14 were the start of the process, on a machine that then lost a fifth of its CPU time to steal. In the next
   17 s, the busiest partition replayed alone at 4 MB/s, and 18 partitions whose records the log still had caught up through the event loop.
-  Untried: requesting a page while the previous one is applied, and using `RowReplay` for any large backlog.
-- No run was made on one quiet machine. A lost machine's rebuild was tested only in the planner.
+
+Three changes were considered:
+
+| Option | Outcome |
+|---|---|
+| Request the next page while the previous one is applied | Chosen: `AuditPageReader` |
+| `RowReplay` for any large backlog | Rejected without a trial. A peer may lack records that the log has, and a broken trail discards the copy. |
+| More than 4 hashing threads | Rejected without a trial. Four already hash several times what the link delivers. |
+
+The third run at `full` size, of 29e54df, **passed**; its [figures](../docs/performance-cluster.md#repair) are in the manual. The return took
+18 s: the first of 8 replays ended 12 s after the start command, and the last 3 s later. The wiped store had its last copy after about
+64 s, which is 10 s later than in the second run. The machines and the numbers of gateways and workers changed too, so the run does not show
+what the prefetch contributes. An earlier start on these machines was abandoned before any player logged in, to take a newer build.
+
+## `repair.yaml` on one machine
+
+The only run, of b12d37e on a quiet machine, **fails** 23 limits; all 14 invariants held. [Its record](safety-cost.md) is a summary, since
+the logs were not kept.
+
+- Redundancy took 111.7 s (45), and was not restored after the outage (30), whose phase transferred 7.5 GB (1.5). 3.6% of edits failed.
+- Edits failed from the warm-up on, before any fault. The servers used 14.9 of their 16 cores, and the stores 6.5 against 1.8 in `standard.yaml`.
+  The first bottleneck is therefore CPU under the load on this world. It was not profiled.
+- A store logged a broken chain of writes, and 256 copies were reported damaged, which would explain a transfer of a whole copy.
+  Whether the truncated file or the later kill caused that is unknown. The latter would be a defect.
+
+The runs with three stores on separate machines also missed limits: 51 s for the wiped store, and the latencies.
+
+A lost machine's rebuild was tested only in the planner.
+
+## Filling and wiping a store
+
+A whole cluster with 16 partitions ran on one otherwise idle virtual machine of 8 cores. After 8 s of small edits, a plug-in stored 400
+values of 50 KB a second for 121 s. One store of about 5 GB was then wiped, and started 5 s into 45 s of 500 small edits/s. Every edit was
+saved. Machine A wrote 185 to 366 MB/s with `dd`, and B 943 to 1,500, so the first pair of runs was repeated with the machines exchanged.
+The last run on each machine added latencies per second.
+
+| Machine, build | Fill: p50, p99, ms | Logged write stops, all stores | Copies | Until replicated | Rebuild: p50, p99, ms |
+|---|---|---|---|---|---|
+| A, c33b0fc | 421, 7,767 | 14 | 26 | 130 s | 27, 416 |
+| A, 29e54df | 28, 4,260 | 2 | 16 | 43 s | 22, 2,373 |
+| A, 29e54df | 58, 3,571 | 0 | 16 | 51 s | 30, 829 |
+| B, c33b0fc | 16, 2,763 | 14 | 30 | 143 s | 13, 80 |
+| B, 29e54df | 14, 4,188 | 14 | 16 | 34 s | 14, 2,525 |
+| B, 29e54df | 14, 918 | 0 | 16 | 33 s | 13, 999 |
+
+- The release repeated copies, and finished only after the edits had ended. After each new rebuild, `world compare` had no finding.
+- **The fill's tail is not shown to be better.** The write stops waited for a flush. The runs without any had their longest delays in the
+  first 15 and 35 s, when a backlog formed and drained. The slower machine then had delays of up to 1.1 s about every 8 s, the period of
+  its bursts of 1 GB/s of disk writes in the run before.
+- **The rebuild's tail is worse than the release's.** On A it came as the copies ended and their comparisons began; on B, in the
+  seconds after the store's start. The cause was not isolated. All nodes shared the cores and the disk, which they did not in `repair.yaml`.
+
+## Review of `CopyRateTest`
+
+Its delay bound rose from 15 to 60 ms and its window from 4 to 32 MiB with the target delay. The window is that of 16 pages of 2 MiB. A
+separate port of the controller and the link gave these results, at the capacity of 100 MiB/s. The test requires 70% and under 60 ms.
+
+| Controller | Share of capacity | Mean delay | Test |
+|---|---|---|---|
+| Unchanged | 86% | 37 ms | Passes |
+| No decrease; a decrease of 5% | 100%; 99% | 320; 166 ms | Fails |
+| A decrease of 80%; no increase | 67%; 64% | 19; 0 ms | Fails |
+| A constant increase | 90% | 73 ms | Fails |
+| A target of 80 ms | 90% | 68 ms | Fails |
+| A target of 60 ms | 90% | 59 ms | Passes |
+| No decrease, with the old window | 100% | 40 ms | Passes, so the larger window is necessary |
 
 ## Tests
 
@@ -84,4 +146,5 @@ What remains:
 |---|---|
 | E6 | `CatchUpTest.logKeepsRecordsOfCopiesInProgress`, `copyThatOutlastsLogRetentionIsNotRepeated` |
 | E7 | `CatchUpTest.returningStoreTransfersOnlyMissedRecords`, `missingBlockForcesCopyOnlyIfEveryPeerLacksOne`, `replayResumesAfterCrashes` |
+| Prefetch | `AuditPageReaderTest` |
 | Sorted files, rate, spread | `RocksRebuildTest`, `CopyRateTest`, `MovePlannerTest` |
