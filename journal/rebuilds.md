@@ -140,6 +140,19 @@ separate port of the controller and the link gave these results, at the capacity
 | A target of 60 ms | 90% | 59 ms | Passes |
 | No decrease, with the old window | 100% | 40 ms | Passes, so the larger window is necessary |
 
+## Why the one-machine run fails before any fault
+
+The scenario without its faults was sampled once at 70a1084, beside other work, while 12,000 players logged in. The run was then stopped.
+On one store, the four view threads used 1.8 cores, the collector 1.0, the event loop 0.5 and the two state threads 0.5. Stack samples
+showed the loading threads in RocksDB's `multiGet`, reading table files. No compaction had run.
+
+`ResourceLoad` reads and decodes a chunk's custom data with its state, also for a viewer, who needs only the blocks. With
+`stored_as: edited` that is about 20 KB for each chunk in each view, where generated padding was never read. Loading custom data only
+when a delta or a worker needs it is the next thing to try. It is not built, so this cause is likely but not proven.
+
+The long outage's misses may only follow from that. The first rebuild took 112 s in a phase of 55, so the truncation, which awaits the
+repair, probably fell into the long outage's phase, together with the 7.5 GB that it caused. The logs that would confirm this are gone.
+
 ## Tests
 
 | Row | Test |

@@ -41,6 +41,8 @@ The database is only 280 MB, so compaction adds little. In the fill below it add
 The guess was that too few threads or buffers cause the stalls. More of them gained nothing here. Blob files were worse: their garbage
 collection moves every live value of the oldest quarter of files, even when there is no garbage.
 
+On real processes, a fill at 20 MB/s still has write stops, although no edit expires; see [rebuilds](rebuilds.md).
+
 ## The disk metric
 
 `/proc/self/io` charges a whole page cache folio for each write that dirties one. Overwriting 200 bytes of a large file and syncing them
