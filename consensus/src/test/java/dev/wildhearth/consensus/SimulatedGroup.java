@@ -78,7 +78,8 @@ final class SimulatedGroup {
                 base.topology(),
                 diskDecorator.apply(base.disk()),
                 base.random(),
-                base.metrics());
+                base.metrics(),
+                base.slowNodes());
         services.put(
                 node.getId(),
                 new CheckedService(history, new RaftReplicaFactory(context, identity.worldInstanceId(), settings)));

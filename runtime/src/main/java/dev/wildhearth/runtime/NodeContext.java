@@ -10,4 +10,17 @@ public record NodeContext(
         Topology topology,
         Disk disk,
         RandomGenerator random,
-        Metrics metrics) {}
+        Metrics metrics,
+        SlowNodes slowNodes) {
+    /** Creates the context of a new process, which knows of no slow node. */
+    public NodeContext(
+            NodeId nodeId,
+            EventLoop loop,
+            Network network,
+            Topology topology,
+            Disk disk,
+            RandomGenerator random,
+            Metrics metrics) {
+        this(nodeId, loop, network, topology, disk, random, metrics, new SlowNodes());
+    }
+}

@@ -1,5 +1,6 @@
 package dev.wildhearth.runtime;
 
+import java.time.Duration;
 import java.util.List;
 
 /** A running node of any role. Its methods are called on its event loop. */
@@ -28,6 +29,11 @@ public interface Server {
      */
     default List<String> getProblems() {
         return List.of();
+    }
+
+    /** Returns the age of the oldest unfinished write that edits may wait for, or zero if there is none. */
+    default Duration getOldestWriteAge() {
+        return Duration.ZERO;
     }
 
     /** Hands over leadership, leases or players, then calls {@code onStopped}. Safety never depends on this. */

@@ -19,4 +19,9 @@ public interface Topology {
 
     /** Returns the failure domain of {@code nodeId}, or an empty string for a node that is not listed. */
     String getZone(NodeId nodeId);
+
+    /** Returns a name that the nodes of one machine share. */
+    default String getHost(NodeId nodeId) {
+        return nodeId.toString();
+    }
 }

@@ -20,7 +20,14 @@ final class Proxies {
 
     static NodeContext replaceDevices(NodeContext node, Network network, Disk disk) {
         return new NodeContext(
-                node.nodeId(), node.loop(), network, node.topology(), disk, node.random(), node.metrics());
+                node.nodeId(),
+                node.loop(),
+                network,
+                node.topology(),
+                disk,
+                node.random(),
+                node.metrics(),
+                node.slowNodes());
     }
 
     static <T> T replaceMethod(Class<T> type, T target, String methodName, Replacement replacement) {

@@ -32,7 +32,8 @@ public final class FaultInjector {
                 context.topology(),
                 injector.disk,
                 context.random(),
-                context.metrics());
+                context.metrics(),
+                context.slowNodes());
     }
 
     private ConnectionHandler<FaultCommand> acceptConnection(Connection<FaultCommand> connection) {

@@ -61,4 +61,10 @@ final class FileTopology implements Topology {
     public String getZone(NodeId nodeId) {
         return config.getZone(nodeId);
     }
+
+    /** Several entries of {@code hosts} may describe one machine, so the address names it. */
+    @Override
+    public String getHost(NodeId nodeId) {
+        return findNode(nodeId).map(node -> node.host().address()).orElse(nodeId.toString());
+    }
 }

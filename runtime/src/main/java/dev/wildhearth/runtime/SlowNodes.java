@@ -1,0 +1,71 @@
+package dev.wildhearth.runtime;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/**
+ * The nodes that the cluster has judged slow, as far as this node knows. They are alive, and at most half of their role.
+ * Callers prefer other nodes, and fall back to a slow one. Safety never depends on a verdict.
+ */
+public final class SlowNodes {
+    /** What peers measure about a node. */
+    public enum Signal {
+        /** The time in which the node answers a ping. It includes the lag of its event loop. */
+        ROUND_TRIP,
+        /** The age of a Raft replica's oldest unfinished write. */
+        WRITE_AGE
+    }
+
+    /**
+     * A decision and its evidence.
+     *
+     * @param delay the node's value of {@code signal} when it was judged
+     * @param typicalDelay the median value of the other nodes of its role at that time
+     */
+    public record Verdict(NodeId nodeId, Signal signal, Duration delay, Duration typicalDelay) {
+        public String formatEvidence() {
+            return String.format(
+                    Locale.ROOT,
+                    "signal=%s delay_millis=%.1f typical_delay_millis=%.1f",
+                    signal.name().toLowerCase(Locale.ROOT),
+                    delay.toNanos() / 1e6,
+                    typicalDelay.toNanos() / 1e6);
+        }
+    }
+
+    private final List<Runnable> listeners = new ArrayList<>();
+    private List<Verdict> verdicts = List.of();
+
+    /** Is cheap enough for every request. */
+    public boolean contains(NodeId nodeId) {
+        return !verdicts.isEmpty() && findVerdict(nodeId).isPresent();
+    }
+
+    public Optional<Verdict> findVerdict(NodeId nodeId) {
+        for (Verdict verdict : verdicts) {
+            if (verdict.nodeId().equals(nodeId)) {
+                return Optional.of(verdict);
+            }
+        }
+        return Optional.empty();
+    }
+
+    public List<Verdict> getVerdicts() {
+        return verdicts;
+    }
+
+    /** Registers {@code listener} to run after each change. */
+    public void addListener(Runnable listener) {
+        listeners.add(listener);
+    }
+
+    public void replaceVerdicts(List<Verdict> newVerdicts) {
+        if (!newVerdicts.equals(verdicts)) {
+            verdicts = List.copyOf(newVerdicts);
+            List.copyOf(listeners).forEach(Runnable::run);
+        }
+    }
+}
