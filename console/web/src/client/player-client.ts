@@ -5,6 +5,7 @@ import {
   Outcome,
   ServerFrameSchema,
   type Disconnect,
+  type Feature,
   type ServerFrame,
   type Welcome,
 } from "../../generated/wildhearth/player_pb";
@@ -24,6 +25,7 @@ export interface ClientOptions {
 }
 
 const PROTOCOL_VERSION = 1;
+const FEATURES: Feature[] = [];
 const TICK_MILLIS = 1000;
 const MAX_SILENT_TICKS = 5;
 const MIN_BACKOFF_MILLIS = 100;
@@ -122,6 +124,7 @@ export class PlayerClient {
     this.sendFrame({
       hello: {
         protocolVersion: PROTOCOL_VERSION,
+        features: FEATURES,
         token,
         clientId: this.clientId,
         resume,

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.Features;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
@@ -269,6 +270,7 @@ public final class WildhearthClient {
                 clientId++;
             }
             hello.setProtocolVersion(PROTOCOL_VERSION)
+                    .addAllFeatures(Features.getSupported())
                     .setToken(token)
                     .setMaxFrameBytes(settings.maxFrameBytes())
                     .setClientId(clientId)

@@ -75,6 +75,7 @@ final class ActivePlayer {
                         .setPosition(WireValues.toPosition(actor.position()))
                         .setWorldSideChunks(services.world().sideChunks())
                         .setViewRadiusChunks(radius)
+                        .addAllFeatures(sender.getFeatures())
                         .setMaxOutstandingEdits(EditWindow.SIZE));
         movement.addSpeedLimit(firstFrame.getWelcomeBuilder());
         if (limits != null) {

@@ -4,7 +4,11 @@ import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.Features;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.ServerFrame;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Builds and sends one connection's frames, and keeps its cursor. */
@@ -28,6 +32,7 @@ final class FrameSender {
     private long cursorPosition;
 
     private FrameSplitter splitter = FrameSplitter.DEFAULT;
+    private Set<Feature> features = Set.of();
 
     /** An upper bound on the bytes of views in the connection's queue. Congestion control bounds those. */
     private long queuedViewBytes;
@@ -44,9 +49,15 @@ final class FrameSender {
         this.connection = connection;
     }
 
-    /** {@code requestedBytes} is {@code Hello.max_frame_bytes}. */
-    void setFrameLimit(int requestedBytes) {
-        splitter = FrameSplitter.forRequestedLimit(requestedBytes);
+    /** Adopts the client's frame limit and features. */
+    void applyHello(Hello hello) {
+        splitter = FrameSplitter.forRequestedLimit(hello.getMaxFrameBytes());
+        features = Features.selectSupported(hello.getFeaturesList());
+    }
+
+    /** Returns the optional features that this connection uses. */
+    Set<Feature> getFeatures() {
+        return features;
     }
 
     /** Returns a log position that includes the login and every outcome that has been sent. */

@@ -195,7 +195,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     }
 
     private void activatePlayer(LoginAttempt.Result result) {
-        sender.setFrameLimit(result.hello().getMaxFrameBytes());
+        sender.applyHello(result.hello());
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
         player = activePlayer;
         elapsedMillis = 0;

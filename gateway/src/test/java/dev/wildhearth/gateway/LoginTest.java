@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.Features;
 import dev.wildhearth.protocol.Welcome;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -28,6 +30,23 @@ class LoginTest {
 
         assertThat(welcome.getPosition()).isEqualTo(WireValues.toPosition(offsetSpawn(9)));
         assertThat(welcome.getLastSequenceNumber()).isEqualTo(1);
+    }
+
+    @Test
+    void enablesOnlyKnownFeaturesThatClientRequested() {
+        TestClient newerClient = fixture.createClient("1");
+        newerClient.isCheckingFrames = false;
+        newerClient
+                .hello
+                .addFeaturesValue(4000)
+                .addFeatures(Feature.FEATURE_UNSPECIFIED)
+                .addAllFeatures(Features.getSupported());
+
+        assertThat(newerClient.tryLogIn(0)).isTrue();
+
+        assertThat(newerClient.received.getWelcome().getFeaturesList())
+                .containsExactlyElementsOf(Features.getSupported());
+        assertThat(fixture.logIn("2").received.getWelcome().getFeaturesList()).isEmpty();
     }
 
     @Test
