@@ -52,7 +52,7 @@ final class ViewSender {
                 SEND_INTERVAL_PER_STORE.toNanos() * storeCount,
                 MIN_SEND_INTERVAL.toNanos(),
                 ViewProtocol.HEARTBEAT_INTERVAL.toNanos() / 2);
-        sendPacer = new Pacer(context.getLoop(), Duration.ofNanos(intervalNanos), this::sendChanges);
+        sendPacer = new Pacer(context.getLoop(), Duration.ofNanos(intervalNanos), this::sendChanges).withName("view");
     }
 
     void requestSend() {

@@ -34,7 +34,7 @@ final class FeedService {
         this.positionGuard = positionGuard;
         int storeCount = context.topology().getNodes(Role.CHUNKSTORE).size();
         long intervalNanos = Math.max(MIN_INTERVAL.toNanos(), INTERVAL_PER_STORE.toNanos() * storeCount);
-        pacer = new Pacer(context.loop(), Duration.ofNanos(intervalNanos), this::sendRecords);
+        pacer = new Pacer(context.loop(), Duration.ofNanos(intervalNanos), this::sendRecords).withName("feed");
     }
 
     ConnectionHandler<FeedRequest> acceptConnection(Connection<FeedMessage> connection) {

@@ -41,7 +41,7 @@ final class FlushScheduler {
         this.loop = loop;
         this.delay = delay;
         roundIntervalNanos = roundInterval.toNanos();
-        roundPacer = new Pacer(loop, roundInterval, this::runRound);
+        roundPacer = new Pacer(loop, roundInterval, this::runRound).withName("gateway_round");
     }
 
     void requestImmediateFlush(FrameSender sender) {

@@ -11,6 +11,7 @@ public final class Pacer {
     private final EventLoop loop;
     private final Runnable action;
     private final int burstCount;
+    private String name = "";
     private long minIntervalNanos;
     private long lastRunNanos;
     private long nextRunNanos;
@@ -27,6 +28,12 @@ public final class Pacer {
         this.burstCount = burstCount;
         this.minIntervalNanos = minInterval.toNanos();
         this.action = action;
+    }
+
+    /** Lets {@link Variants} replace the interval, and returns this pacer. */
+    public Pacer withName(String newName) {
+        name = newName;
+        return this;
     }
 
     /** Takes effect after the next run. */
@@ -66,7 +73,8 @@ public final class Pacer {
         timer = null;
         isScheduled = false;
         lastRunNanos = loop.getMonotonicNanos();
-        nextRunNanos = Math.max(nextRunNanos, lastRunNanos - (burstCount - 1) * minIntervalNanos) + minIntervalNanos;
+        long intervalNanos = Variants.CURRENT.selectNanos(name, loop.getWallClockMillis(), minIntervalNanos);
+        nextRunNanos = Math.max(nextRunNanos, lastRunNanos - (burstCount - 1) * intervalNanos) + intervalNanos;
         action.run();
     }
 }

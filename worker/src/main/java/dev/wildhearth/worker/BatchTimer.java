@@ -26,7 +26,7 @@ final class BatchTimer {
 
     BatchTimer(Services services, Runnable onDue) {
         this.services = services;
-        pacer = new Pacer(services.loop(), services.settings().batchInterval(), onDue);
+        pacer = new Pacer(services.loop(), services.settings().batchInterval(), onDue).withName("worker_batch");
     }
 
     /** Closes after the batch interval. */

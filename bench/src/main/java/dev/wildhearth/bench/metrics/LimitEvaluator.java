@@ -93,10 +93,8 @@ public record LimitEvaluator(Measurements measurements) {
         for (ServerSample sample : measurements.getRun().serverSamples()) {
             if (editCount > 0 && selection.contains(sample.getEventSeconds())) {
                 sample.sentMessagesByProtocol()
-                        .forEach((protocol, count) -> countsByLink.merge(
-                                "sender=%s protocol=%s".formatted(sample.role(), protocol),
-                                count / editCount,
-                                Double::sum));
+                        .forEach((protocol, count) ->
+                                countsByLink.merge(sample.formatLink(protocol), count / editCount, Double::sum));
             }
         }
         return countsByLink;

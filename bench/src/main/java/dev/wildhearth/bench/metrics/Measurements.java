@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.DoublePredicate;
 import java.util.stream.Stream;
 
 /** Merges the samples of all shards and the machine steps of all workers into histograms by time and class. */
@@ -32,7 +33,7 @@ public final class Measurements {
     private final Timeline timeline;
 
     /** Of normal clients in the measured phases. */
-    private final Map<SampleClass, List<long[]>> tracesByClass = new TreeMap<>(SampleClass.ORDER);
+    private final Map<SampleClass, List<Sample.Trace>> tracesByClass = new TreeMap<>(SampleClass.ORDER);
 
     private final VisibilityMatcher visibility = new VisibilityMatcher();
     private final ChunkAvailability availability = new ChunkAvailability();
@@ -68,11 +69,30 @@ public final class Measurements {
     }
 
     public List<LatencyBreakdown> listBreakdowns() {
-        return tracesByClass.entrySet().stream()
-                .map(entry -> LatencyBreakdown.summarizeTraces(
-                        entry.getKey().formatLabel(List.of(Limit.Dimension.GROUP, Limit.Dimension.ACTION)),
-                        entry.getValue()))
-                .toList();
+        return listBreakdowns(_ -> true);
+    }
+
+    /** Uses the edits whose scheduled time, in seconds, {@code isSelected} accepts. */
+    List<LatencyBreakdown> listBreakdowns(DoublePredicate isSelected) {
+        var breakdowns = new ArrayList<LatencyBreakdown>();
+        tracesByClass.forEach((sampleClass, traces) -> {
+            List<long[]> selectedTraces = traces.stream()
+                    .filter(trace -> isSelected.test(trace.scheduledMicros() / 1e6))
+                    .map(Sample.Trace::stageMicros)
+                    .toList();
+            if (!selectedTraces.isEmpty()) {
+                breakdowns.add(LatencyBreakdown.summarizeTraces(
+                        sampleClass.formatLabel(List.of(Limit.Dimension.GROUP, Limit.Dimension.ACTION)),
+                        selectedTraces));
+            }
+        });
+        return breakdowns;
+    }
+
+    boolean isMeasured(double timeSeconds) {
+        return findSegment(Math.round(timeSeconds * 1e6))
+                .filter(segment -> segment.phase().isMeasured())
+                .isPresent();
     }
 
     Scenario getScenario() {
@@ -169,11 +189,8 @@ public final class Measurements {
 
     private void addTrace(Sample.Trace trace) {
         SampleClass sampleClass = groups.get(trace.groupIndex()).withAction(trace.action(), 0);
-        if (sampleClass.kind() == ClientKind.NORMAL
-                && findSegment(trace.scheduledMicros())
-                        .filter(segment -> segment.phase().isMeasured())
-                        .isPresent()) {
-            tracesByClass.computeIfAbsent(sampleClass, _ -> new ArrayList<>()).add(trace.stageMicros());
+        if (sampleClass.kind() == ClientKind.NORMAL && isMeasured(trace.scheduledMicros() / 1e6)) {
+            tracesByClass.computeIfAbsent(sampleClass, _ -> new ArrayList<>()).add(trace);
         }
     }
 

@@ -40,7 +40,10 @@ final class HtmlReport {
                 LatencyChart.drawChart(report),
                 formatClasses("Classes", Report.CLASS_METRICS, report.classes()),
                 formatClasses("Clients that limits omit", Report.OMITTED_CLIENT_METRICS, report.omittedClients()),
-                formatBreakdowns(report.latencyBreakdown()),
+                formatBreakdowns("Latency breakdown", report.latencyBreakdown()),
+                report.variants().stream()
+                        .map(variant -> formatBreakdowns("Variant " + variant.name(), variant.latencyBreakdown()))
+                        .collect(Collectors.joining("\n")),
                 formatTable(
                         "Invariants",
                         List.of("invariant", "result"),
@@ -84,14 +87,15 @@ final class HtmlReport {
                 classes.stream().map(summary -> TextReport.listCells(summary, metrics)));
     }
 
-    private static String formatBreakdowns(List<LatencyBreakdown> breakdowns) {
+    private static String formatBreakdowns(String heading, List<LatencyBreakdown> breakdowns) {
         var columns = new ArrayList<>(List.of("class", "samples", "share waiting for a lease"));
         breakdowns.stream()
                 .findFirst()
                 .ifPresent(breakdown -> columns.addAll(breakdown.medianMs().keySet()));
         return formatTable(
-                "Latency breakdown in ms: median, slowest 1%",
-                columns, breakdowns.stream().map(breakdown -> {
+                heading + " in ms: median, slowest 1%",
+                columns,
+                breakdowns.stream().map(breakdown -> {
                     var cells = new ArrayList<>(List.of(
                             breakdown.name(),
                             String.valueOf(breakdown.sampleCount()),

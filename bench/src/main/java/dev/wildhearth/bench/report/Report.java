@@ -7,6 +7,7 @@ import dev.wildhearth.bench.metrics.LimitEvaluator;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
 import dev.wildhearth.bench.metrics.Timeline;
+import dev.wildhearth.bench.metrics.VariantSummary;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
 import dev.wildhearth.bench.result.RunRecord;
@@ -19,6 +20,7 @@ import dev.wildhearth.bench.scenario.Limit.Dimension;
 import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Names;
 import dev.wildhearth.bench.scenario.Scenario;
+import dev.wildhearth.runtime.Variants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,6 +56,7 @@ public record Report(
         List<ClassSummary> classes,
         List<ClassSummary> omittedClients,
         List<LatencyBreakdown> latencyBreakdown,
+        List<VariantSummary> variants,
         Map<String, Double> messagesPerEdit,
         Map<String, Double> cpuCoresByRole,
         Map<String, Double> stealCoresByMachine,
@@ -131,6 +134,7 @@ public record Report(
                         OMITTED_CLIENT_METRICS,
                         Dimension.GROUP),
                 measurements.listBreakdowns(),
+                VariantSummary.summarizeVariants(Variants.CURRENT, measurements),
                 evaluator.computeMessagesPerEdit(),
                 cpuCores,
                 computeStealCores(evaluator, results),

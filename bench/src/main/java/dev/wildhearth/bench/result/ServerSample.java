@@ -64,6 +64,11 @@ public record ServerSample(
         return values.getOrDefault(series, 0.0);
     }
 
+    /** Returns the report's name for the messages that this node's role sends in {@code protocol}. */
+    public String formatLink(String protocol) {
+        return "sender=%s protocol=%s".formatted(role, protocol);
+    }
+
     public double getRate(Series series) {
         return getValue(series) / (endSeconds - startSeconds);
     }

@@ -9,6 +9,7 @@ import dev.wildhearth.bench.Scenarios;
 import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
+import dev.wildhearth.bench.metrics.VariantSummary;
 import dev.wildhearth.bench.result.FaultEvent;
 import dev.wildhearth.bench.result.Json;
 import dev.wildhearth.bench.result.RunRecord;
@@ -24,6 +25,7 @@ import dev.wildhearth.bench.scenario.Metric;
 import dev.wildhearth.bench.scenario.Scenario;
 import dev.wildhearth.bench.scenario.ScenarioSource;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Variants;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -236,6 +238,33 @@ class ReportTest {
                         "group=first action=block_edit client=slow_reader",
                         "group=second action=block_edit client=slow_reader");
         assertThat(report.omittedClients().getLast().metrics()).containsEntry("failed_fraction", 1.0);
+    }
+
+    @Test
+    void splitsTracesAndServerSamplesByVariant() throws IOException {
+        for (int second : List.of(12, 15, 17)) {
+            samples.add(new Sample.Trace(
+                    second * 1_000_000L, 0, "trade", new long[] {second * 1000L, 0, 0, 0, 0, 0, 0, 0}));
+            serverSamples.add(new ServerSample(
+                    "worker-0",
+                    Role.WORKER,
+                    second,
+                    second + 1,
+                    Map.of(ServerSample.Series.CPU_SECONDS, second / 100.0),
+                    List.of(),
+                    Map.of("edit", 1.0 * second)));
+        }
+        createReport("");
+        var measurements = Measurements.mergeResults(RunResults.loadResults(List.of(directory), Optional.empty()));
+
+        List<VariantSummary> summaries = VariantSummary.summarizeVariants(Variants.parse("even;odd"), measurements);
+
+        assertThat(summaries)
+                .extracting(summary ->
+                        summary.latencyBreakdown().getFirst().medianMs().get("total"))
+                .containsExactly(12.0, 17.0);
+        assertThat(summaries.getLast().cpuCoresByRole()).isEqualTo(Map.of("worker", 0.17));
+        assertThat(summaries.getLast().messagesPerSecond()).isEqualTo(Map.of("sender=worker protocol=edit", 17.0));
     }
 
     @Test

@@ -23,7 +23,8 @@ public final class RequestInterval {
     private RequestInterval() {}
 
     public static Pacer createPacer(NodeContext context, Runnable sender) {
-        return new Pacer(context.loop(), computeInterval(context.topology()), BURST_COUNT, sender);
+        return new Pacer(context.loop(), computeInterval(context.topology()), BURST_COUNT, sender)
+                .withName("lease_request");
     }
 
     static Duration computeInterval(Topology topology) {

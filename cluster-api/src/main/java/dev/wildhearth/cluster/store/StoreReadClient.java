@@ -77,7 +77,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         queuedCalls = Stream.generate(ArrayDeque<PendingCall>::new)
                 .limit(world.partitionCount())
                 .toList();
-        sendPacer = new Pacer(loop, SEND_INTERVAL, this::sendCalls);
+        sendPacer = new Pacer(loop, SEND_INTERVAL, this::sendCalls).withName("store_read");
         hedgePacer = new Pacer(loop, HEDGE_CHECK_INTERVAL, this::hedgeSlowCalls);
         hedgedCalls = context.metrics().getCounter("store_client_hedged_reads_total", "Reads sent to a further copy");
         links = new StoreLinks<>(

@@ -76,9 +76,11 @@ final class Leader {
         membershipChanger = new MembershipChanger(raft, followers, transfer, this::appendOperation);
         firstIndex = core.getLastIndex() + 1;
         Duration batchInterval = raft.settings().batchInterval();
-        appendPacer = createPacer(batchInterval, this::appendProposals);
+        appendPacer = createPacer(batchInterval, this::appendProposals)
+                .withName(raft.node().nodeId().role() + "_batch");
         heartbeatPacer = createPacer(batchInterval, this::sendHeartbeats);
-        commitNoticePacer = createPacer(COMMIT_NOTICE_INTERVAL, this::sendCommitNotices);
+        commitNoticePacer =
+                createPacer(COMMIT_NOTICE_INTERVAL, this::sendCommitNotices).withName("commit_notice");
     }
 
     void start() {

@@ -67,7 +67,7 @@ public final class RequestRouter {
         this.mode = mode;
         this.context = context;
         this.placement = placement;
-        flushPacer = new Pacer(context.loop(), batchInterval, this::flushLinks);
+        flushPacer = new Pacer(context.loop(), batchInterval, this::flushLinks).withName("gateway_batch");
         resendCounter =
                 context.metrics().getCounter("gateway_resends_total", "Requests that were sent to a worker again");
         placement.addListener(this::handlePlacementChange);
