@@ -58,6 +58,10 @@ final class CheckedViewer implements ViewSource.Listener {
         });
     }
 
+    void offerLastDelta() {
+        client.offerDelta(log.lastDelta, log.getPosition());
+    }
+
     void unsubscribe(ResourceId id) {
         minPositions.remove(id);
         resources.remove(id);

@@ -4,7 +4,9 @@ import dev.wildhearth.cluster.log.ComparisonLog;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.RecordFeed;
+import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
@@ -38,6 +40,9 @@ final class ModelLog {
     /** The reasons for which stores have asked to stop each partition. */
     final Map<Integer, PartitionHistory.StopReason> stopReasons = new TreeMap<>();
 
+    /** The last edit, as a worker's reply has it. */
+    CommittedDelta lastDelta;
+
     private final WorldSettings world;
     private final List<Entry> entries = new ArrayList<>();
     private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
@@ -54,6 +59,7 @@ final class ModelLog {
         Resource resource = resources.computeIfAbsent(id, Resource::createInitial);
         var cause = new ResourceDelta.Cause(id.isChunk() ? 0 : id.getPlayerId(), 0, 1, 1);
         var delta = new ResourceDelta(id, resource.getVersion() + 1, new FencingToken(1), cause, List.of(mutations));
+        lastDelta = new CommittedDelta(delta, resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0);
         resource.apply(delta);
         entries.add(new Entry(getPosition() + 1, Map.of(world.getPartition(id), ResourceDelta.CODEC.encode(delta))));
         versionsByPosition.computeIfAbsent(id, _ -> new TreeMap<>()).put(getPosition(), delta.version());

@@ -2,9 +2,12 @@ package dev.wildhearth.chunkstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -91,6 +94,53 @@ class ViewTest {
         cluster.simulation.runFor(Duration.ofSeconds(1));
 
         assertThat(viewer.resources).containsOnlyKeys(CHUNK_ID);
+    }
+
+    @Test
+    void offeredDeltaSkipsOnlyVersionsWithoutBlockChanges() {
+        viewer.subscribeToBlocks(CHUNK_ID, 0);
+        cluster.waitUntil(viewer::areAllCurrent);
+
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetCustomData("key", new byte[1]));
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+        viewer.offerLastDelta();
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(2, 2));
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(3, 2));
+        viewer.offerLastDelta();
+
+        assertThat(viewer.resources.get(CHUNK_ID).getVersion()).isEqualTo(2);
+        cluster.waitUntil(viewer::areAllCurrent);
+        assertThat(((Chunk) viewer.resources.get(CHUNK_ID)).getBlockChangeCount())
+                .isEqualTo(3);
+    }
+
+    @Test
+    void copyThatIsAheadOfTheStoresNeverReturnsToAnOlderVersion() {
+        var random = new SplittableRandom(1);
+        viewer.subscribe(CHUNK_ID, 0);
+        int earlyDeltaCount = 0;
+        for (int index = 0; index < 2000; index++) {
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 777));
+            Resource copy = viewer.resources.get(CHUNK_ID);
+            long previousVersion = copy == null ? 0 : copy.getVersion();
+            if (random.nextInt(10) > 0) {
+                viewer.offerLastDelta();
+            }
+            earlyDeltaCount += copy != null && copy.getVersion() > previousVersion ? 1 : 0;
+            if (random.nextInt(20) == 0) {
+                cluster.stores.forEach(store -> store.feed.isStalled = random.nextInt(3) == 0);
+            }
+            if (random.nextInt(20) == 0) {
+                viewer.subscribe(CHUNK_ID, 0);
+            }
+            cluster.simulation.runFor(Duration.ofMillis(random.nextInt(30)));
+        }
+        cluster.stores.forEach(store -> store.feed.isStalled = false);
+
+        cluster.waitUntil(viewer::areAllCurrent);
+        assertThat(IntStream.range(0, 2000).map(((Chunk) viewer.resources.get(CHUNK_ID))::getBlock))
+                .containsOnly(777);
+        assertThat(earlyDeltaCount).isGreaterThan(200);
     }
 
     private void subscribeToChunks(int chunkCount) {

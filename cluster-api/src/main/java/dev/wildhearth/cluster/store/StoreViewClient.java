@@ -44,6 +44,7 @@ public final class StoreViewClient implements ViewSource {
     private final Pacer sendPacer;
     private final EventLoop.Timer healthTimer;
     private final Metrics.Counter storeChanges;
+    private final Metrics.Counter earlyDeltas;
 
     /** The value of {@link #highestPosition} at each recent health check, oldest first. */
     private final LongArrayList recentPositions = new LongArrayList(new long[ViewLink.FAILURE_CHECK_COUNT]);
@@ -65,6 +66,8 @@ public final class StoreViewClient implements ViewSource {
         sendPacer = new Pacer(context.loop(), SEND_INTERVAL, () -> links.forEachStore(ViewLink::sendCommands));
         storeChanges = context.metrics()
                 .getCounter("store_client_view_moves_total", "Moves of a partition's subscriptions to another store");
+        earlyDeltas = context.metrics()
+                .getCounter("store_client_early_deltas_total", "Deltas taken from replies, ahead of the store");
         healthTimer = context.loop().scheduleRepeating(ViewProtocol.HEARTBEAT_INTERVAL, this::checkStores);
     }
 
@@ -91,6 +94,13 @@ public final class StoreViewClient implements ViewSource {
         }
         sendPacer.requestRun();
         return route;
+    }
+
+    @Override
+    public void offerDelta(CommittedDelta committed, long position) {
+        if (getRoute(committed.delta().resourceId()).tryApplyOffer(committed, position)) {
+            earlyDeltas.increment();
+        }
     }
 
     @Override

@@ -44,6 +44,9 @@ final class ViewRoute {
         /** The version of the next delta. */
         long nextVersion;
 
+        /** The version of the last delta that was taken from a reply. The store repeats those up to it. */
+        long offeredVersion;
+
         /** The highest position requested or delivered. No store may serve an older state. */
         long minPosition;
 
@@ -158,7 +161,10 @@ final class ViewRoute {
 
     void handleDelta(ViewLink source, ResourceDelta delta, long position) {
         Subscription subscription = subscriptions.get(delta.resourceId().value());
-        if (subscription == null || !subscription.isActive || !isRoutedTo(source)) {
+        if (subscription == null
+                || !subscription.isActive
+                || !isRoutedTo(source)
+                || delta.version() <= subscription.offeredVersion) {
             return;
         }
         if (subscription.hasBlocksOnly
@@ -167,8 +173,30 @@ final class ViewRoute {
             throw new IllegalStateException("delta is not the next version: resourceId=%s version=%d nextVersion=%d"
                     .formatted(delta.resourceId(), delta.version(), subscription.nextVersion));
         }
+        deliverDelta(subscription, delta, position);
+    }
+
+    /** Refuses while a request is outstanding, because its answer may be older than the delta. */
+    boolean tryApplyOffer(CommittedDelta committed, long position) {
+        ResourceDelta delta = committed.delta();
+        Subscription subscription = subscriptions.get(delta.resourceId().value());
+        if (subscription == null || !subscription.isActive || subscription.awaitsSnapshot) {
+            return false;
+        }
+        boolean isSuccessor = subscription.hasBlocksOnly
+                ? committed.previousBlockVersion() < subscription.nextVersion
+                        && delta.version() >= subscription.nextVersion
+                : delta.version() == subscription.nextVersion;
+        if (isSuccessor) {
+            subscription.offeredVersion = delta.version();
+            deliverDelta(subscription, delta, position);
+        }
+        return isSuccessor;
+    }
+
+    private void deliverDelta(Subscription subscription, ResourceDelta delta, long position) {
         subscription.nextVersion = delta.version() + 1;
-        subscription.minPosition = position;
+        subscription.minPosition = Math.max(subscription.minPosition, position);
         listener.onDelta(delta, position);
     }
 

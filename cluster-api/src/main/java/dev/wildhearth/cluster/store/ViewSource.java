@@ -7,7 +7,7 @@ import java.util.function.LongConsumer;
 
 /**
  * A gateway's subscriptions to committed resources. It hides store failures: a resource's versions never decrease, and
- * each delta is the successor of the previous event. No callback runs inside a call.
+ * each delta is the successor of the previous event. Only {@link #offerDelta} runs a callback inside a call.
  */
 public interface ViewSource {
     /** Receives the events of subscribed resources, each with a committed log position that includes it. */
@@ -42,6 +42,12 @@ public interface ViewSource {
     default void subscribeToEditedBlocks(ResourceId chunkId, long minPosition, LongConsumer onUnedited) {
         subscribeToBlocks(chunkId, minPosition);
     }
+
+    /**
+     * Delivers a delta that is committed at or before {@code position}, if it is the successor of a subscription's last
+     * event. The store's own copy of it is then dropped, and no older snapshot follows. The watermark does not change.
+     */
+    default void offerDelta(CommittedDelta committed, long position) {}
 
     /** Ends a subscription. No further event of it is delivered. */
     void unsubscribe(ResourceId resourceId);

@@ -35,6 +35,7 @@ final class ChunkEntry {
     private long version = UNKNOWN_VERSION;
     private long blockVersion = UNKNOWN_VERSION;
     private long position;
+    private long snapshotPosition;
 
     ChunkEntry(ResourceId chunkId) {
         this.chunkId = chunkId;
@@ -47,6 +48,11 @@ final class ChunkEntry {
     /** Returns a log position that includes the latest event. */
     long getPosition() {
         return position;
+    }
+
+    /** Returns the log position of the last snapshot. Every later change has passed through {@link #applyDelta}. */
+    long getSnapshotPosition() {
+        return snapshotPosition;
     }
 
     ChangeLog<BlockPosition> getContainerLog(BlockPosition container) {
@@ -64,6 +70,7 @@ final class ChunkEntry {
         if (chunk.getVersion() != version && containerLogs != null) {
             containerLogs.values().forEach(ChangeLog::invalidate);
         }
+        snapshotPosition = logPosition;
         version = chunk.getVersion();
         blockVersion = chunk.getBlockVersion();
         position = Math.max(position, logPosition);
