@@ -35,6 +35,7 @@
     <module>examples/player-shop</module>
     <module>console</module>
     <module>cli</module>
+    <module>microbenchmarks</module>
   </modules>
 
   <properties>
