@@ -25,7 +25,7 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.worker.Worker;
 import dev.wildhearth.worker.WorkerClients;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 

@@ -14,7 +14,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.cluster.Trace;
 import dev.wildhearth.simulator.fault.FaultSchedule;
 import dev.wildhearth.simulator.workload.Workload;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;

@@ -16,7 +16,7 @@ import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;

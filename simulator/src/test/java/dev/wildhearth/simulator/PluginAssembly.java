@@ -12,7 +12,7 @@ import dev.wildhearth.game.WildhearthPlugin;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.ByteBuffer;
 import java.util.List;

@@ -8,7 +8,7 @@ import dev.wildhearth.client.EditResult;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;

@@ -12,7 +12,7 @@ import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.worker.WorkerLimits;
+import dev.wildhearth.worker.context.WorkerLimits;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Resource;

@@ -17,7 +17,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.Collections;

@@ -9,6 +9,12 @@ import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.context.WorkerMetrics;
+import dev.wildhearth.worker.context.WorkerSettings;
+import dev.wildhearth.worker.machine.MachineScheduler;
+import dev.wildhearth.worker.machine.TickClock;
+import dev.wildhearth.worker.player.GatewayConnection;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
@@ -26,9 +32,9 @@ public final class Worker implements Server {
     private static final int TICKS_PER_LOAD_REPORT = 10;
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
-    private final Services services;
+    private final WorkerContext worker;
     private final MachineScheduler machines;
-    private @Nullable Session session;
+    private @Nullable WorkerSession session;
     private boolean isStopping;
     private boolean isClosed;
     private long lastReportTick;
@@ -39,9 +45,7 @@ public final class Worker implements Server {
             WorldSettings world,
             RuleRegistry rules,
             WorkerClients clients) {
-        var metrics = new WorkerMetrics(context.metrics());
-        var faults = new FaultReporter(context.loop());
-        services = new Services(
+        worker = new WorkerContext(
                 context.nodeId(),
                 context.loop(),
                 settings,
@@ -51,12 +55,10 @@ public final class Worker implements Server {
                 clients.commitStreamFactory().apply(new CommitEvents()),
                 clients.resourceReader(),
                 clients.placement(),
-                metrics,
-                faults,
-                new SuspendedMachines(context.loop(), faults, metrics.suspendedMachines));
+                new WorkerMetrics(context.metrics()));
         reportStorageReachability();
         var clock = new TickClock(context.loop());
-        machines = new MachineScheduler(services, clock, clients.machineIndex());
+        machines = new MachineScheduler(worker, clock, clients.machineIndex());
         lastReportTick = clock.getCurrentTick();
         clock.startTicking(this::runTick);
         context.network()
@@ -73,14 +75,14 @@ public final class Worker implements Server {
         if (isStopping) {
             return State.STOPPING;
         }
-        return services.lockSession().isValid() ? State.SERVING : State.RECOVERING;
+        return worker.lockSession().isValid() ? State.SERVING : State.RECOVERING;
     }
 
     @Override
     public List<String> getProblems() {
         return session == null
                 ? List.of()
-                : session.pipeline.findProblem(services.loop().getMonotonicNanos()).stream()
+                : session.pipeline.findProblem(worker.loop().getMonotonicNanos()).stream()
                         .toList();
     }
 
@@ -88,71 +90,62 @@ public final class Worker implements Server {
     @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
-        services.lockSession().startDraining();
-        closeWhenDrained(services.loop().getMonotonicNanos() + DRAIN_TIMEOUT.toNanos(), onStopped);
+        worker.lockSession().startDraining();
+        closeWhenDrained(worker.loop().getMonotonicNanos() + DRAIN_TIMEOUT.toNanos(), onStopped);
     }
 
     private void closeWhenDrained(long deadlineNanos, Runnable onStopped) {
         boolean isDrained = session == null
-                || (!services.placement().getLiveWorkers().contains(services.nodeId())
+                || (!worker.placement().getLiveWorkers().contains(worker.nodeId())
                         && session.players.isEmpty()
                         && session.pipeline.isEmpty());
-        if (isDrained || services.loop().getMonotonicNanos() > deadlineNanos) {
+        if (isDrained || worker.loop().getMonotonicNanos() > deadlineNanos) {
             isClosed = true;
             dropSession();
-            services.lockSession().close(onStopped);
+            worker.lockSession().close(onStopped);
         } else {
-            services.loop().schedule(Machine.Schedule.TICK_DURATION, () -> closeWhenDrained(deadlineNanos, onStopped));
+            worker.loop().schedule(Machine.Schedule.TICK_DURATION, () -> closeWhenDrained(deadlineNanos, onStopped));
         }
     }
 
     private void runTick(long tick) {
-        services.metrics().ticks.increment();
+        worker.metrics().ticks.increment();
         reportStorageReachability();
         replaceExhaustedSession();
-        services.lockSession().renewIfDue();
-        withSession(current -> current.largeEdits.finishTick(current.scheduler.hasBacklog()));
-        machines.startDueSteps(tick, services.lockSession().isValid() ? session : null);
+        worker.lockSession().renewIfDue();
+        machines.startDueSteps(tick, session != null && worker.lockSession().isValid() ? session.stepContext : null);
         if (session == null) {
             return;
         }
-        long nowNanos = services.loop().getMonotonicNanos();
-        session.lookahead.onTick();
-        session.players.scheduleDeferredRequests();
-        session.scheduler.checkDeadlines(nowNanos);
-        session.leases.getCache().evictResources(nowNanos);
-        session.scheduler.resumeExecution();
+        session.runTick();
         if (tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
-            services.lockSession()
-                    .reportLoad(session.load.takeReport(
-                            Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick)));
-            session.budgets.removeIdlePlayers(nowNanos);
+            session.reportLoad(Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick));
             lastReportTick = tick;
         }
     }
 
-    /** A session without unique item ids runs no edit. Gateways resend the queued ones, as after an expiry. */
+    /** Gateways resend the queued edits, as after an expiry. */
     private void replaceExhaustedSession() {
-        if (session != null && !session.rules.hasUniqueItemIds() && session.pipeline.isEmpty()) {
+        if (session != null && session.isExhausted()) {
             dropSession();
-            services.lockSession().replaceSession();
+            worker.lockSession().replaceSession();
         }
     }
 
     /** A worker that can neither commit nor read must not keep areas and leases from workers that can. */
     private void reportStorageReachability() {
-        services.lockSession()
-                .setStorageReachable(services.commitStream().isConnected()
-                        && services.resourceReader().isConnected());
+        worker.lockSession()
+                .setStorageReachable(worker.commitStream().isConnected()
+                        && worker.resourceReader().isConnected());
     }
 
     private void dropSession() {
-        withSession(Session::abortEdits);
+        withSession(WorkerSession::abortEdits);
         session = null;
     }
 
     /** Runs {@code action} unless the event that it handles belongs to a session that has been dropped. */
-    private void withSession(Consumer<Session> action) {
+    private void withSession(Consumer<WorkerSession> action) {
         if (session != null) {
             action.accept(session);
         }
@@ -162,8 +155,8 @@ public final class Worker implements Server {
         @Override
         public void onSessionOpened(SessionId sessionId) {
             if (!isClosed) {
-                services.commitStream().startSession(sessionId);
-                session = new Session(services, sessionId);
+                worker.commitStream().startSession(sessionId);
+                session = new WorkerSession(worker, sessionId);
             }
         }
 
@@ -223,7 +216,7 @@ public final class Worker implements Server {
         @Override
         public void onBatchRefused(String reason) {
             LOGGER.warn("commit log refused a batch; discarding uncommitted edits: reason={}", reason);
-            services.metrics().refusedBatches.increment();
+            worker.metrics().refusedBatches.increment();
             withSession(current -> {
                 current.pipeline.abortBatches();
                 current.scheduler.resumeExecution();

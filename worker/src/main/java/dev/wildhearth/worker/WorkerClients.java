@@ -7,7 +7,7 @@ import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.cluster.store.ResourceReader;
 import java.util.function.Function;
 
-/** A worker's clients of the other services. */
+/** A worker's clients of the other worker. */
 public record WorkerClients(
         Function<LockSession.Listener, LockSession> lockSessionFactory,
         Function<CommitStream.Listener, CommitStream> commitStreamFactory,

@@ -13,7 +13,7 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.fault.TestingSettings;
-import dev.wildhearth.worker.WorkerSettings;
+import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,6 +2,7 @@ package dev.wildhearth.cli.plugin;
 
 import com.sun.management.ThreadMXBean;
 import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.runtime.config.HeapBudget;
 import java.lang.constant.ConstantDescs;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -36,7 +37,7 @@ public final class RuleTimer {
     private static final int LOADING_TIMEOUT_CHECKS = 100;
 
     /** Small objects can fill the heap without an error, while the collector pauses the process for seconds. */
-    private static final long MAX_ALLOCATED_BYTES = Runtime.getRuntime().maxMemory() / 4;
+    private static final long MAX_ALLOCATED_BYTES = HeapBudget.limitBytes(Long.MAX_VALUE, 4);
 
     private static final ThreadMXBean THREADS = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
     private static final List<RuleTimer> ABORTING_TIMERS = new CopyOnWriteArrayList<>();

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.plugin;
 
+import dev.wildhearth.runtime.config.HeapBudget;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -24,7 +25,7 @@ final class RuleWatchdog {
     }
 
     void start() {
-        heapReserve = new byte[Math.clamp(Runtime.getRuntime().maxMemory() / 16, 0, MAX_RESERVE_BYTES)];
+        heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
         Thread.ofPlatform().name("rule-watchdog").daemon().start(this::checkTimers);
     }
 

@@ -1,0 +1,85 @@
+package dev.wildhearth.worker;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.worker.commit.CommitPipeline;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.lease.SessionLeases;
+import dev.wildhearth.worker.machine.StepContext;
+import dev.wildhearth.worker.player.PlayerService;
+import dev.wildhearth.worker.routing.ChunkLookahead;
+import dev.wildhearth.worker.routing.EditRouter;
+import dev.wildhearth.worker.routing.LoadTracker;
+import dev.wildhearth.worker.scheduling.EditScheduler;
+import dev.wildhearth.worker.scheduling.LargeEditLimiter;
+import dev.wildhearth.worker.scheduling.RuleRunner;
+import dev.wildhearth.world.FencingToken;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+
+/** All state that depends on one lock-service session. When that expires, the worker drops this object whole. */
+final class WorkerSession {
+    final EditScheduler scheduler;
+    final SessionLeases leases;
+    final CommitPipeline pipeline;
+    final PlayerService players;
+    final StepContext stepContext;
+
+    private final LoadTracker load = new LoadTracker();
+    private final LargeEditLimiter largeEdits = new LargeEditLimiter();
+    private final WorkerContext worker;
+    private final RuleRunner rules;
+    private final EditRouter router;
+    private final ChunkLookahead lookahead;
+
+    WorkerSession(WorkerContext worker, SessionId sessionId) {
+        this.worker = worker;
+        scheduler = new EditScheduler(worker, this::isPaused, largeEdits);
+        leases = scheduler.getLeases();
+        pipeline = new CommitPipeline(worker, leases);
+        rules = new RuleRunner(worker.engine(), worker.loop(), leases, load, sessionId);
+        router = new EditRouter(worker.nodeId(), worker.loop(), worker.placement(), leases, load);
+        lookahead = new ChunkLookahead(worker.world(), leases, router);
+        players = new PlayerService(worker, scheduler, pipeline, rules, router, lookahead, largeEdits);
+        stepContext = new StepContext(leases, scheduler, rules, pipeline);
+    }
+
+    /** Returns whether the session has no unique item ids left, so that it runs no edit, and has committed all others. */
+    boolean isExhausted() {
+        return !rules.hasUniqueItemIds() && pipeline.isEmpty();
+    }
+
+    void runTick() {
+        long nowNanos = worker.loop().getMonotonicNanos();
+        largeEdits.finishTick(scheduler.hasBacklog());
+        lookahead.onTick();
+        players.scheduleDeferredRequests();
+        scheduler.checkDeadlines(nowNanos);
+        leases.getCache().evictResources(nowNanos);
+        scheduler.resumeExecution();
+    }
+
+    /** Reports the load of the last {@code period} to the planner. */
+    void reportLoad(Duration period) {
+        worker.lockSession().reportLoad(load.takeReport(period));
+        players.removeIdleBudgets(worker.loop().getMonotonicNanos());
+    }
+
+    void onRevocationRequested(ResourceId resourceId, FencingToken token) {
+        leases.onRevocationRequested(resourceId, token);
+        router.onRevocationRequested(resourceId);
+        lookahead.onRevocationRequested(resourceId);
+        pipeline.expediteRelease(resourceId);
+    }
+
+    void abortEdits() {
+        scheduler.abortEdits();
+        pipeline.abortBatches();
+        players.abortRequests();
+    }
+
+    private boolean isPaused() {
+        return pipeline.isFull()
+                || !rules.hasUniqueItemIds()
+                || !leases.getCache().tryMakeRoom();
+    }
+}

@@ -1,0 +1,74 @@
+package dev.wildhearth.worker.commit;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.lease.Lease;
+import dev.wildhearth.worker.lease.SessionLeases;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Adds the guards and deltas of executed edits to one batch after another. */
+final class BatchBuilder {
+    private final WorkerContext worker;
+    private final SessionLeases leases;
+    private final LongSupplier numberGenerator;
+    private final DeltaBuffer deltas;
+    private PendingBatch batch;
+
+    BatchBuilder(WorkerContext worker, SessionLeases leases, LongSupplier numberGenerator) {
+        this.worker = worker;
+        this.leases = leases;
+        this.numberGenerator = numberGenerator;
+        deltas = new DeltaBuffer(worker.world().partitionCount());
+        batch = new PendingBatch(numberGenerator.getAsLong());
+    }
+
+    PendingBatch getBatch() {
+        return batch;
+    }
+
+    boolean isEmpty() {
+        return batch.edits.isEmpty();
+    }
+
+    /**
+     * Adds an edit that has just run. All its resources are guarded, also those that it only read, so even a rejection
+     * is answered only once the state behind it is committed.
+     */
+    void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
+        ResourceSet resources = edit.getResources();
+        if (isEmpty()) {
+            batch.openNanos = worker.loop().getMonotonicNanos();
+        }
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = requireNonNull(leases.findLease(resources.getResourceId(index)));
+            batch.addGuard(lease);
+            edit.chargeLoads(lease);
+            leases.getCache().recordUse(lease, resources.needsBlocks(index), batch.openNanos);
+        }
+        for (ResourceChange change : changes) {
+            Resource resource = change.resource();
+            Lease lease = requireNonNull(leases.findLease(resource.getId()));
+            resource.advanceVersion(change.mutations());
+            var delta = new ResourceDelta(
+                    resource.getId(), resource.getVersion(), lease.getToken(), cause, change.mutations());
+            batch.recordWrite(lease, deltas.addDelta(lease.getPartition(), delta));
+        }
+        batch.addEdit(edit);
+        batch.probeNumber = Math.max(batch.probeNumber, edit.getProbeNumber());
+    }
+
+    /** Returns the current batch, and starts the next. */
+    PendingBatch closeBatch() {
+        PendingBatch closedBatch = batch;
+        closedBatch.closeNanos = worker.loop().getMonotonicNanos();
+        closedBatch.deltas = deltas.drainDeltas();
+        batch = new PendingBatch(numberGenerator.getAsLong());
+        return closedBatch;
+    }
+}

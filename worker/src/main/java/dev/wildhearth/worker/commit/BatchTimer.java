@@ -1,0 +1,71 @@
+package dev.wildhearth.worker.commit;
+
+import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.worker.context.WorkerContext;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+
+/** Decides when the open batch closes, and limits the extra batches that shorten lease handovers. */
+final class BatchTimer {
+    /**
+     * Limits all workers together to 8,000 timed batches per second, however many there are. Each batch costs the log's
+     * leader and two lock replicas a request and a reply. See journal/scale.md.
+     */
+    private static final long INTERVAL_NANOS_PER_WORKER = 125_000;
+
+    /** Extra batches add at most half of that rate. */
+    private static final int MIN_INTERVALS_PER_EXTRA_BATCH = 2;
+
+    private static final int EXTRA_BATCH_BURST_COUNT = 4;
+
+    private final WorkerContext worker;
+    private final Pacer pacer;
+
+    /** The earliest time of the next extra batch. */
+    private long nextExtraBatchNanos = Long.MIN_VALUE;
+
+    BatchTimer(WorkerContext worker, Runnable onDue) {
+        this.worker = worker;
+        pacer = new Pacer(worker.loop(), worker.settings().batchInterval(), onDue).withName("worker_batch");
+    }
+
+    /** Closes after the batch interval. */
+    void requestClose() {
+        pacer.requestRun();
+    }
+
+    /** Closes after the shortest interval that the number of workers allows. */
+    void requestEarlyClose() {
+        pacer.requestEarlyRun(computeMinInterval());
+    }
+
+    /** Closes at once if an extra batch is allowed, and otherwise changes nothing. */
+    void requestExtraClose() {
+        if (tryReserveExtraBatch()) {
+            pacer.requestEarlyRun(Duration.ZERO);
+        }
+    }
+
+    boolean tryReserveExtraBatch() {
+        long nowNanos = worker.loop().getMonotonicNanos();
+        if (nowNanos < nextExtraBatchNanos) {
+            return false;
+        }
+        long intervalNanos =
+                MIN_INTERVALS_PER_EXTRA_BATCH * computeMinInterval().toNanos();
+        nextExtraBatchNanos =
+                Math.max(nextExtraBatchNanos, nowNanos - (EXTRA_BATCH_BURST_COUNT - 1) * intervalNanos) + intervalNanos;
+        return true;
+    }
+
+    /** Adapts the batch interval to the number of live workers. */
+    void updateInterval() {
+        pacer.setMinInterval(Collections.max(List.of(worker.settings().batchInterval(), computeMinInterval())));
+    }
+
+    private Duration computeMinInterval() {
+        return Duration.ofNanos(
+                INTERVAL_NANOS_PER_WORKER * worker.placement().getLiveWorkers().size());
+    }
+}

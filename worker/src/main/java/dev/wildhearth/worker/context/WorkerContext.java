@@ -1,0 +1,23 @@
+package dev.wildhearth.worker.context;
+
+import dev.wildhearth.cluster.lock.LockSession;
+import dev.wildhearth.cluster.log.CommitStream;
+import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.cluster.store.ResourceReader;
+import dev.wildhearth.engine.Engine;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.WorldSettings;
+
+/** What the parts of a worker share, and what outlives a session. */
+public record WorkerContext(
+        NodeId nodeId,
+        EventLoop loop,
+        WorkerSettings settings,
+        WorldSettings world,
+        Engine engine,
+        LockSession lockSession,
+        CommitStream commitStream,
+        ResourceReader resourceReader,
+        PlacementView placement,
+        WorkerMetrics metrics) {}

@@ -1,0 +1,119 @@
+package dev.wildhearth.worker.machine;
+
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.scheduling.PendingEdit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** Starts each machine's steps in the ticks in which they are due. A step that cannot start on time is skipped. */
+public final class MachineScheduler {
+    /** A machine with a longer period requests its chunk up to this many ticks before each step. */
+    private static final int LOOKAHEAD_TICKS = 30;
+
+    /** Those requests are made in bulk, so that they share lease, fence and read messages. */
+    private static final int LOOKAHEAD_INTERVAL_TICKS = 5;
+
+    private final NavigableMap<Long, List<ScheduledMachine>> machinesByDueTick = new TreeMap<>();
+    private final WorkerContext worker;
+    private final TickClock clock;
+    private final OwnedMachines ownedMachines;
+    private final SuspendedMachines suspensions;
+
+    /** The chunks of the steps that are due up to this tick have been requested. */
+    private long lastRequestedTick;
+
+    /** The cancelled machines that are still in {@link #machinesByDueTick}. */
+    private int cancelledCount;
+
+    public MachineScheduler(WorkerContext worker, TickClock clock, MachineIndex index) {
+        this.worker = worker;
+        this.clock = clock;
+        var faultLog = new MachineFaultLog(worker.loop());
+        suspensions = new SuspendedMachines(worker.loop(), faultLog, worker.metrics().suspendedMachines);
+        ownedMachines = new OwnedMachines(
+                worker,
+                index,
+                faultLog,
+                machine -> scheduleAfter(machine, clock.getCurrentTick()),
+                this::cancelMachine);
+    }
+
+    /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
+    public void startDueSteps(long currentTick, @Nullable StepContext session) {
+        ownedMachines.listOutdatedAreas();
+        removeCancelledMachines();
+        if (session != null) {
+            requestUpcomingChunks(currentTick, session);
+        }
+        while (!machinesByDueTick.isEmpty() && machinesByDueTick.firstKey() <= currentTick) {
+            Map.Entry<Long, List<ScheduledMachine>> due = machinesByDueTick.pollFirstEntry();
+            for (ScheduledMachine machine : due.getValue()) {
+                if (machine.isCancelled) {
+                    cancelledCount--;
+                } else {
+                    startStep(machine, due.getKey(), currentTick, session);
+                    scheduleAfter(machine, currentTick);
+                }
+            }
+        }
+    }
+
+    private void cancelMachine(ScheduledMachine machine) {
+        machine.isCancelled = true;
+        cancelledCount++;
+        suspensions.clearFaults(machine);
+    }
+
+    /** A cancelled machine otherwise stays until its next step is due, which can take years. */
+    private void removeCancelledMachines() {
+        if (cancelledCount > ownedMachines.getMachineCount()) {
+            machinesByDueTick.values().forEach(machines -> machines.removeIf(machine -> machine.isCancelled));
+            machinesByDueTick.values().removeIf(List::isEmpty);
+            cancelledCount = 0;
+        }
+    }
+
+    private void requestUpcomingChunks(long currentTick, StepContext session) {
+        long horizonTick = currentTick + LOOKAHEAD_TICKS;
+        if (horizonTick - lastRequestedTick < LOOKAHEAD_INTERVAL_TICKS) {
+            return;
+        }
+        for (List<ScheduledMachine> machines : machinesByDueTick
+                .subMap(lastRequestedTick, false, horizonTick, true)
+                .values()) {
+            for (ScheduledMachine machine : machines) {
+                if (!machine.isCancelled
+                        && machine.faultCount == 0
+                        && machine.entry.schedule().periodTicks() > LOOKAHEAD_TICKS) {
+                    session.leases().requestLease(machine.entry.chunkId());
+                }
+            }
+        }
+        lastRequestedTick = horizonTick;
+    }
+
+    private void startStep(ScheduledMachine machine, long dueTick, long currentTick, @Nullable StepContext session) {
+        long skippedCount = (currentTick - dueTick) / machine.entry.schedule().periodTicks();
+        if (session == null || machine.hasPendingStep || !suspensions.tryStartStep(machine)) {
+            skippedCount++;
+        } else {
+            machine.hasPendingStep = true;
+            var step = new MachineStep(worker, session, suspensions, machine, dueTick, clock.getStartNanos(dueTick));
+            session.scheduler().scheduleEdit(step, PendingEdit.Priority.MACHINE);
+        }
+        if (skippedCount > 0) {
+            worker.metrics().getMachineMetrics(machine.label).skipped().add(skippedCount);
+        }
+    }
+
+    private void scheduleAfter(ScheduledMachine machine, long tick) {
+        machinesByDueTick
+                .computeIfAbsent(machine.entry.schedule().getNextTick(tick), _ -> new ArrayList<>())
+                .add(machine);
+    }
+}

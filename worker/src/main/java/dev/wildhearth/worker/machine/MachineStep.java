@@ -1,0 +1,153 @@
+package dev.wildhearth.worker.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.worker.commit.BatchedEdit;
+import dev.wildhearth.worker.commit.CommitPipeline;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.context.WorkerMetrics;
+import dev.wildhearth.worker.scheduling.PendingEdit;
+import dev.wildhearth.worker.scheduling.Refusals;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.ResourceDelta;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One step of a machine. It first loads the machine's chunk, which holds the configuration that names the rest. */
+final class MachineStep extends PendingEdit implements BatchedEdit {
+    private final WorkerContext worker;
+    private final StepContext context;
+    private final SuspendedMachines suspensions;
+    private final ScheduledMachine scheduled;
+    private final long tick;
+    private final long dueNanos;
+    private PreparedEdit edit;
+
+    /** The machine from which {@link #edit} was prepared. */
+    private @Nullable Machine preparedMachine;
+
+    MachineStep(
+            WorkerContext worker,
+            StepContext context,
+            SuspendedMachines suspensions,
+            ScheduledMachine scheduled,
+            long tick,
+            long dueNanos) {
+        this.worker = worker;
+        this.context = context;
+        this.suspensions = suspensions;
+        this.scheduled = scheduled;
+        this.tick = tick;
+        this.dueNanos = dueNanos;
+        edit = worker.engine().prepareEmptyEdit(scheduled.entry.chunkId());
+    }
+
+    @Override
+    public ResourceSet getResources() {
+        return edit.getResources();
+    }
+
+    @Override
+    protected boolean tryExecute() {
+        MachineIndex.Entry entry = scheduled.entry;
+        Machine machine =
+                ((Chunk) requireNonNull(context.rules().findResource(entry.chunkId()))).getMachine(entry.blockIndex());
+        if (machine == null || scheduled.isCancelled || !machine.schedule().equals(entry.schedule())) {
+            scheduled.hasPendingStep = false;
+            return true;
+        }
+        if (machine.equals(preparedMachine)) {
+            return tryRunRule(machine);
+        }
+        if (!suspensions.mayRunStep(scheduled, machine)) {
+            finishStep(getMetrics().skipped());
+            return true;
+        }
+        preparedMachine = machine;
+        scheduled.label = machine.label();
+        edit = worker.engine()
+                .prepareMachineStep(
+                        scheduled.getPosition(), machine, tick, !scheduled.hasRun || scheduled.faultCount > 0);
+        return false;
+    }
+
+    @Override
+    protected boolean tryRefuse(Outcome outcome) {
+        // Resources that are unavailable are no fault of the machine.
+        if (!Refusals.isUnavailability(outcome)) {
+            suspensions.recordFault(
+                    scheduled, preparedMachine, outcome.reason(), outcome.status() == Outcome.Status.REJECTED);
+        }
+        return false;
+    }
+
+    @Override
+    public long getProbeNumber() {
+        return context.pipeline().getNextProbeNumber();
+    }
+
+    @Override
+    public boolean isDelayed() {
+        return false;
+    }
+
+    @Override
+    public void onCommitted(Commit commit) {
+        getMetrics().latency().recordNanos(commit.commitNanos() - dueNanos);
+        finishStep(getMetrics().saved());
+    }
+
+    @Override
+    public void onAborted() {
+        finishStep(getMetrics().failed());
+    }
+
+    private boolean tryRunRule(Machine machine) {
+        ExecutionResult result = context.rules().executeEdit(edit, scheduled.entry.chunkId());
+        switch (result) {
+            case ExecutionResult.Applied applied
+            when applied.changes().isEmpty() -> finishStep(getMetrics().idle());
+            case ExecutionResult.Applied applied -> commitChanges(machine, applied.changes());
+            case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
+            case ExecutionResult.Deferred() -> {
+                finishStep(getMetrics().skipped());
+                return true;
+            }
+            case ExecutionResult.Incomplete() -> {
+                return false;
+            }
+        }
+        scheduled.hasRun = true;
+        if (result instanceof ExecutionResult.Rejected(String reason, boolean isFault) && isFault) {
+            suspensions.recordFault(scheduled, machine, reason, false);
+        } else {
+            suspensions.clearFaults(scheduled);
+        }
+        return true;
+    }
+
+    private void commitChanges(Machine machine, List<ResourceChange> changes) {
+        CommitPipeline pipeline = context.pipeline();
+        pipeline.addEdit(
+                this,
+                changes,
+                new ResourceDelta.Cause(0, pipeline.getNextEditNumber(), machine.ruleId(), changes.size()));
+    }
+
+    private void finishStep(Metrics.Counter outcomeCounter) {
+        scheduled.hasPendingStep = false;
+        outcomeCounter.increment();
+    }
+
+    private WorkerMetrics.MachineMetrics getMetrics() {
+        return worker.metrics().getMachineMetrics(scheduled.label);
+    }
+}

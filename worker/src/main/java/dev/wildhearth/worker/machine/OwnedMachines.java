@@ -1,0 +1,225 @@
+package dev.wildhearth.worker.machine;
+
+import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Tracks which machines this worker runs: those that the stores' index lists in the areas that it owns. */
+final class OwnedMachines {
+    /** Spreads a takeover's listings over ticks, so that players are served first. */
+    private static final int MAX_CONCURRENT_LISTINGS = 64;
+
+    /** A chunk's machines beyond this many get only the first half of the worker's capacity. */
+    private static final int MAX_PREFERRED_MACHINES_PER_CHUNK = 1024;
+
+    private static final Duration UNSCHEDULED_RETRY_INTERVAL = Duration.ofSeconds(30);
+
+    /** The machines of a chunk that run here, and the number of its others, for which there was no capacity. */
+    private record ChunkMachines(long digest, List<ScheduledMachine> machines, int unscheduledCount) {}
+
+    private static final class Area {
+        final AreaId id;
+        /** A listing must be at least this recent. */
+        long changePosition;
+
+        boolean isOwned;
+        boolean isListing;
+
+        /** Rises when the area is lost. A listing holds only the changes to what was known when it was requested. */
+        int ownershipCount;
+
+        final Map<ResourceId, ChunkMachines> chunks = new HashMap<>();
+
+        Area(AreaId id) {
+            this.id = id;
+        }
+    }
+
+    private final Map<AreaId, Area> areas = new HashMap<>();
+    private final Int2ObjectMap<List<Area>> areasBySlot = new Int2ObjectOpenHashMap<>();
+    private final Set<Area> outdatedAreas = new LinkedHashSet<>();
+    private final WorkerContext worker;
+    private final MachineIndex index;
+    private final MachineFaultLog faultLog;
+    private final Consumer<ScheduledMachine> onMachineAdded;
+    private final Consumer<ScheduledMachine> onMachineRemoved;
+    private int listingCount;
+    private int machineCount;
+    private int unscheduledCount;
+
+    OwnedMachines(
+            WorkerContext worker,
+            MachineIndex index,
+            MachineFaultLog faultLog,
+            Consumer<ScheduledMachine> onMachineAdded,
+            Consumer<ScheduledMachine> onMachineRemoved) {
+        this.worker = worker;
+        this.index = index;
+        this.faultLog = faultLog;
+        this.onMachineAdded = onMachineAdded;
+        this.onMachineRemoved = onMachineRemoved;
+        index.watchAreas(this::onAreaChanged);
+        worker.placement().addListener(this::onPlacementChanged);
+        worker.loop().scheduleRepeating(UNSCHEDULED_RETRY_INTERVAL, this::retryUnscheduledMachines);
+    }
+
+    int getMachineCount() {
+        return machineCount;
+    }
+
+    void listOutdatedAreas() {
+        Iterator<Area> iterator = outdatedAreas.iterator();
+        while (listingCount < MAX_CONCURRENT_LISTINGS && iterator.hasNext()) {
+            Area area = iterator.next();
+            if (!area.isListing) {
+                iterator.remove();
+                area.isListing = true;
+                listingCount++;
+                int ownershipCount = area.ownershipCount;
+                index.listMachines(
+                        area.id,
+                        listKnownChunks(area),
+                        area.changePosition,
+                        listing -> onListed(area, ownershipCount, listing));
+            }
+        }
+    }
+
+    private void onPlacementChanged() {
+        worker.placement()
+                .streamChangedSlots()
+                .forEach(slot -> areasBySlot.getOrDefault(slot, List.of()).forEach(this::updateOwnership));
+    }
+
+    private Area createArea(AreaId areaId) {
+        var area = new Area(areaId);
+        areasBySlot
+                .computeIfAbsent(SlotTable.getSlot(areaId), (int _) -> new ArrayList<>(2))
+                .add(area);
+        return area;
+    }
+
+    private void onAreaChanged(AreaId areaId, long position) {
+        Area area = areas.computeIfAbsent(areaId, this::createArea);
+        area.changePosition = Math.max(area.changePosition, position);
+        updateOwnership(area);
+        if (area.isOwned) {
+            outdatedAreas.add(area);
+        }
+    }
+
+    private void updateOwnership(Area area) {
+        boolean wasOwned = area.isOwned;
+        area.isOwned =
+                worker.nodeId().equals(worker.placement().findOwner(area.id).orElse(null));
+        if (area.isOwned && !wasOwned) {
+            outdatedAreas.add(area);
+        } else if (wasOwned && !area.isOwned) {
+            outdatedAreas.remove(area);
+            List.copyOf(area.chunks.keySet())
+                    .forEach(chunkId -> replaceMachines(area, new MachineIndex.ChunkListing(chunkId, 0, List.of())));
+            area.ownershipCount++;
+        }
+    }
+
+    private static List<MachineIndex.KnownChunk> listKnownChunks(Area area) {
+        return area.chunks.entrySet().stream()
+                .map(chunk -> new MachineIndex.KnownChunk(
+                        chunk.getKey(), chunk.getValue().digest()))
+                .toList();
+    }
+
+    private void onListed(Area area, int ownershipCount, MachineIndex.Listing listing) {
+        area.isListing = false;
+        listingCount--;
+        if (ownershipCount == area.ownershipCount) {
+            listing.changedChunks().forEach(chunk -> replaceMachines(area, chunk));
+            if (!listing.isComplete()) {
+                outdatedAreas.add(area);
+            }
+        }
+    }
+
+    private void replaceMachines(Area area, MachineIndex.ChunkListing listing) {
+        var removedMachines = new LinkedHashMap<MachineIndex.Entry, ScheduledMachine>();
+        ChunkMachines previous = area.chunks.remove(listing.chunkId());
+        if (previous != null) {
+            previous.machines().forEach(machine -> removedMachines.put(machine.entry, machine));
+            unscheduledCount -= previous.unscheduledCount();
+        }
+        var machines = new ArrayList<ScheduledMachine>(listing.entries().size());
+        var addedEntries = new ArrayList<MachineIndex.Entry>();
+        for (MachineIndex.Entry entry : listing.entries()) {
+            ScheduledMachine machine = removedMachines.remove(entry);
+            if (machine == null) {
+                addedEntries.add(entry);
+            } else {
+                machines.add(machine);
+            }
+        }
+        removedMachines.values().forEach(onMachineRemoved);
+        machineCount -= removedMachines.size();
+        scheduleMachines(addedEntries, machines);
+        int excessCount = listing.entries().size() - machines.size();
+        if (excessCount > 0) {
+            machines.trimToSize();
+            faultLog.reportUnscheduledMachines(listing.chunkId(), excessCount, getMaxMachineCount());
+        }
+        if (!listing.entries().isEmpty()) {
+            area.chunks.put(listing.chunkId(), new ChunkMachines(listing.digest(), machines, excessCount));
+        }
+        unscheduledCount += excessCount;
+        worker.metrics().unscheduledMachines.set(unscheduledCount);
+    }
+
+    /** Adds as many of {@code entries} to a chunk's {@code machines} as the worker has capacity for. */
+    private void scheduleMachines(List<MachineIndex.Entry> entries, List<ScheduledMachine> machines) {
+        for (MachineIndex.Entry entry : entries) {
+            if (!hasCapacity(machines.size())) {
+                return;
+            }
+            machines.add(new ScheduledMachine(entry));
+            machineCount++;
+            onMachineAdded.accept(machines.getLast());
+        }
+    }
+
+    /** Forgets the digests of chunks whose unscheduled machines would now fit, so that those are listed again. */
+    private void retryUnscheduledMachines() {
+        if (unscheduledCount == 0) {
+            return;
+        }
+        for (Area area : areas.values()) {
+            area.chunks.replaceAll((_, chunk) -> {
+                if (chunk.unscheduledCount() == 0
+                        || !hasCapacity(chunk.machines().size())) {
+                    return chunk;
+                }
+                outdatedAreas.add(area);
+                return new ChunkMachines(0, chunk.machines(), chunk.unscheduledCount());
+            });
+        }
+    }
+
+    private boolean hasCapacity(int chunkMachineCount) {
+        return machineCount < getMaxMachineCount() / (chunkMachineCount < MAX_PREFERRED_MACHINES_PER_CHUNK ? 1 : 2);
+    }
+
+    private int getMaxMachineCount() {
+        return worker.settings().limits().machineCount();
+    }
+}

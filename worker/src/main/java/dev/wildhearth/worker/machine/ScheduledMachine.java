@@ -1,0 +1,30 @@
+package dev.wildhearth.worker.machine;
+
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.world.BlockPosition;
+
+/** A machine in an area that this worker owns. */
+final class ScheduledMachine {
+    final MachineIndex.Entry entry;
+
+    /** The label seen by the last step. The index does not hold it. */
+    String label = "unknown";
+    /** At most one step of a machine waits or is uncommitted, so a backlog cannot build up. */
+    boolean hasPendingStep;
+
+    boolean isCancelled;
+
+    /** The first step here is isolated, because the area may have moved from a worker that this machine blocked. */
+    boolean hasRun;
+
+    /** The steps that have failed since the last one that did not. */
+    int faultCount;
+
+    ScheduledMachine(MachineIndex.Entry entry) {
+        this.entry = entry;
+    }
+
+    BlockPosition getPosition() {
+        return BlockPosition.ofBlockIndex(entry.chunkId(), entry.blockIndex());
+    }
+}

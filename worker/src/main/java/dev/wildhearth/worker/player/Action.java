@@ -1,0 +1,133 @@
+package dev.wildhearth.worker.player;
+
+import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.scheduling.RuleRunner;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/** A player's edit as a call of its rule, with the resources that it needs and what it has cost. */
+final class Action {
+    private static final int CACHE_LINE_BYTES = 64;
+    private static final int MAX_PREFETCH_BYTES = 512;
+
+    final PlayerRequest.Edit request;
+    final long arrivalNanos;
+    final boolean isInHotArea;
+    final EditCost cost = new EditCost();
+
+    private final RuleRunner rules;
+    private final EventLoop loop;
+
+    /** Decoded on first use, so that a refused request costs little. */
+    private @Nullable PreparedEdit declaredEdit;
+
+    /** Replaces {@link #declaredEdit} until a run asks for more than the player record. */
+    private @Nullable PreparedEdit undeclaredEdit;
+
+    /** Present while the rule is not to run, because the edit is refused or the cached record has its outcome. */
+    private @Nullable ResourceSet recordOnly;
+
+    private boolean mayLoadDeclarations;
+    private long endNanos;
+
+    Action(RuleRunner rules, EventLoop loop, PlayerRequest.Edit request, long arrivalNanos, boolean isInHotArea) {
+        this.rules = rules;
+        this.loop = loop;
+        this.request = request;
+        this.arrivalNanos = arrivalNanos;
+        this.isInHotArea = isInHotArea;
+        mayLoadDeclarations = request.actionId() < GameRegistry.FIRST_PLUGIN_RULE_ID;
+    }
+
+    ResourceSet getResources() {
+        return recordOnly != null ? recordOnly : getEdit().getResources();
+    }
+
+    boolean isRuleSkipped() {
+        return recordOnly != null;
+    }
+
+    /** Reduces the resources to the player record. */
+    void skipRule() {
+        recordOnly = rules.getEngine()
+                .prepareEmptyEdit(ResourceId.ofPlayer(request.playerId()))
+                .getResources();
+    }
+
+    void restoreRule() {
+        recordOnly = null;
+    }
+
+    /** Starts loading the request into the CPU cache. The caller must store the result, which has no meaning. */
+    long prefetchRequest() {
+        byte[] payload = request.payload();
+        long sum = request.anchorChunk().value();
+        for (int offset = 0; offset < Math.min(payload.length, MAX_PREFETCH_BYTES); offset += CACHE_LINE_BYTES) {
+            sum += payload[offset];
+        }
+        return sum;
+    }
+
+    /**
+     * Returns whether the declared resources may be leased and loaded. A plug-in's rule may check its player only in
+     * {@code apply}, so it must first get as far as using one of them.
+     */
+    boolean checkDeclarations() {
+        if (!mayLoadDeclarations && undeclaredEdit == null && getResources().size() > 1) {
+            long startNanos = loop.getMonotonicNanos();
+            mayLoadDeclarations = rules.needsOtherResources(getEdit());
+            cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
+        }
+        return mayLoadDeclarations;
+    }
+
+    /** Postpones the declared resources unless {@link #checkDeclarations} allows them, and returns whether it did. */
+    boolean tryPostponeDeclarations() {
+        if (getResources().size() == 1 || checkDeclarations()) {
+            return false;
+        }
+        undeclaredEdit = getEdit().withoutDeclarations();
+        return true;
+    }
+
+    ExecutionResult executeRule() {
+        PreparedEdit edit = getEdit();
+        long startNanos = loop.getMonotonicNanos();
+        ExecutionResult result = rules.executeEdit(edit, request.anchorChunk());
+        endNanos = loop.getMonotonicNanos();
+        cost.addRuleTime(endNanos - startNanos);
+        if (result instanceof ExecutionResult.Incomplete) {
+            mayLoadDeclarations = true;
+            undeclaredEdit = null;
+        }
+        return result;
+    }
+
+    /** Returns when the last {@link #executeRule} ended. */
+    long getEndNanos() {
+        return endNanos;
+    }
+
+    private PreparedEdit getEdit() {
+        if (undeclaredEdit != null) {
+            return undeclaredEdit;
+        }
+        if (declaredEdit == null) {
+            long startNanos = loop.getMonotonicNanos();
+            declaredEdit = rules.getEngine()
+                    .prepareAction(
+                            request.actor(),
+                            request.sequenceNumber(),
+                            request.actionId(),
+                            request.payload(),
+                            request.wasUnanswered());
+            cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
+        }
+        return declaredEdit;
+    }
+}

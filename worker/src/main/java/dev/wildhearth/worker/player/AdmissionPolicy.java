@@ -1,0 +1,79 @@
+package dev.wildhearth.worker.player;
+
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.routing.EditRouter;
+import dev.wildhearth.worker.scheduling.LargeEditLimiter;
+import dev.wildhearth.worker.scheduling.PendingEdit;
+import dev.wildhearth.worker.scheduling.Refusals;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/** Decides on which worker an action runs, in which class of work, and whether it runs at all. */
+final class AdmissionPolicy {
+    /** Bounds the leases that one player's backlog requests before any of its cost is charged. */
+    private static final int MAX_EARLY_RESOURCE_COUNT = 16;
+
+    private final WorkerContext worker;
+    private final EditRouter router;
+    private final LargeEditLimiter largeEdits;
+    private final PlayerBudgets budgets;
+
+    AdmissionPolicy(WorkerContext worker, EditRouter router, LargeEditLimiter largeEdits, PlayerBudgets budgets) {
+        this.worker = worker;
+        this.router = router;
+        this.largeEdits = largeEdits;
+        this.budgets = budgets;
+    }
+
+    /** Returns a declared chunk that is in heavy use on another worker, to which the action should go. */
+    @Nullable
+    ResourceId findRemoteHotChunk(Action action) {
+        return action.isInHotArea || action.request.isRedirected()
+                ? null
+                : router.findRemoteHotChunk(action.request, action.getResources(), action.arrivalNanos);
+    }
+
+    /** Like {@link #findRemoteHotChunk}, for an action whose own area may have moved while it was queued. */
+    @Nullable
+    ResourceId findRedirectTarget(Action action) {
+        return !action.request.isRedirected() && router.isRemote(action.request.anchorChunk())
+                ? action.request.anchorChunk()
+                : findRemoteHotChunk(action);
+    }
+
+    /** Returns whether the action's leases may be requested while it is still behind the player's earlier requests. */
+    boolean mayRequestResourcesEarly(Action action) {
+        // A hot area's chunks are either loaded already or contended, and an early request would not keep them.
+        return !action.isInHotArea
+                && budgets.findRefusal(action.request.playerId(), action.arrivalNanos) == null
+                && action.getResources().size() <= MAX_EARLY_RESOURCE_COUNT
+                && findRemoteHotChunk(action) == null
+                && action.checkDeclarations();
+    }
+
+    PendingEdit.Priority selectPriority(Action action) {
+        if (largeEdits.isLargeAction(action.request.actionId())) {
+            return action.isInHotArea ? PendingEdit.Priority.LARGE_HOT_AREA : PendingEdit.Priority.LARGE;
+        }
+        return action.isInHotArea ? PendingEdit.Priority.HOT_AREA : PendingEdit.Priority.PLAYER;
+    }
+
+    /** Returns the outcome of an action that is over its player's budget or is shed. */
+    @Nullable
+    Outcome findRefusal(Action action) {
+        // Most edits cannot be refused, and reading the clock costs 1% of an edit.
+        if (!budgets.hasCharges(action.request.playerId()) && !largeEdits.isOverloaded()) {
+            return null;
+        }
+        long nowNanos = worker.loop().getMonotonicNanos();
+        Outcome refusal = budgets.findRefusal(action.request.playerId(), nowNanos);
+        if (refusal == null
+                && largeEdits.isOverloaded()
+                && largeEdits.isSheddable(action.request.actionId(), nowNanos - action.arrivalNanos)) {
+            worker.metrics().shedEdits.increment();
+            return Refusals.OVERLOADED;
+        }
+        return refusal;
+    }
+}

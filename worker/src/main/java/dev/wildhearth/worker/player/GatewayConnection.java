@@ -1,0 +1,45 @@
+package dev.wildhearth.worker.player;
+
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.Pacer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The replies to one gateway. */
+public final class GatewayConnection {
+    private final Connection<EditProtocol.Replies> connection;
+    private final Pacer replyPacer;
+    private List<PlayerReply> replies = new ArrayList<>();
+    private boolean isClosed;
+
+    public GatewayConnection(EventLoop loop, Connection<EditProtocol.Replies> connection) {
+        this.connection = connection;
+        replyPacer = new Pacer(loop, Duration.ZERO, this::flushReplies);
+    }
+
+    public void markClosed() {
+        isClosed = true;
+    }
+
+    public void answerPing(boolean isStalled) {
+        connection.send(isStalled ? EditProtocol.Replies.STALLED : EditProtocol.Replies.READY);
+    }
+
+    boolean isClosed() {
+        return isClosed;
+    }
+
+    public void sendReply(PlayerReply reply) {
+        replies.add(reply);
+        replyPacer.requestRun();
+    }
+
+    private void flushReplies() {
+        connection.send(new EditProtocol.Replies(replies));
+        replies = new ArrayList<>();
+    }
+}

@@ -1,0 +1,97 @@
+package dev.wildhearth.worker.player;
+
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.worker.commit.CommitPipeline;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.routing.ChunkLookahead;
+import dev.wildhearth.worker.routing.EditRouter;
+import dev.wildhearth.worker.scheduling.EditScheduler;
+import dev.wildhearth.worker.scheduling.LargeEditLimiter;
+import dev.wildhearth.worker.scheduling.RuleRunner;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Serves the gateways' requests in one session. */
+public final class PlayerService {
+    private static final int REQUESTS_PER_PREFETCH = 24;
+
+    private final WorkerContext worker;
+    private final RuleRunner rules;
+    private final EditRouter router;
+    private final PlayerBudgets budgets;
+    private final AdmissionPolicy admission;
+    private final ActionAccounting accounting;
+    private final RequestPrefetcher prefetcher;
+    private final PlayerQueues queues;
+    private final PlayerTask.Context taskContext;
+
+    public PlayerService(
+            WorkerContext worker,
+            EditScheduler scheduler,
+            CommitPipeline pipeline,
+            RuleRunner rules,
+            EditRouter router,
+            ChunkLookahead lookahead,
+            LargeEditLimiter largeEdits) {
+        this.worker = worker;
+        this.rules = rules;
+        this.router = router;
+        budgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
+        admission = new AdmissionPolicy(worker, router, largeEdits, budgets);
+        accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
+        prefetcher = new RequestPrefetcher(scheduler.getLeases());
+        queues = new PlayerQueues(worker, scheduler, prefetcher, admission);
+        taskContext = new PlayerTask.Context(worker, queues, scheduler.getLeases(), pipeline);
+    }
+
+    public void admitRequests(List<PlayerRequest> requests, GatewayConnection gateway) {
+        long nowNanos = worker.loop().getMonotonicNanos();
+        var tasks = new ArrayList<PlayerTask>();
+        var firstTasks = new ArrayList<PlayerTask>();
+        for (PlayerRequest request : requests) {
+            PlayerTask task = createTask(request, gateway, nowNanos);
+            // A hot area's edits stay undecoded until they are admitted, and a player's later edits until dispatch.
+            if (!task.isInHotArea() && (tasks.isEmpty() || tasks.getLast().getPlayerId() != task.getPlayerId())) {
+                firstTasks.add(task);
+            }
+            tasks.add(task);
+            if (firstTasks.size() == REQUESTS_PER_PREFETCH) {
+                admitTasks(tasks, firstTasks);
+            }
+        }
+        admitTasks(tasks, firstTasks);
+    }
+
+    public void scheduleDeferredRequests() {
+        queues.scheduleDeferredRequests();
+    }
+
+    public void removeIdleBudgets(long nowNanos) {
+        budgets.removeIdlePlayers(nowNanos);
+    }
+
+    /** Returns whether every admitted request has run. */
+    public boolean isEmpty() {
+        return queues.isEmpty();
+    }
+
+    /** Aborts the requests that are not in the scheduler. */
+    public void abortRequests() {
+        queues.abortRequests();
+    }
+
+    private PlayerTask createTask(PlayerRequest request, GatewayConnection gateway, long arrivalNanos) {
+        if (request instanceof PlayerRequest.Edit edit) {
+            var action = new Action(rules, worker.loop(), edit, arrivalNanos, router.isHot(edit.anchorChunk()));
+            return new ActionTask(taskContext, admission, accounting, action, gateway);
+        }
+        return new ConnectionTask(taskContext, request, gateway);
+    }
+
+    private void admitTasks(List<PlayerTask> tasks, List<PlayerTask> firstTasks) {
+        prefetcher.prefetchTasks(firstTasks);
+        tasks.forEach(queues::admitRequest);
+        firstTasks.clear();
+        tasks.clear();
+    }
+}

@@ -1,0 +1,298 @@
+package dev.wildhearth.worker.scheduling;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.lease.Lease;
+import dev.wildhearth.worker.lease.SessionLeases;
+import dev.wildhearth.world.Outcome;
+import java.time.Duration;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers each edit's resources by pinning their leases in ascending order, then executes it. Waits point only to
+ * higher resources, an unpinned lease is always surrendered on request, and the lock service's queues are FIFO, so
+ * there is no deadlock or starvation. An edit whose resources are all usable runs without pinning.
+ */
+public final class EditScheduler implements SessionLeases.Listener {
+    /** An edit that waits this long without progress drops its pins, so that an outage does not spread through them. */
+    private static final long PIN_TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+
+    private final SequencedSet<PendingEdit> waitingEdits = new LinkedHashSet<>();
+    private final LeaseWaiters waiters = new LeaseWaiters();
+    private final WorkerContext worker;
+    private final SessionLeases leases;
+    private final RunQueue runQueue;
+    private final MemoryLimiter memory;
+
+    public EditScheduler(WorkerContext worker, BooleanSupplier isPaused, LargeEditLimiter largeEdits) {
+        this.worker = worker;
+        leases = new SessionLeases(worker, this);
+        runQueue = new RunQueue(worker.loop(), isPaused, largeEdits, this::advanceEdit);
+        memory = new MemoryLimiter(
+                leases, waitingEdits, worker.settings().limits().editBytes(), this::preemptEdit);
+    }
+
+    public SessionLeases getLeases() {
+        return leases;
+    }
+
+    public void scheduleEdit(PendingEdit edit, PendingEdit.Priority priority) {
+        runQueue.addEdit(edit, priority);
+    }
+
+    public void scheduleSuccessor(PendingEdit edit, PendingEdit.Priority priority, boolean mustYield) {
+        if (mustYield) {
+            runQueue.addEdit(edit, priority);
+        } else {
+            runQueue.addSuccessor(edit, priority);
+        }
+    }
+
+    /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
+    public void requestResources(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            leases.requestLease(resources, index);
+        }
+    }
+
+    public boolean hasBacklog() {
+        return runQueue.hasBacklog();
+    }
+
+    public void resumeExecution() {
+        runQueue.requestSlice();
+    }
+
+    public void checkDeadlines(long nowNanos) {
+
+        for (PendingEdit edit : List.copyOf(waitingEdits)) {
+            if (!edit.isQueued
+                    && !expireIfOverdue(edit, nowNanos)
+                    && nowNanos - edit.lastProgressNanos > PIN_TIMEOUT_NANOS) {
+                edit.lastProgressNanos = nowNanos;
+                restartEdit(edit, countLoadingPins(edit));
+            }
+        }
+        memory.releaseExcessPins();
+    }
+
+    /** Aborts every edit that has not run, because the session has ended. */
+    public void abortEdits() {
+        leases.abandonLeases();
+        runQueue.drainEdits(waitingEdits::add);
+        waitingEdits.forEach(PendingEdit::onAborted);
+        waitingEdits.clear();
+    }
+
+    @Override
+    public void onLeaseGranted(Lease lease) {
+        waiters.getWaiters(lease).forEach(edit -> pinLease(edit, lease));
+        onLeaseChanged(lease);
+    }
+
+    @Override
+    public void onLeaseChanged(Lease lease) {
+        for (PendingEdit edit : waiters.takeWaiters(lease)) {
+            runQueue.addEdit(edit, edit.getResumptionPriority());
+        }
+    }
+
+    @Override
+    public void onBytesLoaded(long byteCount) {
+        memory.onBytesLoaded(byteCount);
+    }
+
+    @Override
+    public void onLeaseInvalidated(Lease lease) {
+        waitingEdits.stream().filter(edit -> edit.pins.contains(lease)).toList().forEach(edit -> restartEdit(edit, 0));
+    }
+
+    private void advanceEdit(PendingEdit edit) {
+        if (!edit.hasWaited()) {
+            edit.onFirstDispatch();
+        }
+        Outcome refusal = edit.pendingRefusal != null ? edit.pendingRefusal : memory.findRefusal(edit.getResources());
+        if (refusal == null && worker.commitStream().hasStoppedPartition()) {
+            refusal = findStoppedPartition(edit.getResources());
+        }
+        if (refusal != null) {
+            edit.pendingRefusal = null;
+            chargeLoads(edit);
+            refuseEdit(edit, refusal);
+            return;
+        }
+        while (areResourcesUsable(edit.getResources())) {
+            if (usesBlockedPartition(edit.getResources())) {
+                refuseEdit(edit, Refusals.UNAVAILABLE);
+                return;
+            }
+            if (edit.tryExecute()) {
+                unscheduleEdit(edit);
+                return;
+            }
+            unpinFrom(edit, countOrderedPins(edit));
+        }
+        if (edit.tryReduceResources()) {
+            restartEdit(edit, 0);
+            return;
+        }
+        boolean isFirstWait = waitingEdits.add(edit);
+        if (isFirstWait) {
+            edit.lastProgressNanos = worker.loop().getMonotonicNanos();
+            if (edit.waitStartNanos == 0) {
+                edit.waitStartNanos = edit.lastProgressNanos;
+            } else if (expireIfOverdue(edit, edit.lastProgressNanos)) {
+                return;
+            }
+        }
+        waiters.addWaiter(edit, pinResources(edit));
+        if (isFirstWait) {
+            edit.onWaitStarted();
+        }
+    }
+
+    private boolean areResourcesUsable(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = leases.findLease(resources.getResourceId(index));
+            if (lease == null || !lease.isUsable(resources, index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** No store answers a read of a stopped partition, so an edit that uses one does not wait for its deadline. */
+    private @Nullable Outcome findStoppedPartition(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Optional<String> reason =
+                    worker.commitStream().describeStop(worker.world().getPartition(resources.getResourceId(index)));
+            if (reason.isPresent()) {
+                return Refusals.createStopped(reason.get());
+            }
+        }
+        return null;
+    }
+
+    private boolean usesBlockedPartition(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            if (worker.commitStream().isPartitionBlocked(worker.world().getPartition(resources.getResourceId(index)))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Requests all missing leases together, pins as many as the order allows, and returns the lease to wait for. */
+    private Lease pinResources(PendingEdit edit) {
+        ResourceSet resources = edit.getResources();
+        Lease nextPin = null;
+        Lease firstUnusable = null;
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = leases.requestLease(resources, index);
+            if (index == edit.pins.size()) {
+                if (lease.acceptsPins()) {
+                    pinLease(edit, lease);
+                } else {
+                    nextPin = lease;
+                }
+            }
+            if (firstUnusable == null && !lease.isUsable(resources, index)) {
+                firstUnusable = lease;
+            }
+        }
+        return nextPin != null ? nextPin : requireNonNull(firstUnusable);
+    }
+
+    /** Returns how many pins are still a prefix of a resource set that has changed. */
+    private static int countOrderedPins(PendingEdit edit) {
+        ResourceSet resources = edit.getResources();
+        int count = 0;
+        while (count < Math.min(edit.pins.size(), resources.size())
+                && edit.pins.get(count).getResourceId().equals(resources.getResourceId(count))) {
+            count++;
+        }
+        return count;
+    }
+
+    /**
+     * Returns how many leading pins are still loading. They survive a timeout, or else workers that contend for a slow
+     * resource would each surrender it before its load ends.
+     */
+    private static int countLoadingPins(PendingEdit edit) {
+        return (int) edit.pins.stream().takeWhile(Lease::isLoading).count();
+    }
+
+    private void pinLease(PendingEdit edit, Lease lease) {
+        lease.addPin();
+        edit.pins.add(lease);
+        edit.lastProgressNanos = worker.loop().getMonotonicNanos();
+    }
+
+    private void unpinFrom(PendingEdit edit, int firstIndex) {
+        waiters.removeWaiter(edit);
+        while (edit.pins.size() > firstIndex) {
+            leases.removePin(edit.pins.removeLast());
+        }
+    }
+
+    private void restartEdit(PendingEdit edit, int keptPinCount) {
+        unpinFrom(edit, keptPinCount);
+        runQueue.addEdit(edit, edit.getResumptionPriority());
+    }
+
+    private boolean expireIfOverdue(PendingEdit edit, long nowNanos) {
+        if (nowNanos - edit.waitStartNanos <= worker.settings().editDeadline().toNanos()) {
+            return false;
+        }
+        edit.waitStartNanos = nowNanos;
+        refuseEdit(edit, Refusals.UNAVAILABLE);
+        return true;
+    }
+
+    private void preemptEdit(PendingEdit edit, @Nullable Outcome refusal) {
+        if (refusal != null) {
+            edit.pendingRefusal = refusal;
+            chargeLoads(edit);
+        }
+        restartEdit(edit, 0);
+        if (refusal != null) {
+            leases.cancelLoads(edit.getResources(), waiters::hasWaiters);
+        }
+    }
+
+    /** A refused edit pays for what was loaded for it. */
+    private void chargeLoads(PendingEdit edit) {
+        ResourceSet resources = edit.getResources();
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = leases.findLease(resources.getResourceId(index));
+            if (lease != null) {
+                edit.chargeLoads(lease);
+            }
+        }
+    }
+
+    private void refuseEdit(PendingEdit edit, Outcome outcome) {
+        if (edit.tryRefuse(outcome)) {
+            restartEdit(edit, 0);
+        } else {
+            edit.onAborted();
+            unscheduleEdit(edit);
+        }
+    }
+
+    private void unscheduleEdit(PendingEdit edit) {
+        if (edit.hasWaited()) {
+            waitingEdits.remove(edit);
+            unpinFrom(edit, 0);
+            worker.metrics().lockWait.recordNanos(worker.loop().getMonotonicNanos() - edit.waitStartNanos);
+        }
+        edit.onUnscheduled();
+    }
+}

@@ -1,0 +1,80 @@
+package dev.wildhearth.worker.scheduling;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.engine.Engine;
+import dev.wildhearth.engine.Environment;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.lease.SessionLeases;
+import dev.wildhearth.worker.routing.LoadTracker;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import org.jspecify.annotations.Nullable;
+
+/** Runs rules on the resources that a session has leased, and gives them that session's unique item ids. */
+public final class RuleRunner implements Environment {
+    private static final int UNIQUE_ITEM_COUNTER_BITS = 28;
+
+    /** Leaves the ids that one run can allocate. */
+    private static final long MAX_UNIQUE_ITEM_COUNT = (1L << UNIQUE_ITEM_COUNTER_BITS) - Engine.MAX_ACCESS_COUNT - 1;
+
+    private final Engine engine;
+    private final EventLoop loop;
+    private final SessionLeases leases;
+    private final LoadTracker load;
+    private final SessionId sessionId;
+    private long uniqueItemCount;
+
+    public RuleRunner(Engine engine, EventLoop loop, SessionLeases leases, LoadTracker load, SessionId sessionId) {
+        this.engine = engine;
+        this.loop = loop;
+        this.leases = leases;
+        this.load = load;
+        this.sessionId = sessionId;
+    }
+
+    public Engine getEngine() {
+        return engine;
+    }
+
+    /** Requires {@link #hasUniqueItemIds}. */
+    public ExecutionResult executeEdit(PreparedEdit edit, ResourceId anchorChunk) {
+        ExecutionResult result = engine.executeEdit(edit, this);
+        if (!(result instanceof ExecutionResult.Incomplete)) {
+            load.recordEdit(
+                    anchorChunk,
+                    edit.getResources(),
+                    result instanceof ExecutionResult.Applied applied ? applied.countMutations() : 0);
+        }
+        return result;
+    }
+
+    /** See {@link Engine#needsOtherResources}. */
+    public boolean needsOtherResources(PreparedEdit edit) {
+        return hasUniqueItemIds() && engine.needsOtherResources(edit, this);
+    }
+
+    /** Returns whether enough ids remain for any run. Otherwise the worker needs a new session. */
+    public boolean hasUniqueItemIds() {
+        return uniqueItemCount <= MAX_UNIQUE_ITEM_COUNT;
+    }
+
+    @Override
+    public @Nullable Resource findResource(ResourceId resourceId) {
+        return leases.findUsableResource(resourceId);
+    }
+
+    @Override
+    public long allocateUniqueItemId() {
+        if (++uniqueItemCount >= 1L << UNIQUE_ITEM_COUNTER_BITS) {
+            throw new IllegalStateException("session has no unique item ids left: sessionId=" + sessionId);
+        }
+        return (sessionId.value() << UNIQUE_ITEM_COUNTER_BITS) | uniqueItemCount;
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return loop.getWallClockMillis();
+    }
+}
