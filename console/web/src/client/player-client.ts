@@ -163,6 +163,7 @@ export class PlayerClient {
 
   private applyDisconnect(disconnect: Disconnect): void {
     if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect(disconnect.retryAfterMillis);
+    else if (disconnect.isTokenExpired && this.playerId !== undefined) this.scheduleReconnect();
     else this.close(`${Disconnect_Code[disconnect.code]}: ${disconnect.message}`);
   }
 

@@ -4,6 +4,9 @@ import type { Position } from "./world-view";
 /** The distance of this much travel is left unused, because the network can shorten the time between two moves. */
 const JITTER_SECONDS = 0.25;
 
+/** A welcome's allowance above the burst is used for this long. The gateway keeps it for 3 s. */
+const SURPLUS_MILLIS = 1000;
+
 export function isSamePosition(first: Position, second: Position): boolean {
   return first.x === second.x && first.y === second.y && first.z === second.z;
 }
@@ -12,6 +15,7 @@ export function isSamePosition(first: Position, second: Position): boolean {
 export class SpeedLimit {
   private availableBlocks: number;
   private refillMillis = Date.now();
+  private readonly surplusEndMillis = Date.now() + SURPLUS_MILLIS;
 
   constructor(private readonly limit: RateLimit) {
     this.availableBlocks = limit.available - JITTER_SECONDS * limit.perSecond;
@@ -19,11 +23,12 @@ export class SpeedLimit {
 
   /** Returns the farthest allowed position from `start` toward `target`, and charges the distance to it. */
   takeStep(start: Position, target: Position): Position {
-    const { perSecond, burst } = this.limit;
+    const { perSecond, burst, available } = this.limit;
+    const capacity = Date.now() < this.surplusEndMillis ? Math.max(burst, available) : burst;
     const elapsedSeconds = Math.max(0, Date.now() - this.refillMillis) / 1000;
     this.refillMillis = Date.now();
     this.availableBlocks = Math.min(
-      burst - JITTER_SECONDS * perSecond,
+      capacity - JITTER_SECONDS * perSecond,
       this.availableBlocks + elapsedSeconds * perSecond,
     );
     const fraction = Math.min(1, Math.max(0, this.availableBlocks) / computeDistance(start, target));

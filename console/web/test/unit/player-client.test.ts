@@ -183,3 +183,15 @@ test("uses a new client id for each Hello before the first Welcome", async (cont
   assert.ok(firstClientId);
   assert.equal(gateway.frames[0]?.hello?.clientId, firstClientId + 1n);
 });
+
+test("resumes with its pending edit after its token has expired", async (context) => {
+  const gateway = new FakeGateway(context);
+  const statuses = gateway.submitEdits(1);
+  await gateway.acceptLogin(0n);
+
+  gateway.sendFrame({ disconnect: { code: Disconnect_Code.UNAUTHENTICATED, isTokenExpired: true } });
+  await gateway.acceptLogin(0n);
+  gateway.sendReply(1n);
+
+  assert.deepEqual(await statuses, ["saved"]);
+});

@@ -37,6 +37,9 @@ public interface ClientListener {
     /** Reports an attempt that ended before its login. The client tries the next gateway. */
     default void onConnectionFailed(int gatewayIndex, String reason) {}
 
+    /** Reports that a reconnection waits until the token supplier returns another token. Pending edits are kept. */
+    default void onTokenExpired() {}
+
     /** Reports the end of the client. The code is {@code CODE_UNSPECIFIED} if the client itself closed. */
     default void onClosed(Disconnect cause) {}
 }

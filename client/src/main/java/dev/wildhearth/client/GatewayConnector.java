@@ -210,6 +210,12 @@ final class GatewayConnector {
         scheduler.schedule(Duration.ofMillis(delayMillis), this::connect);
     }
 
+    /** Ends the current attempt. The next one starts with {@link #connect}. */
+    void suspend(String reason) {
+        closeAttempt();
+        handler.onClose(reason);
+    }
+
     void close() {
         isClosed = true;
         closeAttempt();

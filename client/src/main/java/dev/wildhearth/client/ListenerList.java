@@ -58,6 +58,11 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
     }
 
     @Override
+    public void onTokenExpired() {
+        notifyListeners(ClientListener::onTokenExpired);
+    }
+
+    @Override
     public void onClosed(Disconnect cause) {
         notifyListeners(listener -> listener.onClosed(cause));
     }

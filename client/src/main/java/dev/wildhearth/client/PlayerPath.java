@@ -8,6 +8,7 @@ import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.TokenBucket;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,9 @@ final class PlayerPath {
 
     /** A move that waits for the speed limit advances in steps of at least this length. */
     private static final double MIN_STEP_BLOCKS = 4;
+
+    /** A welcome's allowance above the burst is used for this long. The gateway keeps it for 3 s. */
+    private static final Duration SURPLUS_DURATION = Duration.ofSeconds(1);
 
     /** The gateway's default, which applies until a welcome states the limit. */
     private static final RateLimit DEFAULT_SPEED_LIMIT = RateLimit.newBuilder()
@@ -87,6 +91,10 @@ final class PlayerPath {
         gatewayAllowance = welcome.hasSpeedLimit()
                 ? TokenBucket.fromMessage(speedLimit, JITTER_SECONDS * speedLimit.getPerSecond(), nowNanos)
                 : null;
+        if (speedLimit.getAvailable() > speedLimit.getBurst()) {
+            TokenBucket surplusAllowance = gatewayAllowance;
+            scheduler.schedule(SURPLUS_DURATION, () -> discardSurplus(surplusAllowance, speedLimit));
+        }
         boolean isFirstLogin = gatewayPosition == null;
         gatewayPosition = welcome.getPosition();
         if (isFirstLogin && (requested == null || !requested.position().equals(gatewayPosition))) {
@@ -135,6 +143,16 @@ final class PlayerPath {
         }
         gatewayPosition = end;
         return end;
+    }
+
+    private void discardSurplus(@Nullable TokenBucket surplusAllowance, RateLimit speedLimit) {
+        if (gatewayAllowance != null && gatewayAllowance.equals(surplusAllowance)) {
+            long nowNanos = scheduler.getMonotonicNanos();
+            double marginBlocks = JITTER_SECONDS * speedLimit.getPerSecond();
+            double available = Math.min(speedLimit.getBurst(), gatewayAllowance.getBalance(nowNanos) + marginBlocks);
+            gatewayAllowance = TokenBucket.fromMessage(
+                    speedLimit.toBuilder().setAvailable(available).build(), marginBlocks, nowNanos);
+        }
     }
 
     private boolean isReachable(Waypoint waypoint) {

@@ -1,7 +1,5 @@
 package dev.wildhearth.client;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
@@ -39,7 +37,7 @@ public final class WildhearthClient {
     private static final String CLOSED_REASON = "client is closed";
 
     private final Scheduler scheduler;
-    private final Supplier<String> tokenSupplier;
+    private final TokenSource tokens;
     private final ClientSettings settings;
     private final ListenerList listener;
     private final GatewayConnector connector;
@@ -76,7 +74,7 @@ public final class WildhearthClient {
             ClientSettings settings,
             ClientListener... listeners) {
         this.scheduler = scheduler;
-        this.tokenSupplier = tokenSupplier;
+        tokens = new TokenSource(scheduler, tokenSupplier);
         this.settings = settings;
         listener = new ListenerList(List.of(listeners), scheduler);
         connector = new GatewayConnector(scheduler, transport, random, settings, new ConnectionHandler());
@@ -255,7 +253,7 @@ public final class WildhearthClient {
         public void onOpen() {
             String token;
             try {
-                token = requireNonNull(tokenSupplier.get(), "token");
+                token = tokens.fetchToken();
             } catch (Throwable failure) {
                 scheduler.reportCallbackFailure(failure);
                 connector.reconnect("the token supplier failed: cause=" + failure);
@@ -300,7 +298,11 @@ public final class WildhearthClient {
         }
 
         private void handleDisconnect(Disconnect disconnect) {
-            if (disconnect.getCode() != Disconnect.Code.UNAVAILABLE) {
+            if (disconnect.getIsTokenExpired() && playerId != 0) {
+                connector.suspend(disconnect.getMessage());
+                listener.onTokenExpired();
+                tokens.waitForNewToken(connector::isClosed, connector::connect);
+            } else if (disconnect.getCode() != Disconnect.Code.UNAVAILABLE) {
                 terminate(disconnect);
             } else if (disconnect.getIsPaced()) {
                 connector.reconnectWithoutJitter(disconnect.getMessage());

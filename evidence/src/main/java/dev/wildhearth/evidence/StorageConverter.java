@@ -146,7 +146,7 @@ final class StorageConverter {
                 case RecordOutcome(long sequenceNumber, Outcome outcome) ->
                     writes.add(new Write.OutcomeWrite(
                             sequenceNumber, EditStatus.valueOf(outcome.status().name())));
-                case Mutation.SetConnection _, Mutation.SetPosition _ -> {}
+                case Mutation.SetConnection _, Mutation.SetPosition _, Mutation.SetTravelOrigin _ -> {}
             }
         }
         return writes;

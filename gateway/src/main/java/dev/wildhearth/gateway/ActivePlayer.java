@@ -1,12 +1,8 @@
 package dev.wildhearth.gateway;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
-import dev.wildhearth.cluster.edit.PlayerReply;
-import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.gateway.presence.PlayerPresence;
-import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.gateway.view.Viewer;
@@ -21,30 +17,23 @@ import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
-import dev.wildhearth.world.ResourceId;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of a player who has logged in. */
 final class ActivePlayer {
-    /** The position is saved after this distance without an edit, so a gateway crash sets a player back by little. */
-    private static final int CHECKPOINT_BLOCKS = 32;
-
     private final GatewayServices services;
-    private final RequestQueue requests;
     private final FrameSender sender;
-    private final long epoch;
     private final @Nullable PlayerLimits limits;
     private final Movement movement;
     private final EditWindow edits;
     private final @Nullable Viewer viewer;
     private final PlayerPresence presence;
+    private final PositionSaver positionSaver;
 
-    /** The last position that was sent to a worker. */
-    private BlockPosition savedPosition;
-
-    private boolean isCheckpointPending;
+    /** Edits since the last call of {@link #takeEditCount}. */
+    private int editCount;
 
     /** Sends the welcome and starts the views. */
     ActivePlayer(
@@ -54,16 +43,15 @@ final class ActivePlayer {
             FrameSender sender,
             Consumer<RefusalException> onRefused) {
         this.services = services;
-        this.requests = requests;
         this.sender = sender;
         PlayerRecord playerRecord = requireNonNull(login.player().findRecord());
         Hello hello = login.hello();
-        epoch = playerRecord.getEpoch();
+        long epoch = playerRecord.getEpoch();
         movement = login.movement();
         limits = login.limits();
         edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, onRefused);
         Actor actor = movement.getActor();
-        savedPosition = actor.position();
+        positionSaver = new PositionSaver(movement, requests, epoch);
 
         int radius = (int) Math.min(
                 Integer.toUnsignedLong(hello.getViewRadiusChunks()),
@@ -104,6 +92,20 @@ final class ActivePlayer {
         return movement.getActor().playerId();
     }
 
+    boolean hasViews() {
+        return viewer != null;
+    }
+
+    int takeEditCount() {
+        int count = editCount;
+        editCount = 0;
+        return count;
+    }
+
+    void setVisible(boolean isVisible) {
+        services.presence().setVisible(presence, isVisible);
+    }
+
     void handleFrame(FrameParser.ParsedFrame parsedFrame) throws RefusalException {
         long nowNanos = services.loop().getMonotonicNanos();
         ClientFrame frame = parsedFrame.frame();
@@ -126,7 +128,11 @@ final class ActivePlayer {
             openContainer(position);
         }
         for (Edit edit : frame.getEditsList()) {
-            savedPosition = requireNonNullElse(edits.handleEdit(edit, movement.getActor(), nowNanos), savedPosition);
+            editCount++;
+            BlockPosition position = edits.handleEdit(edit, movement.getActor(), nowNanos);
+            if (position != null) {
+                positionSaver.recordEdit(position);
+            }
         }
         if (frame.getPing()) {
             sender.startReply().setPong(true);
@@ -139,7 +145,7 @@ final class ActivePlayer {
             viewer.close();
         }
         services.presence().removePlayer(presence);
-        savePosition(onLoggedOut);
+        positionSaver.savePosition(onLoggedOut);
     }
 
     private void handleMove(Position target) {
@@ -152,12 +158,7 @@ final class ActivePlayer {
         if (viewer != null && viewer.moveActor(actor)) {
             sender.requestImmediateFlush();
         }
-        if (!isCheckpointPending
-                && savedPosition.computeSquaredDistance(actor.position()) >= CHECKPOINT_BLOCKS * CHECKPOINT_BLOCKS
-                && !actor.hasPermission(Actor.TELEPORT_PERMISSION)) {
-            isCheckpointPending = true;
-            savePosition(() -> isCheckpointPending = false);
-        }
+        positionSaver.saveIfDistant();
     }
 
     private void openContainer(Position position) {
@@ -177,21 +178,5 @@ final class ActivePlayer {
         sender.startReply()
                 .addContainerUpdates(
                         ContainerUpdate.newBuilder().setPosition(position).setCloseReason(reason));
-    }
-
-    private void savePosition(Runnable onAnswered) {
-        Actor actor = movement.getActor();
-        savedPosition = actor.position();
-        requests.addRequest(new PendingRequest(actor.position().getChunkId()) {
-            @Override
-            protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
-                return new PlayerRequest.Logout(requestId, actor.playerId(), epoch, actor.position());
-            }
-
-            @Override
-            protected void onFinalReply(PlayerReply reply) {
-                onAnswered.run();
-            }
-        });
     }
 }

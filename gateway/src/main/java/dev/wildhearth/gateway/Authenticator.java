@@ -144,12 +144,10 @@ final class Authenticator {
     }
 
     private static RefusalException toRefusal(Exception failure) {
-        return failure instanceof RefusalException refusal
-                ? refusal
-                : new RefusalException(
-                        Disconnect.Code.UNAUTHENTICATED,
-                        failure instanceof InvalidTokenException
-                                ? String.valueOf(failure.getMessage())
-                                : "invalid token");
+        return switch (failure) {
+            case RefusalException refusal -> refusal;
+            case InvalidTokenException invalid -> RefusalException.createUnauthenticated(invalid);
+            default -> new RefusalException(Disconnect.Code.UNAUTHENTICATED, "invalid token");
+        };
     }
 }

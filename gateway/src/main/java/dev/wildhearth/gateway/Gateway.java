@@ -59,7 +59,6 @@ public final class Gateway implements Server {
                 world,
                 new Authenticator(loop, world, tokenVerifier),
                 new PlayerRegistry(loop, settings),
-                new RecentPlayers(loop),
                 new RequestRouter(
                         context,
                         placement,

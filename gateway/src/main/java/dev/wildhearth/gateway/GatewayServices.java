@@ -17,7 +17,6 @@ record GatewayServices(
         WorldSettings world,
         Authenticator authenticator,
         PlayerRegistry players,
-        RecentPlayers recentLogins,
         RequestRouter router,
         ViewService views,
         PresenceService presence,

@@ -11,10 +11,9 @@ import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
-import java.time.Duration;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -82,8 +81,15 @@ final class LoginAttempt {
             limits = playerLimits;
             playerLimits.chargeLoginAttempt(services.loop().getMonotonicNanos());
         }
-        player = services.views().subscribePlayer(identity.playerId(), recordListener);
-        advanceLogin();
+        subscribeToRecord();
+    }
+
+    /** Has no effect while subscribed. A later login that happened meanwhile is detected. */
+    void subscribeToRecord() {
+        if (player == null) {
+            player = services.views().subscribePlayer(identity.playerId(), recordListener);
+            advanceLogin();
+        }
     }
 
     /** After this, only a later login at this gateway is detected. */
@@ -126,8 +132,9 @@ final class LoginAttempt {
                 limits.checkLogin(nowNanos);
             }
             BlockPosition start = createMovement(playerRecord).getActor().position();
+            SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord).createTravelOrigin();
             boolean needsSpawn = playerRecord.getPosition().isEmpty() && !hello.hasPosition();
-            requests.addRequest(new LoginRequest(start, needsSpawn, playerRecord.getEpoch()));
+            requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, playerRecord.getEpoch()));
         } catch (RefusalException refusal) {
             onRefused.accept(refusal);
         }
@@ -161,21 +168,11 @@ final class LoginAttempt {
                 hello, createMovement(playerRecord), requireNonNull(player), limits, loginPosition, minViewPosition);
         // The token and the known chunks would otherwise stay in memory for the whole connection.
         hello = Hello.newBuilder().setClientId(hello.getClientId()).build();
-        // Otherwise a player could outrun the speed limit by reconnecting.
-        boolean isRepeatedLogin =
-                services.recentLogins().recordPlayer(playerRecord.getId().getPlayerId());
-        Duration travelTime = isRepeatedLogin ? result.movement().revokeInitialAllowance() : Duration.ZERO;
-        services.loop().schedule(travelTime, () -> {
-            if (isRegistered) {
-                onLoggedIn.accept(result);
-            }
-        });
+        onLoggedIn.accept(result);
     }
 
     private Movement createMovement(PlayerRecord playerRecord) {
-        BlockPosition savedPosition =
-                playerRecord.getPosition().orElseGet(() -> Movement.computeSpawnPosition(services.world()));
-        var movement = new Movement(services, new Actor(identity.playerId(), savedPosition, identity.permissions()));
+        var movement = new Movement(services, identity, playerRecord);
         if (hello.hasPosition()) {
             movement.moveToward(services.clampPosition(hello.getPosition()));
         }
@@ -184,12 +181,14 @@ final class LoginAttempt {
 
     private final class LoginRequest extends PendingRequest {
         private final BlockPosition start;
+        private final SetTravelOrigin travelOrigin;
         private final boolean needsSpawn;
         private final long expectedEpoch;
 
-        LoginRequest(BlockPosition start, boolean needsSpawn, long expectedEpoch) {
+        LoginRequest(BlockPosition start, SetTravelOrigin travelOrigin, boolean needsSpawn, long expectedEpoch) {
             super(start.getChunkId());
             this.start = start;
+            this.travelOrigin = travelOrigin;
             this.needsSpawn = needsSpawn;
             this.expectedEpoch = expectedEpoch;
         }
@@ -202,7 +201,8 @@ final class LoginAttempt {
                     expectedEpoch,
                     hello.getClientId(),
                     hello.getResume(),
-                    needsSpawn ? Optional.of(start) : Optional.empty());
+                    travelOrigin,
+                    needsSpawn);
         }
 
         @Override
@@ -213,7 +213,7 @@ final class LoginAttempt {
                     advanceLogin();
                 }
                 case PlayerReply.EpochMismatch mismatch ->
-                    requests.addRequest(new LoginRequest(start, needsSpawn, mismatch.currentEpoch()));
+                    requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, mismatch.currentEpoch()));
                 case PlayerReply.Superseded superseded ->
                     onRefused.accept(
                             RefusalException.createSuperseded(hello.getClientId(), superseded.currentClientId()));

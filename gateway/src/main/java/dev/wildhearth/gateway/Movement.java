@@ -1,29 +1,32 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.protocol.Welcome;
-import dev.wildhearth.protocol.limit.TokenBucket;
+import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation.SetTravelOrigin;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
-import java.time.Duration;
 
 /** A player's position, which follows the client's moves as fast as the speed limit allows. */
 final class Movement {
-    /** Unused allowance accumulates for this long, so that moves which the network delayed together are accepted. */
-    private static final int BURST_SECONDS = 3;
-
     private final EventLoop loop;
-    private final double blocksPerSecond;
-    private final TokenBucket distanceAllowance;
+    private final TravelAllowance allowance;
     private Actor actor;
 
-    Movement(GatewayServices services, Actor actor) {
-        this.loop = services.loop();
-        this.actor = actor;
-        blocksPerSecond = services.settings().maxSpeedBlocksPerSecond();
-        distanceAllowance = new TokenBucket(blocksPerSecond, blocksPerSecond * BURST_SECONDS);
+    /** Continues from the saved position, with the travel time that the player's earlier connections left unused. */
+    Movement(GatewayServices services, PlayerIdentity identity, PlayerRecord player) {
+        loop = services.loop();
+        BlockPosition position = player.getPosition().orElseGet(() -> computeSpawnPosition(services.world()));
+        actor = new Actor(identity.playerId(), position, identity.permissions());
+        double blocksPerSecond = services.settings().maxSpeedBlocksPerSecond();
+        double unusedSeconds = player.getTravelOrigin()
+                .map(origin -> (loop.getWallClockMillis() - origin.unixMillis()) / 1e3
+                        - computeDistance(origin.position(), position) / blocksPerSecond)
+                .orElse(TravelAllowance.BURST_SECONDS);
+        allowance = new TravelAllowance(blocksPerSecond, unusedSeconds, loop.getMonotonicNanos());
     }
 
     /** Returns the position of a new player: on the ground or water at the center of the world. */
@@ -39,7 +42,7 @@ final class Movement {
 
     void addSpeedLimit(Welcome.Builder welcome) {
         if (!actor.hasPermission(Actor.TELEPORT_PERMISSION)) {
-            welcome.setSpeedLimit(distanceAllowance.toMessage(loop.getMonotonicNanos()));
+            welcome.setSpeedLimit(allowance.toMessage());
         }
     }
 
@@ -50,18 +53,19 @@ final class Movement {
         actor = new Actor(actor.playerId(), reached, actor.permissions());
     }
 
-    /** Takes back the allowance that a connection starts with. Returns the travel time of the moves that used it. */
-    Duration revokeInitialAllowance() {
-        double initialBlocks = blocksPerSecond * BURST_SECONDS;
-        double usedBlocks = initialBlocks - distanceAllowance.getBalance(loop.getMonotonicNanos());
-        distanceAllowance.consume(initialBlocks);
-        return Duration.ofMillis((long) (1000 * usedBlocks / blocksPerSecond));
+    /** Returns the position, and the earliest time at which the speed limit allowed the player to be there. */
+    SetTravelOrigin createTravelOrigin() {
+        long unusedMillis = Math.round(1e3 * allowance.getUnusedSeconds(loop.getMonotonicNanos()));
+        return new SetTravelOrigin(actor.position(), loop.getWallClockMillis() - unusedMillis);
+    }
+
+    private static double computeDistance(BlockPosition start, BlockPosition end) {
+        return Math.sqrt((double) start.computeSquaredDistance(end));
     }
 
     private BlockPosition limitMove(BlockPosition start, BlockPosition target) {
-        double distance = Math.sqrt((double) start.computeSquaredDistance(target));
-        double allowedDistance = Math.min(distance, distanceAllowance.getBalance(loop.getMonotonicNanos()));
-        distanceAllowance.consume(allowedDistance);
+        double distance = computeDistance(start, target);
+        double allowedDistance = allowance.takeDistance(distance, loop.getMonotonicNanos());
         if (allowedDistance >= distance) {
             return target;
         }

@@ -31,6 +31,9 @@ public interface PlayerConnection {
         return false;
     }
 
+    /** Asks the client's transport for a keepalive. */
+    default void requestKeepalive() {}
+
     /** Returns how many bytes of the sent frames the network has not accepted yet. */
     long getQueuedBytes();
 

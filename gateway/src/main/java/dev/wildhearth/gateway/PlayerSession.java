@@ -19,6 +19,15 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
 
     private static final int LOGOUT_TIMEOUT_MILLIS = 3000;
 
+    /** After this much silence, the transport is asked for a keepalive. SDKs send one sooner by themselves. */
+    private static final int KEEPALIVE_REQUEST_MILLIS = 5000;
+
+    /** After this much silence, others no longer see the player. The connection stays, as it may only be stalled. */
+    private static final int PRESENCE_TIMEOUT_MILLIS = 7000;
+
+    /** With this many edits per check, a worker's reply reports a later login soon enough. */
+    private static final int MIN_UNSUBSCRIBED_EDIT_COUNT = 10;
+
     private static final int MAX_EARLY_FRAME_COUNT = 1024;
 
     /** Replies are never dropped, so a client that keeps sending while this much of them is unread is disconnected. */
@@ -135,6 +144,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (isActive() && connection.takeKeepalive()) {
             elapsedMillis = 0;
         }
+        if (player != null && !isClosed) {
+            checkActivity(player);
+        }
         stalledOutputMillis =
                 isClosed || sender.checkOutputProgress() ? 0 : stalledOutputMillis + CHECK_PERIOD.toMillis();
         if (isClosed && elapsedMillis >= LOGOUT_TIMEOUT_MILLIS) {
@@ -151,6 +163,19 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
                     "the client received nothing: idle_timeout=" + Durations.formatDuration(settings.idleTimeout())));
         }
         elapsedMillis += CHECK_PERIOD.toMillis();
+    }
+
+    private void checkActivity(ActivePlayer activePlayer) {
+        if (elapsedMillis == KEEPALIVE_REQUEST_MILLIS) {
+            connection.requestKeepalive();
+        }
+        activePlayer.setVisible(elapsedMillis < PRESENCE_TIMEOUT_MILLIS);
+        // Without views, the subscription only detects a later login, and costs a delta per edit.
+        if (activePlayer.takeEditCount() >= MIN_UNSUBSCRIBED_EDIT_COUNT && !activePlayer.hasViews()) {
+            requireNonNull(login).unsubscribeFromRecord();
+        } else {
+            requireNonNull(login).subscribeToRecord();
+        }
     }
 
     private void checkUnreadReplies() throws RefusalException {
@@ -200,10 +225,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         player = activePlayer;
         elapsedMillis = 0;
         services.metrics().logins.increment();
-        if (result.hello().getOmitViews()) {
-            // The subscription would cost a delta per edit. A worker reports a later login instead.
-            requireNonNull(login).unsubscribeFromRecord();
-        }
         try {
             activePlayer.handleFrame(requireNonNull(firstFrame));
         } catch (RefusalException refusal) {

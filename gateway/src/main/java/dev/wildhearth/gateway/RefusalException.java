@@ -1,29 +1,37 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.auth.InvalidTokenException;
 
 /** Ends a player's connection with a code and a message. */
 final class RefusalException extends Exception {
     private static final long serialVersionUID = 1;
 
-    private final Disconnect.Code code;
-    private final int retryAfterMillis;
+    private final Disconnect disconnect;
 
     RefusalException(Disconnect.Code code, String message) {
-        this(code, message, 0);
+        this(Disconnect.newBuilder().setCode(code).setMessage(message));
     }
 
-    private RefusalException(Disconnect.Code code, String message, int retryAfterMillis) {
-        super(message, null, false, false);
-        this.code = code;
-        this.retryAfterMillis = retryAfterMillis;
+    private RefusalException(Disconnect.Builder disconnect) {
+        super(disconnect.getMessage(), null, false, false);
+        this.disconnect = disconnect.build();
+    }
+
+    static RefusalException createUnauthenticated(InvalidTokenException cause) {
+        return new RefusalException(Disconnect.newBuilder()
+                .setCode(Disconnect.Code.UNAUTHENTICATED)
+                .setMessage(String.valueOf(cause.getMessage()))
+                .setIsTokenExpired(cause.isExpired()));
     }
 
     /** Refuses a login that would be admitted after {@code waitNanos}. */
     static RefusalException createRateLimited(String message, long waitNanos) {
         int waitMillis = Math.toIntExact(Math.ceilDiv(waitNanos, 1_000_000));
-        return new RefusalException(
-                Disconnect.Code.UNAVAILABLE, message + " retry_after_millis=" + waitMillis, waitMillis);
+        return new RefusalException(Disconnect.newBuilder()
+                .setCode(Disconnect.Code.UNAVAILABLE)
+                .setMessage(message + " retry_after_millis=" + waitMillis)
+                .setRetryAfterMillis(waitMillis));
     }
 
     static RefusalException createUnavailable(String message) {
@@ -46,10 +54,6 @@ final class RefusalException extends Exception {
     }
 
     Disconnect toDisconnect() {
-        return Disconnect.newBuilder()
-                .setCode(code)
-                .setRetryAfterMillis(retryAfterMillis)
-                .setMessage(String.valueOf(getMessage()))
-                .build();
+        return disconnect;
     }
 }

@@ -59,13 +59,19 @@ final class FakeWorker {
                 new PlayerReply.EpochMismatch(requestId, player.getEpoch());
             case PlayerRequest.Login login
             when !login.isResume() || login.clientId() == player.getClientId() -> {
-                log.commit(player.getId(), new Mutation.SetConnection(player.getEpoch() + 1, login.clientId()));
+                log.commit(
+                        player.getId(),
+                        new Mutation.SetConnection(player.getEpoch() + 1, login.clientId()),
+                        login.travelOrigin());
                 yield new PlayerReply.LoggedIn(
                         requestId, player.getEpoch(), player.getLastSequenceNumber(), log.getPosition());
             }
-            case PlayerRequest.Logout logout
-            when logout.epoch() == player.getEpoch() -> {
-                log.commit(player.getId(), new Mutation.SetPosition(logout.position()));
+            case PlayerRequest.SavePosition save
+            when save.epoch() == player.getEpoch() -> {
+                log.commit(
+                        player.getId(),
+                        new Mutation.SetPosition(save.travelOrigin().position()),
+                        save.travelOrigin());
                 yield new PlayerReply.LoggedOut(requestId);
             }
             case PlayerRequest.Edit edit when edit.epoch() == player.getEpoch() -> runEdit(edit, player);

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import com.nimbusds.jwt.proc.ExpiredJWTException;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
@@ -87,6 +88,9 @@ final class GatewayFixture {
     }
 
     private static PlayerIdentity parseToken(String token) throws InvalidTokenException {
+        if (token.endsWith(" expired")) {
+            throw new InvalidTokenException("invalid token: Expired JWT", new ExpiredJWTException("Expired JWT"));
+        }
         if (!token.matches("[1-9]\\d{0,5}( \\w+)*")) {
             throw new InvalidTokenException("invalid token: unknown format");
         }

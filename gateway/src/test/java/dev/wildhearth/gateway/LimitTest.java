@@ -213,8 +213,10 @@ class LimitTest {
         TestClient client = fixture.createClient("1");
         client.hello.setOmitViews(true);
         while (fixture.simulation.getNowNanos() < Duration.ofSeconds(10).toNanos()) {
-            client.logIn(0).moveTo(offsetSpawn(1500));
-            client.closeConnection();
+            if (client.tryLogIn(0)) {
+                client.moveTo(offsetSpawn(1500));
+                client.closeConnection();
+            }
             fixture.runMillis(50);
         }
 

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LoginTest {
     private final GatewayFixture fixture = new GatewayFixture();
@@ -95,14 +97,30 @@ class LoginTest {
     }
 
     @Test
-    void keepsNoSubscriptionWithOmittedViews() {
+    void keepsNoSubscriptionWhileClientWithOmittedViewsEditsOften() {
         TestClient client = fixture.createClient("1");
         client.hello.setOmitViews(true);
-        client.logIn(0).sendEdit(1, SPAWN);
+        sendFrequentEdits(client.logIn(0));
 
-        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+        assertThat(client.waitForReplies(40)).allMatch(reply -> reply.endsWith("SAVED"));
         assertThat(client.received.getPlayerUpdatesList()).isEmpty();
         assertThat(fixture.viewSources.get(0).getSubscriptionCount()).isZero();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 200", "true, 2200"})
+    void supersedesClientWithOmittedViewsFromAnotherGateway(boolean hasEditedOften, int maxDelayMillis) {
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+        client.logIn(0);
+        if (hasEditedOften) {
+            sendFrequentEdits(client);
+        }
+
+        fixture.createClient("1").logIn(1);
+        fixture.runMillis(maxDelayMillis);
+
+        assertThat(client.received.getDisconnect().getCode()).isEqualTo(Disconnect.Code.SUPERSEDED);
     }
 
     @Test
@@ -150,5 +168,12 @@ class LoginTest {
         fixture.runMillis(5000);
 
         assertThat(isStopped).isTrue();
+    }
+
+    private void sendFrequentEdits(TestClient client) {
+        for (int sequenceNumber = 1; sequenceNumber <= 40; sequenceNumber++) {
+            client.sendEdit(sequenceNumber, SPAWN);
+            fixture.runMillis(50);
+        }
     }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.presence.PlayerListProtocol;
 import dev.wildhearth.gateway.view.WireValues;
+import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.NearbyPlayer;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
@@ -45,6 +46,23 @@ class PresenceTest {
         fixture.waitUntil(() -> observer.nearbyPlayers.containsKey(2L));
         other.closeConnection();
         fixture.waitUntil(observer.nearbyPlayers::isEmpty);
+    }
+
+    @Test
+    void hidesPlayerWithinTenSecondsOfSilenceUntilNextFrame() {
+        observer.answersKeepaliveRequests = true;
+        TestClient silent = logInAt(2, offsetSpawn(70));
+        logInAt(3, SPAWN).answersKeepaliveRequests = true;
+        silent.moveTo(offsetSpawn(71));
+        fixture.runMillis(4000);
+        assertThat(observer.nearbyPlayers).containsOnlyKeys(2L, 3L);
+
+        fixture.runMillis(6000);
+        assertThat(observer.nearbyPlayers).containsOnlyKeys(3L);
+
+        silent.sendFrame(ClientFrame.newBuilder().setPing(true));
+        fixture.runMillis(3000);
+        assertThat(observer.nearbyPlayers).containsOnlyKeys(2L, 3L);
     }
 
     @Test

@@ -46,6 +46,7 @@ final class SdkPlayer implements Scheduler, Transport, ClientListener {
     final Direction uplink = new Direction();
     final Direction downlink = new Direction();
     final List<ServerFrame> frames = new ArrayList<>();
+    String token;
     boolean isOffline;
 
     /** Up to this value of {@code connectionCount}, connections deliver no more output. Their input still arrives. */
@@ -61,12 +62,13 @@ final class SdkPlayer implements Scheduler, Transport, ClientListener {
     /** Logs in. */
     SdkPlayer(GatewayFixture fixture, String token, ClientSettings settings) {
         this.fixture = fixture;
+        this.token = token;
         int playerId = Integer.parseInt(token.split(" ", -1)[0]);
         loop = fixture.simulation
                 .addNode(new NodeId(Role.ADMIN, playerId))
                 .start()
                 .loop();
-        client = new WildhearthClient(this, this, fixture.simulation.getRandom(), () -> token, settings, this);
+        client = new WildhearthClient(this, this, fixture.simulation.getRandom(), () -> this.token, settings, this);
         client.start();
         fixture.waitUntil(client::isConnected);
     }

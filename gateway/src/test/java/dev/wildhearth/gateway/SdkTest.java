@@ -81,6 +81,21 @@ class SdkTest {
     }
 
     @Test
+    void resumesWithPendingEditOnceExpiredTokenIsReplaced() {
+        var player = new SdkPlayer(fixture, "1", SETTINGS);
+        player.token = "1 expired";
+        player.client.reconnect();
+        submitEdits(player, 1, 0);
+        fixture.runMillis(120_000);
+        assertThat(results.getLast()).isNotDone();
+        assertThat(player.connectionCount).isEqualTo(2);
+
+        player.token = "1";
+
+        assertAllSaved();
+    }
+
+    @Test
     void staysConnectedAfterPositionsOutsideWorld() {
         var player = new SdkPlayer(fixture, "1 teleport", SETTINGS);
         Position outside = Actions.createPosition(SPAWN.x(), 256, -1);

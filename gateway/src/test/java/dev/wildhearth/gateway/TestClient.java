@@ -49,6 +49,7 @@ final class TestClient {
     long queuedBytes;
     boolean isClosed;
     boolean hasKeepalive;
+    boolean answersKeepaliveRequests;
     String sourceAddress = "";
 
     /** Every message of all connections, in order. */
@@ -97,6 +98,11 @@ final class TestClient {
                 boolean hadKeepalive = hasKeepalive;
                 hasKeepalive = false;
                 return hadKeepalive;
+            }
+
+            @Override
+            public void requestKeepalive() {
+                hasKeepalive |= answersKeepaliveRequests;
             }
 
             @Override

@@ -56,4 +56,8 @@ public sealed interface Mutation {
     /** Consumes a player's next sequence number. */
     @Tag(8)
     record RecordOutcome(long sequenceNumber, Outcome outcome) implements Mutation {}
+
+    /** Records that a player was at {@code position} at {@code unixMillis}. The next login's travel counts from there. */
+    @Tag(9)
+    record SetTravelOrigin(BlockPosition position, long unixMillis) implements Mutation {}
 }

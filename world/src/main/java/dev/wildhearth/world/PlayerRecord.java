@@ -6,6 +6,7 @@ import dev.wildhearth.world.Mutation.RecordOutcome;
 import dev.wildhearth.world.Mutation.SetConnection;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetPosition;
+import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -28,6 +29,7 @@ public final class PlayerRecord extends Resource {
     long lastSequenceNumber;
     private SetConnection connection = new SetConnection(0, 0);
     private @Nullable BlockPosition position;
+    private @Nullable SetTravelOrigin travelOrigin;
 
     PlayerRecord(ResourceId id) {
         super(id);
@@ -54,6 +56,10 @@ public final class PlayerRecord extends Resource {
         return Optional.ofNullable(position);
     }
 
+    public Optional<SetTravelOrigin> getTravelOrigin() {
+        return Optional.ofNullable(travelOrigin);
+    }
+
     public long getLastSequenceNumber() {
         return lastSequenceNumber;
     }
@@ -76,6 +82,7 @@ public final class PlayerRecord extends Resource {
             case RecordOutcome recorded -> recordOutcome(recorded);
             case SetConnection newConnection -> connection = newConnection;
             case SetPosition(BlockPosition newPosition) -> position = newPosition;
+            case SetTravelOrigin origin -> travelOrigin = origin;
             default -> super.apply(mutation);
         }
     }

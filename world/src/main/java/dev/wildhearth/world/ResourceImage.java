@@ -14,6 +14,7 @@ import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Mutation.SetPosition;
+import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,6 +48,9 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             List<RecordOutcome> unsavedOutcomes)
             implements Details {}
 
+    @Tag(3)
+    record PlayerDetailsWithTravelOrigin(PlayerDetails details, SetTravelOrigin travelOrigin) implements Details {}
+
     /** Encodes all loaded parts of {@code resource}. */
     public static ResourceImage of(Resource resource) {
         byte[] terrain = resource instanceof Chunk chunk && chunk.hasTerrain()
@@ -58,12 +62,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     public static byte[] encodeState(Resource resource) {
         Details details = switch (resource) {
             case Chunk chunk -> captureDetails(chunk, captureMachines(chunk));
-            case PlayerRecord player ->
-                new PlayerDetails(
-                        new SetConnection(player.getEpoch(), player.getClientId()),
-                        player.getPosition(),
-                        player.lastSequenceNumber,
-                        player.unsavedOutcomes);
+            case PlayerRecord player -> captureDetails(player);
         };
         return STATE_CODEC.encode(new State(resource.version, captureContainers(resource), details));
     }
@@ -129,6 +128,17 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return new ChunkDetails(chunk.blockVersion, unsignedChanges, machines);
     }
 
+    private static Details captureDetails(PlayerRecord player) {
+        var details = new PlayerDetails(
+                new SetConnection(player.getEpoch(), player.getClientId()),
+                player.getPosition(),
+                player.lastSequenceNumber,
+                player.unsavedOutcomes);
+        return player.getTravelOrigin()
+                .<Details>map(origin -> new PlayerDetailsWithTravelOrigin(details, origin))
+                .orElse(details);
+    }
+
     private static void restoreState(Resource resource, State state) {
         resource.version = state.version();
         state.containers().forEach(container -> restoreContainer(resource, container));
@@ -139,13 +149,21 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             }
             details.machines().forEach(chunk::apply);
         } else if (resource instanceof PlayerRecord player && state.details() instanceof PlayerDetails details) {
-            player.apply(details.connection());
-            details.position().map(SetPosition::new).ifPresent(player::apply);
-            player.lastSequenceNumber = details.lastSequenceNumber();
-            player.unsavedOutcomes.addAll(details.unsavedOutcomes());
+            restorePlayer(player, details);
+        } else if (resource instanceof PlayerRecord player
+                && state.details() instanceof PlayerDetailsWithTravelOrigin(var details, var travelOrigin)) {
+            restorePlayer(player, details);
+            player.apply(travelOrigin);
         } else {
             throw new DecodingException("state is for another kind of resource: resourceId=" + resource.getId());
         }
+    }
+
+    private static void restorePlayer(PlayerRecord player, PlayerDetails details) {
+        player.apply(details.connection());
+        details.position().map(SetPosition::new).ifPresent(player::apply);
+        player.lastSequenceNumber = details.lastSequenceNumber();
+        player.unsavedOutcomes.addAll(details.unsavedOutcomes());
     }
 
     private static void restoreContainer(Resource resource, ContainerState state) {

@@ -71,6 +71,10 @@ public record AuditEntry(
             case Mutation.SetConnection set -> createChange("login").put("epoch", set.epoch());
             case Mutation.SetPosition set ->
                 createChange("position").put("location", set.position().toString());
+            case Mutation.SetTravelOrigin origin ->
+                createChange("travel_origin")
+                        .put("location", origin.position().toString())
+                        .put("unix_millis", origin.unixMillis());
             case Mutation.RecordOutcome recorded ->
                 createChange("outcome")
                         .put("status", recorded.outcome().status().name())

@@ -2,9 +2,8 @@ package dev.wildhearth.cluster.edit;
 
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
-import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.ResourceId;
-import java.util.Optional;
 
 /** A request on one player's record. Any of them may be resent, to any worker. */
 public sealed interface PlayerRequest {
@@ -18,7 +17,7 @@ public sealed interface PlayerRequest {
      * newer connection.
      *
      * @param isResume whether the login requires that {@code clientId} made the previous one
-     * @param spawnPosition if present, a player without a saved position gets a free position near this one
+     * @param needsSpawn whether a player without a saved position gets a free position near {@code travelOrigin}
      */
     @Tag(1)
     record Login(
@@ -27,12 +26,14 @@ public sealed interface PlayerRequest {
             long expectedEpoch,
             long clientId,
             boolean isResume,
-            Optional<BlockPosition> spawnPosition)
+            SetTravelOrigin travelOrigin,
+            boolean needsSpawn)
             implements PlayerRequest {}
 
-    /** Saves the player's position, if {@code epoch} is current. */
+    /** Saves {@code travelOrigin} and its position as the player's, if {@code epoch} is current. */
     @Tag(2)
-    record Logout(long requestId, long playerId, long epoch, BlockPosition position) implements PlayerRequest {}
+    record SavePosition(long requestId, long playerId, long epoch, SetTravelOrigin travelOrigin)
+            implements PlayerRequest {}
 
     /**
      * Runs a game rule exactly once.

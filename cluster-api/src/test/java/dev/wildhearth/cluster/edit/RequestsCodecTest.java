@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -22,7 +23,7 @@ class RequestsCodecTest {
                 createEdit(ACTOR, 1, 2),
                 createEdit(ACTOR, 2, 3),
                 createEdit(new Actor(1, ACTOR.position(), List.of()), 2, 4),
-                new PlayerRequest.Logout(5, 1, 2, ACTOR.position()),
+                new PlayerRequest.SavePosition(5, 1, 2, new Mutation.SetTravelOrigin(ACTOR.position(), 9)),
                 createEdit(ACTOR, 2, 6)));
 
         EditProtocol.Requests decoded = codec.decode(codec.encode(message));

@@ -12,6 +12,7 @@ public final class PlayerPresence {
     private final long epoch;
     private long packedPosition;
     private boolean hasMoved = true;
+    private boolean isVisible = true;
     private boolean isUpdateDue;
 
     PlayerPresence(PlayerLocation location, @Nullable NearbyPlayerView view, Runnable flushRequester) {
@@ -39,10 +40,18 @@ public final class PlayerPresence {
         return playerId;
     }
 
-    /** Returns the location if it has changed since the last call. */
+    /** Returns whether that changes the visibility. */
+    boolean setVisible(boolean isVisible) {
+        boolean isChanged = this.isVisible != isVisible;
+        this.isVisible = isVisible;
+        hasMoved |= isChanged;
+        return isChanged;
+    }
+
+    /** Returns the location of a visible player if it has changed since the last call. */
     @Nullable
     PlayerLocation pollMove() {
-        boolean isChanged = hasMoved;
+        boolean isChanged = hasMoved && isVisible;
         hasMoved = false;
         return isChanged ? new PlayerLocation(playerId, epoch, PackedPosition.unpackPosition(packedPosition)) : null;
     }

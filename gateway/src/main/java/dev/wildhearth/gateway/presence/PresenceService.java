@@ -21,7 +21,7 @@ public final class PresenceService {
     private final LocationSubscriber subscriber;
     private final Long2ObjectMap<PlayerPresence> playersById = new Long2ObjectOpenHashMap<>();
 
-    /** Players who left in this round. None is in {@code playersById}. */
+    /** Players who left or were hidden in this round. */
     private final LongSet departedPlayerIds = new LongOpenHashSet();
 
     private long roundNumber;
@@ -54,6 +54,13 @@ public final class PresenceService {
     public void removePlayer(PlayerPresence player) {
         player.close();
         if (playersById.remove(player.getPlayerId(), player)) {
+            departedPlayerIds.add(player.getPlayerId());
+        }
+    }
+
+    /** Hides a connected player from others, or shows the player again. */
+    public void setVisible(PlayerPresence player, boolean isVisible) {
+        if (player.setVisible(isVisible) && !isVisible && player.equals(playersById.get(player.getPlayerId()))) {
             departedPlayerIds.add(player.getPlayerId());
         }
     }

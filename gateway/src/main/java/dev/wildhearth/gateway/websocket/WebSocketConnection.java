@@ -113,6 +113,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     }
 
     @Override
+    public void requestKeepalive() {
+        bridge.submitToIoThread(guard::sendPing);
+    }
+
+    @Override
     public void close() {
         bridge.submitToIoThread(guard::closeGracefully);
     }

@@ -70,6 +70,12 @@ final class WebSocketGuard extends ChannelDuplexHandler {
         return hasKeepalive.get() && hasKeepalive.getAndSet(false);
     }
 
+    void sendPing() {
+        if (!isClosing) {
+            channel.writeAndFlush(new PingWebSocketFrame());
+        }
+    }
+
     /** Charges the small TLS records of one read, after its frames have passed this handler. */
     void chargeSmallRecords(int recordCount) {
         int extraCount = recordCount - FREE_RECORDS_PER_FRAME * frameCount;

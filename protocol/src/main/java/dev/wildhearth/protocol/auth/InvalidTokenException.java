@@ -1,5 +1,7 @@
 package dev.wildhearth.protocol.auth;
 
+import com.nimbusds.jwt.proc.ExpiredJWTException;
+
 /** A token was refused. The message is sent to its holder. */
 public final class InvalidTokenException extends Exception {
     private static final long serialVersionUID = 1;
@@ -10,5 +12,10 @@ public final class InvalidTokenException extends Exception {
 
     public InvalidTokenException(String message, Throwable cause) {
         super(message, cause);
+    }
+
+    /** Returns whether the token is authentic and its time has passed, so that a newer one may be accepted. */
+    public boolean isExpired() {
+        return getCause() instanceof ExpiredJWTException;
     }
 }

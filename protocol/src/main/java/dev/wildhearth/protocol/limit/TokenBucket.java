@@ -17,9 +17,11 @@ public final class TokenBucket {
         balance = capacity;
     }
 
-    /** Returns a bucket that has the state {@code limit} at {@code nowNanos}, less {@code marginTokens}. */
+    /** Returns a bucket that has the state {@code limit} at {@code nowNanos}, less {@code marginTokens}. Its
+     * capacity is the larger of the burst and the available tokens. */
     public static TokenBucket fromMessage(RateLimit limit, double marginTokens, long nowNanos) {
-        var bucket = new TokenBucket(limit.getPerSecond(), limit.getBurst() - marginTokens);
+        var bucket =
+                new TokenBucket(limit.getPerSecond(), Math.max(limit.getBurst(), limit.getAvailable()) - marginTokens);
         bucket.balance = limit.getAvailable() - marginTokens;
         bucket.lastRefillNanos = nowNanos;
         return bucket;

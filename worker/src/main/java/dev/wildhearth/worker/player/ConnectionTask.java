@@ -18,7 +18,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A login or logout. */
+/** A login, or the saving of a position. */
 final class ConnectionTask extends PlayerTask {
     /** Client ids that are at most this far apart belong to attempts of one client instance. */
     private static final long MAX_LOGIN_ATTEMPTS = 1 << 16;
@@ -40,8 +40,8 @@ final class ConnectionTask extends PlayerTask {
         engine = context.worker().engine();
         this.request = request;
         selectSpawnOrigin(
-                request instanceof PlayerRequest.Login login
-                        ? login.spawnPosition().orElse(null)
+                request instanceof PlayerRequest.Login login && login.needsSpawn()
+                        ? login.travelOrigin().position()
                         : null);
     }
 
@@ -55,7 +55,7 @@ final class ConnectionTask extends PlayerTask {
         if (request instanceof PlayerRequest.Login login) {
             return tryExecuteLogin(login, getPlayerRecord());
         }
-        executeLogout((PlayerRequest.Logout) request, getPlayerRecord());
+        savePosition((PlayerRequest.SavePosition) request, getPlayerRecord());
         return true;
     }
 
@@ -88,6 +88,7 @@ final class ConnectionTask extends PlayerTask {
             commitRead(_ -> new PlayerReply.EpochMismatch(login.requestId(), epoch));
         } else {
             var mutations = new ArrayList<Mutation>(List.of(new Mutation.SetConnection(epoch + 1, login.clientId())));
+            Mutation.SetTravelOrigin travelOrigin = login.travelOrigin();
             BlockPosition origin = spawnOrigin;
             if (origin != null && player.getPosition().isEmpty()) {
                 BlockPosition position =
@@ -97,7 +98,9 @@ final class ConnectionTask extends PlayerTask {
                     return false;
                 }
                 mutations.add(new Mutation.SetPosition(position));
+                travelOrigin = new Mutation.SetTravelOrigin(position, travelOrigin.unixMillis());
             }
+            mutations.add(travelOrigin);
             commitMutations(
                     player,
                     mutations,
@@ -113,14 +116,14 @@ final class ConnectionTask extends PlayerTask {
         return login.isResume() ? idDifference != 0 : idDifference > 0 && idDifference <= MAX_LOGIN_ATTEMPTS;
     }
 
-    private void executeLogout(PlayerRequest.Logout logout, PlayerRecord player) {
-        if (logout.epoch() != player.getEpoch()) {
+    private void savePosition(PlayerRequest.SavePosition save, PlayerRecord player) {
+        if (save.epoch() != player.getEpoch()) {
             commitSuperseded();
         } else {
             commitMutations(
                     player,
-                    List.of(new Mutation.SetPosition(logout.position())),
-                    _ -> new PlayerReply.LoggedOut(logout.requestId()));
+                    List.of(new Mutation.SetPosition(save.travelOrigin().position()), save.travelOrigin()),
+                    _ -> new PlayerReply.LoggedOut(save.requestId()));
         }
     }
 

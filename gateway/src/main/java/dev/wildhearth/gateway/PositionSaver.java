@@ -1,0 +1,65 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.gateway.routing.PendingRequest;
+import dev.wildhearth.gateway.routing.RequestQueue;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation.SetTravelOrigin;
+import dev.wildhearth.world.ResourceId;
+
+/** Saves the position of a player who moves without editing, so that a gateway crash sets the player back by little. */
+final class PositionSaver {
+    private static final int MAX_UNSAVED_BLOCKS = 32;
+
+    private final Movement movement;
+    private final RequestQueue requests;
+    private final long epoch;
+
+    /** The last position that was sent to a worker. */
+    private BlockPosition savedPosition;
+
+    private boolean isSavePending;
+
+    PositionSaver(Movement movement, RequestQueue requests, long epoch) {
+        this.movement = movement;
+        this.requests = requests;
+        this.epoch = epoch;
+        savedPosition = movement.getActor().position();
+    }
+
+    /** Notes that an edit will save {@code position}. */
+    void recordEdit(BlockPosition position) {
+        savedPosition = position;
+    }
+
+    void saveIfDistant() {
+        long squaredDistance =
+                savedPosition.computeSquaredDistance(movement.getActor().position());
+        if (!isSavePending && squaredDistance >= MAX_UNSAVED_BLOCKS * MAX_UNSAVED_BLOCKS) {
+            isSavePending = true;
+            savePosition(() -> {
+                isSavePending = false;
+                saveIfDistant();
+            });
+        }
+    }
+
+    /** Saves the position after the admitted edits. */
+    void savePosition(Runnable onAnswered) {
+        long playerId = movement.getActor().playerId();
+        SetTravelOrigin origin = movement.createTravelOrigin();
+        savedPosition = origin.position();
+        requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {
+            @Override
+            protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
+                return new PlayerRequest.SavePosition(requestId, playerId, epoch, origin);
+            }
+
+            @Override
+            protected void onFinalReply(PlayerReply reply) {
+                onAnswered.run();
+            }
+        });
+    }
+}

@@ -1,0 +1,62 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.protocol.RateLimit;
+
+/**
+ * The distance that a player may still travel, kept in seconds at the speed limit. Unused time accumulates for
+ * {@link #BURST_SECONDS}. A pause between two moves may have been a stalled link, so all of it counts, up to
+ * {@link #MAX_SECONDS}, until the moves that the stall delayed have had time to arrive.
+ */
+final class TravelAllowance {
+    static final double BURST_SECONDS = 3;
+    static final double MAX_SECONDS = 30;
+
+    /** Moves from just before a stall arrive after it too. */
+    private static final double PAUSE_MARGIN_SECONDS = 1;
+
+    private static final long BACKLOG_NANOS = 3_000_000_000L;
+
+    private final double blocksPerSecond;
+    private double balanceSeconds;
+    private long lastMoveNanos;
+    private double capacitySeconds;
+    private long capacityEndNanos;
+
+    TravelAllowance(double blocksPerSecond, double balanceSeconds, long nowNanos) {
+        this.blocksPerSecond = blocksPerSecond;
+        this.balanceSeconds = Math.clamp(balanceSeconds, 0, MAX_SECONDS);
+        lastMoveNanos = nowNanos;
+        setCapacity(this.balanceSeconds, nowNanos);
+    }
+
+    /** Charges as much of a move of {@code distanceBlocks} as is allowed, and returns that distance. */
+    double takeDistance(double distanceBlocks, long nowNanos) {
+        double pauseSeconds = (nowNanos - lastMoveNanos) / 1e9;
+        if (pauseSeconds + PAUSE_MARGIN_SECONDS > capacitySeconds || nowNanos - capacityEndNanos > 0) {
+            setCapacity(pauseSeconds + PAUSE_MARGIN_SECONDS, nowNanos);
+        }
+        lastMoveNanos = nowNanos;
+        balanceSeconds = Math.min(capacitySeconds, balanceSeconds + pauseSeconds);
+        double allowedBlocks = Math.min(distanceBlocks, balanceSeconds * blocksPerSecond);
+        balanceSeconds -= allowedBlocks / blocksPerSecond;
+        return allowedBlocks;
+    }
+
+    /** Returns the unused time, including all of it since the last move. */
+    double getUnusedSeconds(long nowNanos) {
+        return Math.min(MAX_SECONDS, balanceSeconds + (nowNanos - lastMoveNanos) / 1e9);
+    }
+
+    RateLimit toMessage() {
+        return RateLimit.newBuilder()
+                .setPerSecond(blocksPerSecond)
+                .setBurst(BURST_SECONDS * blocksPerSecond)
+                .setAvailable(balanceSeconds * blocksPerSecond)
+                .build();
+    }
+
+    private void setCapacity(double seconds, long nowNanos) {
+        capacitySeconds = Math.clamp(seconds, BURST_SECONDS, MAX_SECONDS);
+        capacityEndNanos = nowNanos + BACKLOG_NANOS;
+    }
+}

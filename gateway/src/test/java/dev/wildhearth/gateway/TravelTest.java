@@ -1,0 +1,141 @@
+package dev.wildhearth.gateway;
+
+import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
+import static dev.wildhearth.gateway.GatewayFixture.offsetSpawn;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.gateway.view.WireValues;
+import dev.wildhearth.protocol.ServerFrame;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The speed limit of 20 blocks/s across stalls and logins. All durations are simulated. */
+class TravelTest {
+    private static final int STEP_MILLIS = 500;
+
+    /** 18 blocks/s. */
+    private static final int STEP_BLOCKS = 9;
+
+    private final GatewayFixture fixture = new GatewayFixture(1, 4, config -> config);
+    private int offsetX;
+
+    @ParameterizedTest
+    @ValueSource(ints = {4, 12, 28})
+    void acceptsMovesThatStallDelayed(int stallSeconds) {
+        TestClient client = fixture.logIn("1");
+        moveFor(5, () -> client.moveTo(offsetSpawn(offsetX)));
+        int stallOffsetX = offsetX;
+        moveFor(stallSeconds, () -> {});
+
+        for (int delayedX = stallOffsetX; delayedX <= offsetX; delayedX += STEP_BLOCKS) {
+            client.moveTo(offsetSpawn(delayedX));
+            fixture.runMillis(10);
+        }
+        moveFor(5, () -> client.moveTo(offsetSpawn(offsetX)));
+
+        assertThat(client.isClosed).isFalse();
+        assertThat(client.received.hasCorrectedPosition()).isFalse();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {6, 29})
+    void resumesAtRequestedPositionAfterSilentLossOfConnection(int lossSeconds) {
+        TestClient client = fixture.logIn("1");
+        moveFor(20, () -> client.moveTo(offsetSpawn(offsetX)));
+        moveFor(lossSeconds, () -> {});
+        TestClient successor = fixture.createClient("1");
+        successor.hello.setPosition(WireValues.toPosition(offsetSpawn(offsetX)));
+
+        assertThat(successor.logIn(1).received.getWelcome().getPosition()).isEqualTo(successor.hello.getPosition());
+    }
+
+    @Test
+    void replaysOfflinePathWithoutWaitingForSpeedLimit() {
+        var player = new SdkPlayer(
+                fixture, "1", ClientSettings.DEFAULTS.withViewRadiusChunks(0).withEditTimeout(Duration.ofMinutes(1)));
+        player.isOffline = true;
+        player.client.reconnect();
+        moveFor(25, () -> {
+            player.client.moveTo(WireValues.toPosition(offsetSpawn(offsetX)));
+            player.client.submit(Actions.placeBlock(WireValues.toPosition(offsetSpawn(offsetX)), 1), _ -> {});
+        });
+
+        player.isOffline = false;
+        fixture.runMillis(2500);
+
+        assertThat(player.client.getPendingEditCount()).isZero();
+        assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(offsetX));
+        assertThat(player.frames).noneMatch(ServerFrame::hasCorrectedPosition);
+    }
+
+    @Test
+    void limitsTravelToTimeSinceLastMove() {
+        TestClient client = fixture.logIn("1");
+        fixture.runMillis(20_000);
+        for (int count = 0; count < 10; count++) {
+            client.moveTo(SPAWN);
+            fixture.runMillis(STEP_MILLIS);
+        }
+
+        client.moveTo(offsetSpawn(1000));
+
+        fixture.waitUntil(client.received::hasCorrectedPosition);
+        assertThat(client.received.getCorrectedPosition().getX() - SPAWN.x()).isBetween(59, 60);
+    }
+
+    @Test
+    void limitsTravelAtLoginToThirtySeconds() {
+        TestClient client = fixture.logIn("1");
+        client.closeConnection();
+        fixture.runMillis(100_000);
+        client.hello.setPosition(WireValues.toPosition(offsetSpawn(1500)));
+
+        assertThat(client.logIn(1).received.getWelcome().getPosition().getX() - SPAWN.x())
+                .isBetween(599, 600);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void limitsAverageSpeedAcrossGateways(boolean logsOut) {
+        for (int index = 0; index < 20; index++) {
+            TestClient client = fixture.createClient("1");
+            client.hello.setOmitViews(true).setPosition(WireValues.toPosition(offsetSpawn(1500)));
+            client.logIn(index % 4).moveTo(offsetSpawn(1500));
+            client.sendEdit(index + 1, SPAWN);
+            client.waitForReplies(1);
+            if (logsOut) {
+                client.closeConnection();
+            }
+            fixture.runMillis(1000);
+        }
+
+        int maxDistanceBlocks = 60 + (int) (20 * fixture.simulation.getNowNanos() / 1e9);
+        assertThat(fixture.log.getPlayer(1).getPosition().orElseThrow().x() - SPAWN.x())
+                .isBetween(200, maxDistanceBlocks);
+    }
+
+    @Test
+    void savesPositionOfWalkingPlayerWithTeleportPermission() {
+        TestClient client = fixture.logIn("1 teleport");
+
+        for (int walkedBlocks = 5; walkedBlocks <= 150; walkedBlocks += 5) {
+            client.moveTo(offsetSpawn(walkedBlocks));
+        }
+        fixture.runMillis(500);
+
+        assertThat(fixture.log.getPlayer(1).getPosition().orElseThrow().x() - SPAWN.x())
+                .isGreaterThan(150 - 32);
+    }
+
+    private void moveFor(int durationSeconds, Runnable onStep) {
+        for (int step = 0; step < durationSeconds * 1000 / STEP_MILLIS; step++) {
+            fixture.runMillis(STEP_MILLIS);
+            offsetX += STEP_BLOCKS;
+            onStep.run();
+        }
+    }
+}
