@@ -93,6 +93,7 @@ class FuzzTest {
                     case BOOLEAN -> random.nextBoolean();
                     case STRING -> "4" + number;
                     case BYTE_STRING -> ByteString.copyFrom(corruptBytes(new byte[20], random));
+                    case ENUM -> field.getEnumType().findValueByNumberCreatingIfUnknown((int) number);
                     default -> fillRandomFields(builder.newBuilderForField(field), random);
                 };
                 if (field.isRepeated()) {

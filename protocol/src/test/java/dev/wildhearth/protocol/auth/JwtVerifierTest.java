@@ -64,6 +64,16 @@ class JwtVerifierTest {
     }
 
     @Test
+    void reportsExpiryOfAuthenticTokenOnly() {
+        Instant expiry = Instant.now().minusSeconds(120);
+        String authentic = new TokenIssuer(keys, INSTANCE_ID).issueToken(42, List.of(), expiry);
+        String forged = new TokenIssuer(SigningKeys.generate(), INSTANCE_ID).issueToken(42, List.of(), expiry);
+
+        assertThatThrownBy(() -> verifier.verifyToken(authentic)).hasFieldOrPropertyWithValue("expired", true);
+        assertThatThrownBy(() -> verifier.verifyToken(forged)).hasFieldOrPropertyWithValue("expired", false);
+    }
+
+    @Test
     void acceptsStudioKeyForItsOwnIssuerOnly() throws Exception {
         RSAKey studioKey = new RSAKeyGenerator(2048).generate();
         trustStudio(IssuerScope.UNRESTRICTED, studioKey);
