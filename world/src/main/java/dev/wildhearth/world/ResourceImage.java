@@ -31,6 +31,9 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     private static final Codec<List<SetCustomData>> CUSTOM_DATA_CODEC =
             Codecs.createListCodec(Codecs.derive(SetCustomData.class));
 
+    /** A chunk's versions, and its changes relative to the terrain, each packed by {@link SetBlock#pack}. */
+    public record BlockState(long version, long blockVersion, int[] blockChanges) {}
+
     record State(long version, List<ContainerState> containers, Details details) {}
 
     record ContainerState(int key, ContainerSpec spec, List<ItemStack> slots) {}
@@ -85,6 +88,20 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     /** Returns the version without decoding the rest of the state. */
     public long readVersion() {
         return state.length == 0 ? 0 : new ByteReader(state).readLong();
+    }
+
+    /** Decodes what {@link #encodeBlockState} has, without building a {@link Chunk}. */
+    public BlockState readBlockState() {
+        if (state.length == 0) {
+            return new BlockState(0, 0, new int[0]);
+        }
+        State decoded = STATE_CODEC.decode(state);
+        if (!(decoded.details() instanceof ChunkDetails details)) {
+            throw new DecodingException("state is not a chunk's: resourceId=" + resourceId);
+        }
+        int[] blockChanges = new int[details.blockChanges().length];
+        Arrays.setAll(blockChanges, index -> (int) details.blockChanges()[index]);
+        return new BlockState(decoded.version(), details.blockVersion(), blockChanges);
     }
 
     public long getByteCount() {

@@ -4,11 +4,10 @@ import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
-import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
@@ -16,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The chunks that this gateway's players hold. An entry stays subscribed while it is referenced. Its contents are
- * needed only for snapshots, so they are evicted in least-recently-used order and fetched again on demand.
+ * needed only for snapshots, so {@link ContentCache} may evict them, and they are fetched again on demand.
  */
 final class ChunkCache {
     /** Keeps the queues of stores short, so that logins and deltas do not wait behind bulk loads. */
@@ -28,12 +27,8 @@ final class ChunkCache {
     private final EventLoop loop;
     private final ViewSource source;
     private final WorldSettings world;
-    private final long maxContentBytes;
-    private final PagePool pagePool = new PagePool();
+    private final ContentCache contents;
     private final Long2ObjectMap<ChunkEntry> entries = new Long2ObjectOpenHashMap<>();
-
-    /** Least recently used first. Every key is also in {@code entries}. */
-    private final Long2ObjectLinkedOpenHashMap<ChunkContents> contentsById = new Long2ObjectLinkedOpenHashMap<>();
 
     /**
      * By partition, the highest position of a removed entry. New subscriptions start there, so a chunk never returns to
@@ -42,9 +37,7 @@ final class ChunkCache {
     private final long[] positionFloors;
 
     private final Metrics.Gauge entryGauge;
-    private final Metrics.Gauge contentGauge;
     private final Metrics.Counter fetchCounter;
-    private long contentBytes;
     private long fetchPeriod;
     private int outstandingFetchCount;
 
@@ -52,10 +45,9 @@ final class ChunkCache {
         this.loop = context.loop();
         this.source = source;
         this.world = world;
-        maxContentBytes = settings.cacheBytes();
+        contents = new ContentCache(settings.cacheBytes(), context.metrics());
         positionFloors = new long[world.partitionCount()];
         entryGauge = context.metrics().getGauge("gateway_subscribed_chunks", "Chunks that players hold");
-        contentGauge = context.metrics().getGauge("gateway_cache_bytes", "Size of cached chunk contents");
         fetchCounter = context.metrics().getCounter("gateway_chunk_fetches_total", "Snapshots requested from stores");
     }
 
@@ -79,7 +71,7 @@ final class ChunkCache {
         if (entry.isSubscribed) {
             source.unsubscribe(entry.chunkId);
             finishFetch(entry);
-            evictContents(entry.chunkId.value());
+            contents.evictContents(entry);
             int partition = world.getPartition(entry.chunkId);
             positionFloors[partition] = Math.max(positionFloors[partition], entry.getPosition());
         }
@@ -93,7 +85,7 @@ final class ChunkCache {
 
     @Nullable
     ChunkContents findContents(ChunkEntry entry) {
-        return contentsById.getAndMoveToLast(entry.chunkId.value());
+        return contents.findContents(entry);
     }
 
     boolean hasFetchCapacity() {
@@ -154,46 +146,18 @@ final class ChunkCache {
         }
     }
 
-    void applySnapshot(Chunk chunk, long position) {
-        long key = chunk.getId().value();
-        ChunkEntry entry = entries.get(key);
+    void applySnapshot(ResourceImage image, long position) {
+        ChunkEntry entry = entries.get(image.resourceId().value());
         finishFetch(entry);
-        entry.applySnapshot(chunk, position);
-        evictContents(key);
-        var contents = new ChunkContents(chunk, entry.needsContainers, pagePool);
-        contentsById.put(key, contents);
-        addContentBytes(contents.estimateHeapBytes());
+        ResourceImage.BlockState state = image.readBlockState();
+        entry.applySnapshot(state, position);
+        contents.putContents(entry, image, state.blockChanges());
     }
 
     void applyDelta(ResourceDelta delta, long position) {
-        long key = delta.resourceId().value();
-        entries.get(key).applyDelta(delta, position);
-        ChunkContents contents = contentsById.get(key);
-        if (contents != null) {
-            long previousBytes = contents.estimateHeapBytes();
-            contents.applyDelta(delta);
-            addContentBytes(contents.estimateHeapBytes() - previousBytes);
-            if (contents.needsCompaction()) {
-                evictContents(key);
-            }
-        }
-    }
-
-    private void addContentBytes(long addedBytes) {
-        contentBytes += addedBytes;
-        while (contentBytes > maxContentBytes) {
-            evictContents(contentsById.firstLongKey());
-        }
-        contentGauge.set(contentBytes);
-    }
-
-    private void evictContents(long key) {
-        ChunkContents contents = contentsById.remove(key);
-        if (contents != null) {
-            contentBytes -= contents.estimateHeapBytes();
-            contentGauge.set(contentBytes);
-            contents.close();
-        }
+        ChunkEntry entry = entries.get(delta.resourceId().value());
+        entry.applyDelta(delta, position);
+        contents.applyDelta(entry, delta);
     }
 
     private void finishFetch(ChunkEntry entry) {

@@ -1,111 +1,132 @@
 package dev.wildhearth.gateway.view;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.CodedOutputStream;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
-import it.unimi.dsi.fastutil.ints.IntList;
+import dev.wildhearth.world.ResourceImage;
+import org.jspecify.annotations.Nullable;
 
-/** A cached copy of a chunk, and its encoded snapshot. The terrain bytes are those of the store, and are never decoded. */
+/**
+ * What a snapshot of a chunk needs beyond its {@link ChunkEntry}. The terrain bytes are those of the store, and are never
+ * decoded. An unedited chunk is this one object, because the collector's work grows with the number of objects.
+ */
 final class ChunkContents {
     /** After this many new block changes, a store's compacted copy is cheaper to send. */
     private static final int MAX_ADDED_BLOCK_CHANGES = 2048;
 
-    private static final int ENCODED_BLOCK_CHANGE_BYTES = 5;
+    private static final int OBJECT_BYTES = 96;
 
-    /** Has no terrain loaded. */
-    private final Chunk chunk;
+    /** The tags of the coordinates and the version. */
+    private static final int HEADER_TAG_BYTES = 3;
 
-    private final SnapshotChanges snapshotChanges;
-    private final boolean hasContainers;
+    final ChunkEntry entry;
+
+    /** The neighbors in order of use. {@link ContentCache} owns both. */
+    @Nullable
+    ChunkContents older;
+
+    @Nullable
+    ChunkContents newer;
+
     private final PagePool pagePool;
-    private final PagePool.Allocation terrain;
-    private final int initialBlockChangeCount;
+    private final int firstTerrainPage;
+    private final int terrainBytes;
+    private final int initialChangeCount;
 
-    /** The frame field for the snapshot at {@code prefixVersion}, up to the terrain bytes. */
-    private byte[] snapshotPrefix = new byte[0];
+    /** Null while the terrain is current. */
+    private @Nullable SnapshotChanges changes;
 
-    private long prefixVersion = ChunkEntry.UNKNOWN_VERSION;
+    /** Null unless the subscription includes containers. It has no terrain loaded. */
+    private final @Nullable Chunk chunk;
 
-    ChunkContents(Chunk chunk, boolean hasContainers, PagePool pagePool) {
-        this.hasContainers = hasContainers;
-        this.chunk = chunk;
+    /** {@code blockChanges} are those of {@code image}. */
+    ChunkContents(ChunkEntry entry, ResourceImage image, int[] blockChanges, PagePool pagePool) {
+        this.entry = entry;
         this.pagePool = pagePool;
-        snapshotChanges = new SnapshotChanges(chunk);
-        terrain = pagePool.storeBytes(chunk.getTerrain().getEncoding());
-        chunk.setTerrain(null);
-        initialBlockChangeCount = chunk.getBlockChangeCount();
-    }
-
-    Chunk getChunk() {
-        return chunk;
+        firstTerrainPage = pagePool.storeBytes(image.terrain());
+        terrainBytes = image.terrain().length;
+        initialChangeCount = blockChanges.length;
+        changes = blockChanges.length == 0 ? null : new SnapshotChanges(blockChanges);
+        chunk = entry.needsContainers ? (Chunk) image.toResource() : null;
+        if (chunk != null) {
+            chunk.setTerrain(null);
+        }
     }
 
     boolean hasContainers() {
-        return hasContainers;
+        return chunk != null;
+    }
+
+    /** Requires {@link #hasContainers}. */
+    Chunk getChunk() {
+        return requireNonNull(chunk);
     }
 
     void applyDelta(ResourceDelta delta) {
-        if (hasContainers) {
+        if (chunk != null) {
             chunk.apply(delta);
-        } else {
-            chunk.applyBlockChanges(delta);
         }
-        snapshotChanges.addMutations(delta.mutations());
+        for (Mutation mutation : delta.mutations()) {
+            if (mutation instanceof Mutation.SetBlock setBlock) {
+                if (changes == null) {
+                    changes = new SnapshotChanges(new int[0]);
+                }
+                changes.addChange(setBlock.pack());
+            }
+        }
     }
 
     long estimateHeapBytes() {
-        return chunk.estimateHeapBytes()
-                + terrain.getReservedBytes()
-                + (long) (ENCODED_BLOCK_CHANGE_BYTES + SnapshotChanges.MAX_BYTES_PER_CHANGE)
-                        * chunk.getBlockChangeCount();
+        return OBJECT_BYTES
+                + PagePool.computeReservedBytes(terrainBytes)
+                + (changes == null ? 0 : changes.estimateHeapBytes())
+                + (chunk == null ? 0 : chunk.estimateHeapBytes());
     }
 
     boolean needsCompaction() {
-        return chunk.getBlockChangeCount() - initialBlockChangeCount > MAX_ADDED_BLOCK_CHANGES;
+        return changes != null && changes.getDistinctCount() - initialChangeCount > MAX_ADDED_BLOCK_CHANGES;
     }
 
     /** Appends the snapshot, and returns its size in bytes. */
     int writeSnapshot(FrameBuilder frame) {
-        if (prefixVersion != chunk.getBlockVersion()) {
-            snapshotPrefix = encodePrefix(terrain.length());
-            prefixVersion = chunk.getBlockVersion();
+        int startOffset = frame.getSizeBytes();
+        int chunkX = entry.chunkId.getChunkX();
+        int chunkZ = entry.chunkId.getChunkZ();
+        int changeBytes = changes == null ? 0 : changes.computeEncodedBytes();
+        frame.appendFieldPrefix(
+                ServerFrame.CHUNK_SNAPSHOTS_FIELD_NUMBER,
+                HEADER_TAG_BYTES
+                        + ByteWriter.computeVarintBytes(chunkX)
+                        + ByteWriter.computeVarintBytes(chunkZ)
+                        + ByteWriter.computeVarintBytes(entry.getBlockVersion())
+                        + (changes == null
+                                ? 0
+                                : computeFieldBytes(ChunkSnapshot.BLOCK_CHANGES_FIELD_NUMBER, changeBytes))
+                        + computeFieldBytes(ChunkSnapshot.TERRAIN_FIELD_NUMBER, terrainBytes));
+        frame.appendVarint(ChunkSnapshot.CHUNK_X_FIELD_NUMBER, chunkX);
+        frame.appendVarint(ChunkSnapshot.CHUNK_Z_FIELD_NUMBER, chunkZ);
+        frame.appendVarint(ChunkSnapshot.VERSION_FIELD_NUMBER, entry.getBlockVersion());
+        if (changes != null) {
+            frame.appendFieldPrefix(ChunkSnapshot.BLOCK_CHANGES_FIELD_NUMBER, changeBytes);
+            changes.writeChanges(frame);
         }
-        frame.appendRaw(snapshotPrefix, 0, snapshotPrefix.length);
-        pagePool.appendBytes(terrain, frame);
-        return snapshotPrefix.length + terrain.length();
+        frame.appendFieldPrefix(ChunkSnapshot.TERRAIN_FIELD_NUMBER, terrainBytes);
+        pagePool.appendBytes(firstTerrainPage, terrainBytes, frame);
+        return frame.getSizeBytes() - startOffset;
     }
 
     /** Frees the terrain. The contents must not be used afterwards. */
     void close() {
-        pagePool.freePages(terrain);
+        pagePool.freePages(firstTerrainPage);
     }
 
-    private byte[] encodePrefix(int terrainBytes) {
-        byte[] header = ChunkSnapshot.newBuilder()
-                .setChunkX(chunk.getId().getChunkX())
-                .setChunkZ(chunk.getId().getChunkZ())
-                .setVersion(chunk.getBlockVersion())
-                .build()
-                .toByteArray();
-        IntList changes = snapshotChanges.listChanges();
-        var packedChanges = new ByteWriter(ENCODED_BLOCK_CHANGE_BYTES * changes.size());
-        for (int index = 0; index < changes.size(); index++) {
-            packedChanges.writeInt(changes.getInt(index));
-        }
-
-        var fields = new ByteWriter(header.length + packedChanges.size() + 32);
-        fields.writeRaw(header, 0, header.length);
-        if (!changes.isEmpty()) {
-            FrameBuilder.writeFieldPrefix(fields, ChunkSnapshot.BLOCK_CHANGES_FIELD_NUMBER, packedChanges.size());
-            fields.writeRaw(packedChanges.getBuffer(), 0, packedChanges.size());
-        }
-        FrameBuilder.writeFieldPrefix(fields, ChunkSnapshot.TERRAIN_FIELD_NUMBER, terrainBytes);
-
-        var prefix = new ByteWriter(fields.size() + 16);
-        FrameBuilder.writeFieldPrefix(prefix, ServerFrame.CHUNK_SNAPSHOTS_FIELD_NUMBER, fields.size() + terrainBytes);
-        prefix.writeRaw(fields.getBuffer(), 0, fields.size());
-        return prefix.toByteArray();
+    private static int computeFieldBytes(int fieldNumber, int length) {
+        return CodedOutputStream.computeUInt32Size(fieldNumber, length) + length;
     }
 }

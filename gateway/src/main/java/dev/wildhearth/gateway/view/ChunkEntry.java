@@ -3,23 +3,27 @@ package dev.wildhearth.gateway.view;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.world.BlockPosition;
-import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A subscribed chunk. It forwards changes without the chunk's contents, which {@link ChunkCache} may have evicted. */
+/** A subscribed chunk. It forwards changes without the chunk's contents, which may have been evicted. */
 final class ChunkEntry {
     static final long UNKNOWN_VERSION = -1;
     static final long NOT_FETCHING = -1;
 
     final ResourceId chunkId;
     final ChangeLog<ChunkEntry> blockLog = new ChangeLog<>(this);
+
+    /** Null unless they are cached. {@link ContentCache} owns this field. */
+    @Nullable
+    ChunkContents contents;
 
     int referenceCount;
     boolean isSubscribed;
@@ -62,17 +66,17 @@ final class ChunkEntry {
         return containerLogs.computeIfAbsent(container.getBlockIndex(), (int _) -> new ChangeLog<>(container));
     }
 
-    /** Adopts the versions of {@code chunk}. Readers need a snapshot if that skips a change. */
-    void applySnapshot(Chunk chunk, long logPosition) {
-        if (chunk.getBlockVersion() != blockVersion) {
+    /** Adopts the versions of {@code state}. Readers need a snapshot if that skips a change. */
+    void applySnapshot(ResourceImage.BlockState state, long logPosition) {
+        if (state.blockVersion() != blockVersion) {
             blockLog.invalidate();
         }
-        if (chunk.getVersion() != version && containerLogs != null) {
+        if (state.version() != version && containerLogs != null) {
             containerLogs.values().forEach(ChangeLog::invalidate);
         }
         snapshotPosition = logPosition;
-        version = chunk.getVersion();
-        blockVersion = chunk.getBlockVersion();
+        version = state.version();
+        blockVersion = state.blockVersion();
         position = Math.max(position, logPosition);
     }
 

@@ -53,7 +53,7 @@ public final class FrameBuilder {
 
     /** Appends a length-delimited field whose content is a range of {@code content}. */
     public void appendField(int fieldNumber, byte[] content, int offset, int length) {
-        writeFieldPrefix(writer, fieldNumber, length);
+        appendFieldPrefix(fieldNumber, length);
         writer.writeRaw(content, offset, length);
     }
 
@@ -64,7 +64,7 @@ public final class FrameBuilder {
 
     /** Starts a message field whose {@code fieldNumber} is below 16, and returns the offset of its content. */
     public int startMessage(int fieldNumber) {
-        writeFieldPrefix(writer, fieldNumber, 0);
+        appendFieldPrefix(fieldNumber, 0);
         return writer.size();
     }
 
@@ -82,13 +82,20 @@ public final class FrameBuilder {
         }
     }
 
-    void appendRaw(byte[] source, int offset, int length) {
-        writer.writeRaw(source, offset, length);
+    /** Starts a length-delimited field. The caller appends its {@code length} bytes. */
+    void appendFieldPrefix(int fieldNumber, int length) {
+        writer.writeInt((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
+        writer.writeInt(length);
     }
 
-    /** Writes the tag and length of a length-delimited field. */
-    static void writeFieldPrefix(ByteWriter target, int fieldNumber, int length) {
-        target.writeInt((fieldNumber << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED);
-        target.writeInt(length);
+    /** Appends the first {@code count} elements of {@code values} as the content of a packed {@code uint32} field. */
+    void appendPackedValues(int[] values, int count) {
+        for (int index = 0; index < count; index++) {
+            writer.writeInt(values[index]);
+        }
+    }
+
+    void appendRaw(byte[] source, int offset, int length) {
+        writer.writeRaw(source, offset, length);
     }
 }

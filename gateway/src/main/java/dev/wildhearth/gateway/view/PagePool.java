@@ -5,55 +5,71 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Stores byte strings in reusable pages of long-lived arrays. Cached terrain outlives a young collection, so separate
- * arrays would be copied during every pause of the garbage collector; see journal/fan-out.md.
+ * Stores byte strings in chains of reusable pages, within long-lived arrays. A stored string is no object, so the
+ * garbage collector neither marks nor moves it; see journal/gateway-memory.md.
  */
 final class PagePool {
-    private static final int PAGE_BYTES = 512;
-    private static final int PAGES_PER_SLAB = 256;
+    private static final int PAGE_BYTES = 1024;
 
-    /** A stored byte string, which is valid until it is freed. */
-    record Allocation(int[] pages, int length) {
-        int getReservedBytes() {
-            return pages.length * (PAGE_BYTES + Integer.BYTES);
-        }
-    }
+    /** With its header, a slab is just below a power of two, so slabs fill the collector's regions. */
+    private static final int PAGES_PER_SLAB = 127;
+
+    private static final int NO_PAGE = -1;
 
     private final List<byte[]> slabs = new ArrayList<>();
-    private final IntArrayList freePages = new IntArrayList();
 
-    Allocation storeBytes(byte[] bytes) {
-        int[] pages = new int[Math.ceilDiv(bytes.length, PAGE_BYTES)];
-        for (int index = 0; index < pages.length; index++) {
+    /** By page, its successor in a stored string or in the free list. */
+    private final IntArrayList nextPages = new IntArrayList();
+
+    private int firstFreePage = NO_PAGE;
+
+    /** Returns the memory that a string of {@code length} bytes occupies. */
+    static int computeReservedBytes(int length) {
+        return Math.ceilDiv(length, PAGE_BYTES) * (PAGE_BYTES + Integer.BYTES);
+    }
+
+    /** Returns the first page of a copy of {@code bytes}, which is valid until {@link #freePages}. */
+    int storeBytes(byte[] bytes) {
+        int firstPage = NO_PAGE;
+        for (int index = Math.ceilDiv(bytes.length, PAGE_BYTES) - 1; index >= 0; index--) {
             int page = allocatePage();
             int offset = index * PAGE_BYTES;
             System.arraycopy(
                     bytes, offset, getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, bytes.length - offset));
-            pages[index] = page;
+            nextPages.set(page, firstPage);
+            firstPage = page;
         }
-        return new Allocation(pages, bytes.length);
+        return firstPage;
     }
 
-    void appendBytes(Allocation allocation, FrameBuilder frame) {
-        int offset = 0;
-        for (int page : allocation.pages()) {
-            frame.appendRaw(getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, allocation.length() - offset));
-            offset += PAGE_BYTES;
+    /** Appends the string of {@code length} bytes that starts in {@code firstPage}. */
+    void appendBytes(int firstPage, int length, FrameBuilder frame) {
+        int page = firstPage;
+        for (int offset = 0; offset < length; offset += PAGE_BYTES) {
+            frame.appendRaw(getSlab(page), getSlabOffset(page), Math.min(PAGE_BYTES, length - offset));
+            page = nextPages.getInt(page);
         }
     }
 
-    void freePages(Allocation allocation) {
-        freePages.addElements(freePages.size(), allocation.pages());
+    void freePages(int firstPage) {
+        for (int page = firstPage; page != NO_PAGE; ) {
+            int nextPage = nextPages.set(page, firstFreePage);
+            firstFreePage = page;
+            page = nextPage;
+        }
     }
 
     private int allocatePage() {
-        if (freePages.isEmpty()) {
-            for (int index = 0; index < PAGES_PER_SLAB; index++) {
-                freePages.add(slabs.size() * PAGES_PER_SLAB + index);
-            }
+        if (firstFreePage == NO_PAGE) {
             slabs.add(new byte[PAGES_PER_SLAB * PAGE_BYTES]);
+            for (int index = 0; index < PAGES_PER_SLAB; index++) {
+                nextPages.add(firstFreePage);
+                firstFreePage = nextPages.size() - 1;
+            }
         }
-        return freePages.popInt();
+        int page = firstFreePage;
+        firstFreePage = nextPages.getInt(page);
+        return page;
     }
 
     private byte[] getSlab(int page) {

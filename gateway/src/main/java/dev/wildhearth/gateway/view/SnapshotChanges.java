@@ -1,66 +1,86 @@
 package dev.wildhearth.gateway.view;
 
-import dev.wildhearth.world.Chunk;
+import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.world.Mutation;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.BitSet;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
 /**
- * Lists one chunk's block changes for its snapshots. A busy chunk changes between any two, and its own table is slow to
- * scan, so this merges the new changes into the previous list. See journal/gateway-limits.md.
+ * The packed block changes of one cached chunk, for its snapshots. A change is only appended. Those that it overwrites
+ * are removed before a snapshot, and whenever the list has doubled. See journal/gateway-limits.md.
  */
 final class SnapshotChanges {
-    /** Up to two entries, in an array with spare capacity. */
-    static final int MAX_BYTES_PER_CHANGE = 3 * Integer.BYTES;
+    private static final int MIN_CAPACITY = 8;
 
-    private final Chunk chunk;
+    /** One bit for each block of a chunk. All are 0 between calls. */
+    private static final ThreadLocal<long[]> SEEN_BLOCKS =
+            ThreadLocal.withInitial(() -> new long[(1 << Character.SIZE) / Long.SIZE]);
 
-    /** Packed changes, of which the last of each block is current. Null while no recent snapshot has needed them. */
-    private @Nullable IntArrayList changes;
+    /** The first {@code size} elements are in use, and the last one of each block is current. */
+    private int[] changes;
 
-    SnapshotChanges(Chunk chunk) {
-        this.chunk = chunk;
+    private int size;
+    private int distinctCount;
+
+    /** Takes ownership of {@code initialChanges}, which has no block twice. */
+    SnapshotChanges(int[] initialChanges) {
+        changes = initialChanges;
+        size = initialChanges.length;
+        distinctCount = size;
     }
 
-    /** Records {@code mutations}, which the chunk has applied. */
-    void addMutations(List<Mutation> mutations) {
-        if (changes == null) {
+    void addChange(int packedChange) {
+        if (size == changes.length) {
+            removeOverwrittenChanges();
+            if (2 * size >= changes.length) {
+                changes = Arrays.copyOf(changes, Math.max(MIN_CAPACITY, 2 * size));
+            }
+        }
+        changes[size++] = packedChange;
+    }
+
+    /** Returns the number of changed blocks when it was last computed, which is at least half of the present one. */
+    int getDistinctCount() {
+        return distinctCount;
+    }
+
+    long estimateHeapBytes() {
+        return (long) Integer.BYTES * changes.length;
+    }
+
+    /** Returns the number of bytes that {@link #writeChanges} appends before the next change. */
+    int computeEncodedBytes() {
+        removeOverwrittenChanges();
+        int byteCount = 0;
+        for (int index = 0; index < size; index++) {
+            byteCount += ByteWriter.computeVarintBytes(Integer.toUnsignedLong(changes[index]));
+        }
+        return byteCount;
+    }
+
+    /** Appends one varint for each changed block. */
+    void writeChanges(FrameBuilder frame) {
+        removeOverwrittenChanges();
+        frame.appendPackedValues(changes, size);
+    }
+
+    private void removeOverwrittenChanges() {
+        if (size == distinctCount) {
             return;
         }
-        for (Mutation mutation : mutations) {
-            if (mutation instanceof Mutation.SetBlock setBlock) {
-                changes.add(setBlock.pack());
+        long[] seenBlocks = SEEN_BLOCKS.get();
+        int firstKeptIndex = size;
+        for (int index = size - 1; index >= 0; index--) {
+            int blockIndex = Mutation.SetBlock.unpack(changes[index]).blockIndex();
+            if ((seenBlocks[blockIndex / Long.SIZE] & 1L << blockIndex) == 0) {
+                seenBlocks[blockIndex / Long.SIZE] |= 1L << blockIndex;
+                changes[--firstKeptIndex] = changes[index];
             }
         }
-        if (changes.size() > 2 * chunk.getBlockChangeCount()) {
-            changes = null;
+        size -= firstKeptIndex;
+        distinctCount = size;
+        System.arraycopy(changes, firstKeptIndex, changes, 0, size);
+        for (int index = 0; index < size; index++) {
+            seenBlocks[Mutation.SetBlock.unpack(changes[index]).blockIndex() / Long.SIZE] = 0;
         }
-    }
-
-    /** Returns one packed change for each changed block. The list is valid until the next mutation. */
-    IntList listChanges() {
-        if (changes == null) {
-            changes = IntArrayList.wrap(chunk.getBlockChanges());
-        } else if (changes.size() > chunk.getBlockChangeCount()) {
-            removeOverwrittenChanges(changes);
-        }
-        return changes;
-    }
-
-    private static void removeOverwrittenChanges(IntArrayList changes) {
-        var seenBlocks = new BitSet(1 << Character.SIZE);
-        int[] elements = changes.elements();
-        int firstKeptIndex = changes.size();
-        for (int index = changes.size() - 1; index >= 0; index--) {
-            int blockIndex = Mutation.SetBlock.unpack(elements[index]).blockIndex();
-            if (!seenBlocks.get(blockIndex)) {
-                seenBlocks.set(blockIndex);
-                elements[--firstKeptIndex] = elements[index];
-            }
-        }
-        changes.removeElements(0, firstKeptIndex);
     }
 }

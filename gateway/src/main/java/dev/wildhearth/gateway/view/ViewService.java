@@ -2,7 +2,6 @@ package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -93,10 +92,12 @@ public final class ViewService {
     private final class EventDispatcher implements ViewSource.Listener {
         @Override
         public void onSnapshot(ResourceImage image, long position) {
-            switch (image.toResource()) {
-                case Chunk chunk -> chunkCache.applySnapshot(chunk, position);
-                case PlayerRecord player ->
-                    playersById.get(player.getId().getPlayerId()).applySnapshot(player, position);
+            if (image.resourceId().isChunk()) {
+                chunkCache.applySnapshot(image, position);
+            } else {
+                playersById
+                        .get(image.resourceId().getPlayerId())
+                        .applySnapshot((PlayerRecord) image.toResource(), position);
             }
         }
 

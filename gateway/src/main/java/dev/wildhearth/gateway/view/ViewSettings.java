@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.view;
 
+import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.config.Ranges;
 import java.time.Duration;
 
@@ -25,7 +26,7 @@ public record ViewSettings(
             16,
             Duration.ofMillis(60),
             Duration.ofMillis(140),
-            Runtime.getRuntime().maxMemory() / 3,
+            HeapBudget.limitBytes(512 << 20, 4),
             32 << 20,
             768 << 10,
             256 << 20);

@@ -4,6 +4,7 @@ import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.AffinityGroup;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
@@ -66,7 +67,7 @@ public final class WebSocketServer implements Closeable {
 
     /** At least 2,048 concurrent handshakes, which is more than a second of a mass reconnect. */
     private static final long UNAUTHENTICATED_BUDGET_BYTES =
-            Math.max(64 << 20, Runtime.getRuntime().maxMemory() / 8);
+            Math.max(64 << 20, HeapBudget.limitBytes(Long.MAX_VALUE, 8));
 
     /** One IPv6 customer usually has a whole /64 network. */
     private static final int IPV6_PREFIX_BYTES = 8;
