@@ -17,11 +17,15 @@ public interface Codec<T> {
 
     /** Decodes one value that spans all of {@code bytes}. */
     default T decode(byte[] bytes) {
-        var reader = new ByteReader(bytes);
+        return decode(bytes, bytes.length);
+    }
+
+    /** Decodes one value that spans the first {@code length} of {@code bytes}. The value does not refer to them. */
+    default T decode(byte[] bytes, int length) {
+        var reader = new ByteReader(bytes, 0, length);
         T value = read(reader);
         if (reader.hasRemaining()) {
-            throw new DecodingException(
-                    "trailing bytes: offset=%d length=%d".formatted(reader.getOffset(), bytes.length));
+            throw new DecodingException("trailing bytes: offset=%d length=%d".formatted(reader.getOffset(), length));
         }
         return value;
     }

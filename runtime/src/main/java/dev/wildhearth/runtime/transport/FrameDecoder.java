@@ -1,5 +1,6 @@
 package dev.wildhearth.runtime.transport;
 
+import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Protocol;
 import io.netty.buffer.ByteBuf;
@@ -9,7 +10,21 @@ import java.util.List;
 
 /** Splits a byte stream into frames. After a malformed header it discards all further input. */
 final class FrameDecoder extends ByteToMessageDecoder {
-    record Frame(FrameType type, byte[] payload) {}
+    /** {@code payload} is part of the input. Whoever receives the frame from the pipeline releases it. */
+    record Frame(FrameType type, ByteBuf payload) {
+        /** A codec copies what it keeps, so one array for each thread serves all of its messages. */
+        private static final ThreadLocal<byte[]> DECODING_BUFFER = ThreadLocal.withInitial(() -> new byte[256 << 10]);
+
+        <T> T decodePayload(Codec<T> codec) {
+            int length = payload.readableBytes();
+            byte[] buffer = DECODING_BUFFER.get();
+            if (length > buffer.length) {
+                buffer = new byte[length];
+            }
+            payload.getBytes(payload.readerIndex(), buffer, 0, length);
+            return codec.decode(buffer, length);
+        }
+    }
 
     private boolean isMalformed;
 
@@ -35,9 +50,7 @@ final class FrameDecoder extends ByteToMessageDecoder {
         }
         FrameType type = FrameType.fromCode(input.getByte(input.readerIndex() + Integer.BYTES));
         if (input.isReadable(FrameType.HEADER_BYTES + length)) {
-            byte[] payload = new byte[length];
-            input.skipBytes(FrameType.HEADER_BYTES).readBytes(payload);
-            output.add(new Frame(type, payload));
+            output.add(new Frame(type, input.skipBytes(FrameType.HEADER_BYTES).readRetainedSlice(length)));
         }
     }
 }

@@ -174,6 +174,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         } else if (!isClosed && frame.type() != FrameType.PING) {
             group.getLoop().runCallback(() -> listener.onFrame(frame));
         }
+        frame.payload().release();
     }
 
     @Override

@@ -113,8 +113,8 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
     @Override
     public void onFrame(FrameDecoder.Frame frame) {
         switch (frame.type()) {
-            case MESSAGE -> receiveMessage(frame.payload());
-            case REFUSAL -> socket.fail("refused by peer: " + new String(frame.payload(), StandardCharsets.UTF_8));
+            case MESSAGE -> receiveMessage(frame);
+            case REFUSAL -> socket.fail("refused by peer: " + frame.payload().toString(StandardCharsets.UTF_8));
             case HANDSHAKE, PING -> socket.fail("unexpected frame: type=" + frame.type());
         }
     }
@@ -131,11 +131,11 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         }
     }
 
-    private void receiveMessage(byte[] payload) {
-        receivedTraffic.recordMessage(payload.length);
+    private void receiveMessage(FrameDecoder.Frame frame) {
+        receivedTraffic.recordMessage(frame.payload().readableBytes());
         M message;
         try {
-            message = receiveCodec.decode(payload);
+            message = frame.decodePayload(receiveCodec);
         } catch (DecodingException e) {
             socket.fail("malformed message: protocol=%s cause=%s".formatted(protocolName, e.getMessage()));
             return;

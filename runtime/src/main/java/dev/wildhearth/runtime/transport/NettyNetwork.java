@@ -161,7 +161,7 @@ public final class NettyNetwork implements Network {
         }
         Handshake handshake;
         try {
-            handshake = Handshake.CODEC.decode(frame.payload());
+            handshake = frame.decodePayload(Handshake.CODEC);
         } catch (DecodingException e) {
             refuseConnection(socket, "malformed handshake: " + e.getMessage());
             return;

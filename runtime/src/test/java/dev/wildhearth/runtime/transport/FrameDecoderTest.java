@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Protocol;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
@@ -28,7 +29,8 @@ class FrameDecoderTest {
             channel.writeInbound(stream.readBytes(Math.min(stream.readableBytes(), random.nextInt(1, 40))));
         }
 
-        assertThat(channel.inboundMessages().stream().map(frame -> ((FrameDecoder.Frame) frame).payload()))
+        assertThat(channel.inboundMessages().stream()
+                        .map(frame -> ByteBufUtil.getBytes(((FrameDecoder.Frame) frame).payload())))
                 .containsExactlyElementsOf(payloads);
     }
 
