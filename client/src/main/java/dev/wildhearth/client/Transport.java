@@ -31,6 +31,14 @@ public interface Transport {
             onFrame(frame.toMessage(), frame.getSizeBytes());
         }
 
+        /**
+         * Reports a WebSocket ping, by which the gateway measures the link. A handler that delays frames delays
+         * {@code pongSender} likewise.
+         */
+        default void onPing(Runnable pongSender) {
+            pongSender.run();
+        }
+
         /** Reports that the connection ended or could not be opened. */
         void onClose(String reason);
     }

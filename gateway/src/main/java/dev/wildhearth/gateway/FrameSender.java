@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.gateway.link.LinkPacer;
 import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.Viewer;
@@ -23,6 +24,7 @@ final class FrameSender {
 
     private final GatewayServices services;
     private final PlayerConnection connection;
+    private final LinkPacer link;
     private ServerFrame.@Nullable Builder replies;
     private long replyPosition;
     private @Nullable Viewer viewer;
@@ -37,9 +39,7 @@ final class FrameSender {
     /** An upper bound on the bytes of views in the connection's queue. Congestion control bounds those. */
     private long queuedViewBytes;
 
-    private long sentBytes;
-
-    /** How many of {@code sentBytes} had left the queue at the last call of {@link #checkOutputProgress}. */
+    /** How many of the sent bytes had left the queue at the last call of {@link #checkOutputProgress}. */
     private long drainedBytes;
 
     private boolean isClosed;
@@ -47,6 +47,8 @@ final class FrameSender {
     FrameSender(GatewayServices services, PlayerConnection connection) {
         this.services = services;
         this.connection = connection;
+        link = new LinkPacer(
+                connection.trySubscribeToReceipts(this::handleReceipt) ? connection::requestReceipt : null);
     }
 
     /** Adopts the client's frame limit and features. */
@@ -74,7 +76,7 @@ final class FrameSender {
     boolean checkOutputProgress() {
         long queuedBytes = connection.getQueuedBytes();
         long previousDrainedBytes = drainedBytes;
-        drainedBytes = sentBytes - queuedBytes;
+        drainedBytes = link.getSentBytes() - queuedBytes;
         return queuedBytes == 0 || drainedBytes > previousDrainedBytes;
     }
 
@@ -129,16 +131,18 @@ final class FrameSender {
             sendFrame(frame, hasReplies);
             return;
         }
+        link.startFlush(nowNanos);
         int replyBytes = frame.getSizeBytes();
-        viewer.writeChanges(frame, queuedBytes);
-        if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE) {
+        viewer.writeChanges(frame, queuedBytes, link);
+        if (presence != null && queuedBytes <= MAX_QUEUED_BYTES_FOR_PRESENCE && link.getChangeCapacity() > 0) {
             presence.writeUpdate(frame);
         }
         queuedViewBytes = Math.min(queuedViewBytes, queuedBytes) + frame.getSizeBytes() - replyBytes;
         sendFrame(frame, hasReplies);
-        viewer.writeSnapshots(frame, queuedBytes, nowNanos);
+        viewer.writeSnapshots(frame, queuedBytes, link, nowNanos);
         queuedViewBytes += frame.getSizeBytes();
         sendFrame(frame, false);
+        link.finishFlush();
     }
 
     /** Sends the waiting replies and {@code disconnect} as the last frame. */
@@ -152,6 +156,12 @@ final class FrameSender {
     /** Discards everything that is unsent or added later. */
     void close() {
         isClosed = true;
+    }
+
+    private void handleReceipt(long offset) {
+        if (!isClosed && link.recordReceipt(offset, services.loop().getMonotonicNanos())) {
+            requestLoadFlush();
+        }
     }
 
     private void writeReplies(FrameBuilder frame) {
@@ -174,9 +184,7 @@ final class FrameSender {
             }
         }
         if (frame.getSizeBytes() > splitter.maxFrameBytes()) {
-            for (byte[] part : splitter.splitFrame(frame.getBuffer(), frame.getSizeBytes())) {
-                sendMessage(part, part.length, hasReplies);
-            }
+            splitter.splitFrame(frame, (part, length) -> sendMessage(part, length, hasReplies));
         } else if (frame.getSizeBytes() > 0) {
             sendMessage(frame.getBuffer(), frame.getSizeBytes(), hasReplies);
         }
@@ -184,7 +192,7 @@ final class FrameSender {
     }
 
     private void sendMessage(byte[] message, int length, boolean hasReplies) {
-        sentBytes += length;
+        link.recordOutput(length);
         services.metrics().egressBytes.add(length);
         services.metrics().egressFrames.increment();
         if (hasReplies) {

@@ -2,13 +2,12 @@ package dev.wildhearth.gateway;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.protocol.Fragment;
 import dev.wildhearth.protocol.ServerFrame;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
+import java.util.function.ObjIntConsumer;
 
 /**
  * Splits an encoded {@link ServerFrame} into smaller frames, between its fields. A single field above the limit is
@@ -29,25 +28,27 @@ record FrameSplitter(int maxFrameBytes, boolean acceptsFragments) {
                         (int) Math.min(Integer.toUnsignedLong(requestedBytes), DEFAULT.maxFrameBytes), true);
     }
 
-    /** Returns the frames that are equivalent to the first {@code length} bytes of {@code encoding}. */
-    List<byte[]> splitFrame(byte[] encoding, int length) {
-        var frames = new ArrayList<byte[]>();
-        CodedInputStream input = CodedInputStream.newInstance(encoding, 0, length);
+    /** Passes the equivalent frames to {@code sink}, each as an array that is valid during the call, and a length. */
+    void splitFrame(FrameBuilder frame, ObjIntConsumer<byte[]> sink) {
+        int length = frame.getSizeBytes();
+        CodedInputStream input = CodedInputStream.newInstance(frame.getBuffer(), 0, length);
         int frameOffset = 0;
         for (int fieldOffset = 0; fieldOffset < length; fieldOffset = input.getTotalBytesRead()) {
             skipField(input);
             if (input.getTotalBytesRead() - frameOffset > maxFrameBytes && fieldOffset > frameOffset) {
-                addFrame(frames, encoding, frameOffset, fieldOffset);
+                sendPart(frame, frameOffset, fieldOffset, sink);
                 frameOffset = fieldOffset;
             }
         }
-        addFrame(frames, encoding, frameOffset, length);
-        return frames;
+        sendPart(frame, frameOffset, length, sink);
     }
 
-    private void addFrame(List<byte[]> frames, byte[] encoding, int startOffset, int endOffset) {
+    /** Overwrites the parts before {@code startOffset}, which have been sent. */
+    private void sendPart(FrameBuilder frame, int startOffset, int endOffset, ObjIntConsumer<byte[]> sink) {
+        byte[] encoding = frame.getBuffer();
         if (endOffset - startOffset <= maxFrameBytes || !acceptsFragments) {
-            frames.add(Arrays.copyOfRange(encoding, startOffset, endOffset));
+            System.arraycopy(encoding, startOffset, encoding, 0, endOffset - startOffset);
+            sink.accept(encoding, endOffset - startOffset);
             return;
         }
         int maxDataBytes = maxFrameBytes - FRAGMENT_OVERHEAD_BYTES;
@@ -56,7 +57,9 @@ record FrameSplitter(int maxFrameBytes, boolean acceptsFragments) {
             Fragment.Builder fragment = Fragment.newBuilder()
                     .setData(UnsafeByteOperations.unsafeWrap(encoding, offset, dataBytes))
                     .setIsLast(offset + dataBytes == endOffset);
-            frames.add(ServerFrame.newBuilder().setFragment(fragment).build().toByteArray());
+            byte[] message =
+                    ServerFrame.newBuilder().setFragment(fragment).build().toByteArray();
+            sink.accept(message, message.length);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway;
 
+import java.util.function.LongConsumer;
+
 /** The sending side of a player's connection. Its methods are called on the gateway's event loop, and never call back. */
 public interface PlayerConnection {
     /** Limit on one frame from a client. */
@@ -12,6 +14,14 @@ public interface PlayerConnection {
     default void sendReply(byte[] frame, int length) {
         send(frame, length);
     }
+
+    /** Returns false if the transport has no receipts. Otherwise {@code listener} gets them, on the event loop. */
+    default boolean trySubscribeToReceipts(LongConsumer listener) {
+        return false;
+    }
+
+    /** Asks the client to return {@code value} as a receipt once it has received all earlier frames. */
+    default void requestReceipt(long value) {}
 
     /** Returns whether the thread that writes this connection and others is behind. */
     default boolean isWriterSaturated() {

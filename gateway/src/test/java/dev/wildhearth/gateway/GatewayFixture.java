@@ -4,6 +4,7 @@ import com.nimbusds.jwt.proc.ExpiredJWTException;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -68,6 +69,10 @@ final class GatewayFixture {
 
     static BlockPosition offsetSpawn(int offsetX) {
         return new BlockPosition(SPAWN.x() + offsetX, SPAWN.y(), SPAWN.z());
+    }
+
+    EventLoop addClientLoop(int nodeIndex) {
+        return simulation.addNode(new NodeId(Role.ADMIN, nodeIndex)).start().loop();
     }
 
     TestClient createClient(String token) {

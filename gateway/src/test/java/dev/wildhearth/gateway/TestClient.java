@@ -190,7 +190,7 @@ final class TestClient {
         assertThat(chunks.get(chunkId).blocks).isEqualTo(expectedBlocks);
     }
 
-    private void applyFrame(ServerFrame frame) {
+    void applyFrame(ServerFrame frame) {
         received.mergeFrom(frame);
         messages.add(frame);
         if (!isCheckingFrames) {

@@ -175,6 +175,11 @@ final class BotTransport implements Transport {
         }
 
         @Override
+        public void onPing(Runnable pongSender) {
+            deliverAfterQueue(() -> runAfterDelay(pongSender));
+        }
+
+        @Override
         public void onClose(String reason) {
             deliverAfterQueue(() -> handler.onClose(reason));
         }

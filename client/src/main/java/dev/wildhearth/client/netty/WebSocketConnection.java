@@ -4,6 +4,7 @@ import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
 import io.netty.bootstrap.Bootstrap;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -14,9 +15,12 @@ import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler;
 import io.netty.handler.codec.http.websocketx.WebSocketClientProtocolHandler.ClientHandshakeStateEvent;
+import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketFrameAggregator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
@@ -69,6 +73,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
                                 sslContext.newHandler(newChannel.alloc(), gateway.getHost(), gateway.getPort()),
                                 new HttpClientCodec(),
                                 new HttpObjectAggregator(MAX_HTTP_RESPONSE_BYTES),
+                                new PingHandler(),
                                 new WebSocketClientProtocolHandler(webSocketConfig),
                                 new WebSocketFrameAggregator(MAX_FRAME_BYTES),
                                 WebSocketConnection.this);
@@ -92,10 +97,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
 
     @Override
     public void send(ClientFrame frame) {
-        if (!isClosed) {
-            channel.writeAndFlush(
-                    new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.toByteArray())), channel.voidPromise());
-        }
+        sendMessage(new BinaryWebSocketFrame(Unpooled.wrappedBuffer(frame.toByteArray())));
     }
 
     @Override
@@ -154,6 +156,12 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
         reportClose(cause.toString());
     }
 
+    private void sendMessage(WebSocketFrame message) {
+        if (!isClosed) {
+            channel.writeAndFlush(message, channel.voidPromise());
+        }
+    }
+
     private void connectSocket(InetSocketAddress address) {
         unconfirmedAddress = address;
         channel.connect(address).addListener(future -> {
@@ -167,6 +175,16 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
         if (!isClosed) {
             close();
             handler.onClose(reason);
+        }
+    }
+
+    private final class PingHandler extends SimpleChannelInboundHandler<PingWebSocketFrame> {
+        @Override
+        protected void channelRead0(ChannelHandlerContext context, PingWebSocketFrame ping) {
+            byte[] payload = ByteBufUtil.getBytes(ping.content());
+            if (!isClosed) {
+                handler.onPing(() -> sendMessage(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload))));
+            }
         }
     }
 }

@@ -35,18 +35,21 @@ final class ChangeReader<T> {
         log.addReader(this);
     }
 
-    void unsubscribe(ChangeLog<T> log) {
+    /** Returns whether all changes of {@code log} have been written. */
+    boolean unsubscribe(ChangeLog<T> log) {
         for (int index = 0; index < changedCount; index++) {
             if (log.equals(changedLogs[index])) {
-                changedCount--;
-                changedLogs[index] = changedLogs[changedCount];
-                offsets[index] = offsets[changedCount];
-                changedLogs[changedCount] = null;
+                removeChangedLogs(index, index + 1);
                 log.removeLaggingReader();
-                return;
+                return false;
             }
         }
         log.removeCurrentReader(this);
+        return true;
+    }
+
+    boolean hasUnsentChanges() {
+        return changedCount > 0;
     }
 
     void onFirstChange(ChangeLog<T> log, long offset) {
@@ -62,10 +65,23 @@ final class ChangeReader<T> {
 
     /** Writes all unsent changes, or drops them if {@code isCongested}. Returns whether all were written. */
     boolean drainChanges(FrameBuilder frame, boolean isCongested) {
+        return drainChanges(frame, isCongested, Long.MAX_VALUE);
+    }
+
+    /**
+     * Writes unsent changes, of the logs that have waited longest, until they reach {@code maxBytes}. The others stay
+     * in their logs. Returns false if a log no longer had the changes.
+     */
+    boolean writeChanges(FrameBuilder frame, long maxBytes) {
+        return drainChanges(frame, false, maxBytes);
+    }
+
+    private boolean drainChanges(FrameBuilder frame, boolean isCongested, long maxBytes) {
         boolean areAllWritten = true;
-        for (int index = 0; index < changedCount; index++) {
+        int startBytes = frame.getSizeBytes();
+        int index = 0;
+        for (; index < changedCount && frame.getSizeBytes() - startBytes < maxBytes; index++) {
             ChangeLog<T> log = requireNonNull(changedLogs[index]);
-            changedLogs[index] = null;
             boolean isWritten = !isCongested && log.tryWriteChanges(frame, frameFieldNumber, offsets[index]);
             log.removeLaggingReader();
             if (isWritten) {
@@ -75,7 +91,15 @@ final class ChangeReader<T> {
                 onChangesLost.accept(log.getSubject());
             }
         }
-        changedCount = 0;
+        removeChangedLogs(0, index);
         return areAllWritten;
+    }
+
+    private void removeChangedLogs(int startIndex, int endIndex) {
+        int remainingCount = changedCount - (endIndex - startIndex);
+        System.arraycopy(changedLogs, endIndex, changedLogs, startIndex, changedCount - endIndex);
+        System.arraycopy(offsets, endIndex, offsets, startIndex, changedCount - endIndex);
+        Arrays.fill(changedLogs, remainingCount, changedCount, null);
+        changedCount = remainingCount;
     }
 }

@@ -75,12 +75,15 @@ final class ChunkView {
         return view.getChunkCount() - synchronizedCells.cardinality();
     }
 
-    /** Returns false if a chunk now needs a snapshot. */
-    boolean drainChanges(FrameBuilder frame, boolean isCongested) {
-        return reader.drainChanges(frame, isCongested);
+    /** Writes about {@code maxBytes} of the unsent changes at most. Returns false if a chunk now needs a snapshot. */
+    boolean writeChanges(FrameBuilder frame, long maxBytes) {
+        return reader.writeChanges(frame, maxBytes);
     }
 
-    /** Moves the view. All changes must have been drained, so that synchronized copies are at their latest versions. */
+    boolean hasUnsentChanges() {
+        return reader.hasUnsentChanges();
+    }
+
     void moveCenter(ResourceId center, FrameBuilder frame) {
         ChunkSquare previouslyRetained = view.withMargin(MARGIN_CHUNKS);
         view = view.withCenter(center);
@@ -184,8 +187,7 @@ final class ChunkView {
         if (synchronizedCells.get(cell)) {
             ChunkEntry entry = requireNonNull(entries[cell]);
             synchronizedCells.clear(cell);
-            clientVersions[cell] = entry.getBlockVersion();
-            reader.unsubscribe(entry.blockLog);
+            clientVersions[cell] = reader.unsubscribe(entry.blockLog) ? entry.getBlockVersion() : OUTDATED_COPY;
         }
     }
 

@@ -5,7 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The snapshot bytes that one connection may send per interval of {@link LoadScheduler}. The allowance doubles while the
- * connection drains it within one interval and halves when it does not, so replies find a short queue on any link.
+ * socket drains it within one interval and halves when it does not, which bounds the gateway's own queue. A batch is
+ * also limited to the capacity of the link behind the socket.
  */
 final class SnapshotBudget {
     private static final int MIN_ALLOWANCE_BYTES = 4 << 10;
@@ -15,7 +16,7 @@ final class SnapshotBudget {
     private static final int MAX_PREFETCH_CHUNKS = 96;
     /** A queue of at most this size counts as drained. */
     private static final int DRAINED_QUEUE_BYTES = 8 << 10;
-    /** The backlog, apart from snapshots, above which changes are dropped. */
+    /** The backlog, apart from snapshots, above which the socket is congested. */
     private static final int MAX_BACKLOG_BYTES = 64 << 10;
     /** The share of the gateway's rate that loads of whole views get even if walking players need all of it. */
     private static final double RESERVED_BULK_FRACTION = 0.25;
@@ -40,6 +41,11 @@ final class SnapshotBudget {
     private long queuedSnapshotBytes;
 
     private long remainingBytes = INITIAL_ALLOWANCE_BYTES;
+    private long remainingLinkBytes = Long.MAX_VALUE;
+
+    /** Whether the link has limited a batch of this interval, so that the allowance could not be used up. */
+    private boolean wasLinkLimiting;
+
     private long lastRefillNanos;
     private long batchNanos;
     /** The bucket that admitted the current batch. Only its balance may become negative by more than a snapshot. */
@@ -47,8 +53,8 @@ final class SnapshotBudget {
 
     private int undrainedRefillCount;
 
-    /** Until its view is complete again, a connection that has dropped changes keeps no backlog ahead of its replies. */
-    private boolean hasDroppedChanges;
+    /** Until its view is complete again, a connection that was congested keeps no backlog ahead of its replies. */
+    private boolean wasCongested;
 
     SnapshotBudget(ViewSettings settings, Shared shared) {
         this.shared = shared;
@@ -69,19 +75,29 @@ final class SnapshotBudget {
                     undrainedRefillCount == 1 ? Math.max(MIN_ALLOWANCE_BYTES, allowanceBytes / 2) : allowanceBytes;
             remainingBytes = 0;
         } else {
-            boolean canIncrease =
-                    remainingBytes < 0 && (elapsedIntervals <= 2 || allowanceBytes <= INITIAL_ALLOWANCE_BYTES);
+            boolean canIncrease = (remainingBytes < 0 || wasLinkLimiting)
+                    && (elapsedIntervals <= 2 || allowanceBytes <= INITIAL_ALLOWANCE_BYTES);
             allowanceBytes = Math.min(maxAllowanceBytes, canIncrease ? 2 * allowanceBytes : allowanceBytes);
 
             // A snapshot can exceed the allowance, and that excess counts against the configured rate.
             remainingBytes = Math.min(allowanceBytes, remainingBytes + elapsedIntervals * maxAllowanceBytes);
         }
+        wasLinkLimiting = false;
+    }
+
+    /** Limits the next batch. */
+    void setLinkCapacity(long capacityBytes) {
+        remainingLinkBytes = capacityBytes;
+    }
+
+    boolean isLinkCapacityExhausted() {
+        return remainingLinkBytes <= 0;
     }
 
     /** The link may be slower by the next load, if only because TCP restarts after an idle period. */
     void finishLoad() {
         allowanceBytes = Math.min(allowanceBytes, INITIAL_ALLOWANCE_BYTES);
-        hasDroppedChanges = false;
+        wasCongested = false;
     }
 
     /**
@@ -93,11 +109,11 @@ final class SnapshotBudget {
         boolean hasTotal = shared.total().getBalance(nowNanos) > 0;
         boolean hasReserve = shared.bulkReserve().getBalance(nowNanos) > 0;
         chargedBucket = !isBulkLoad ? null : hasTotal ? shared.total() : shared.bulkReserve();
-        return hasRemaining() && (!isBulkLoad || hasTotal || hasReserve);
+        return remainingBytes > 0 && (!isBulkLoad || hasTotal || hasReserve);
     }
 
     boolean hasRemaining() {
-        return remainingBytes > 0;
+        return remainingBytes > 0 && remainingLinkBytes > 0;
     }
 
     /** Returns how many unsent chunks to fetch: as many as the next allowance can take. */
@@ -110,17 +126,19 @@ final class SnapshotBudget {
         return undrainedRefillCount > 2;
     }
 
-    /** Returns whether changes must be dropped at {@code queuedBytes}, and records it if so. */
+    /** Returns whether no changes may be written at {@code queuedBytes}, and records it if so. */
     boolean detectCongestion(long queuedBytes) {
         queuedSnapshotBytes = Math.min(queuedSnapshotBytes, queuedBytes);
         boolean isCongested =
-                queuedBytes > queuedSnapshotBytes + (hasDroppedChanges ? DRAINED_QUEUE_BYTES : MAX_BACKLOG_BYTES);
-        hasDroppedChanges |= isCongested;
+                queuedBytes > queuedSnapshotBytes + (wasCongested ? DRAINED_QUEUE_BYTES : MAX_BACKLOG_BYTES);
+        wasCongested |= isCongested;
         return isCongested;
     }
 
     void consume(int byteCount) {
         remainingBytes -= byteCount;
+        remainingLinkBytes -= byteCount;
+        wasLinkLimiting |= remainingLinkBytes <= 0;
         queuedSnapshotBytes += byteCount;
         chargeBucket(shared.total(), byteCount);
         if (chargedBucket != null) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.view;
 
+import dev.wildhearth.gateway.link.LinkPacer;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
@@ -28,6 +29,7 @@ public final class Viewer {
     /** These two let most flushes skip the views that have nothing to do, and so their cache misses. */
     private boolean needsChunks = true;
 
+    private boolean hasHeldChanges;
     private boolean hasOpenContainers;
     private Actor actor;
 
@@ -95,10 +97,23 @@ public final class Viewer {
         containers.closeContainer(position);
     }
 
-    /** Writes all unsent changes. If the connection is congested, they are dropped and later replaced by snapshots. */
-    public void writeChanges(FrameBuilder frame, long queuedBytes) {
+    /** Returns whether the latest flush left changes of chunks unsent. */
+    public boolean hasHeldChanges() {
+        return hasHeldChanges;
+    }
+
+    /**
+     * Writes unsent changes. Those of chunks wait while the link has no capacity. If even the socket is congested, the
+     * others are dropped and later replaced by snapshots.
+     */
+    public void writeChanges(FrameBuilder frame, long queuedBytes, LinkPacer link) {
         boolean isCongested = budget.detectCongestion(queuedBytes);
-        needsChunks |= !chunks.drainChanges(frame, isCongested);
+        needsChunks |= !chunks.writeChanges(frame, isCongested ? 0 : link.getChangeCapacity());
+        hasHeldChanges = chunks.hasUnsentChanges();
+        if (hasHeldChanges) {
+            link.markLimited();
+        }
+        needsChunks |= isCongested;
         if (hasOpenContainers) {
             containers.writeUpdates(frame, actor, isCongested);
             hasOpenContainers = !containers.isEmpty();
@@ -112,25 +127,32 @@ public final class Viewer {
     }
 
     /** Moves the view to the player and loads missing chunks. Requests another flush while anything is missing. */
-    public void writeSnapshots(FrameBuilder frame, long queuedBytes, long nowNanos) {
+    public void writeSnapshots(FrameBuilder frame, long queuedBytes, LinkPacer link, long nowNanos) {
         if (needsChunks) {
             ResourceId center = actor.position().getChunkId();
             if (!chunks.isCenteredOn(center)) {
                 chunks.moveCenter(center, frame);
             }
             budget.refill(queuedBytes, nowNanos);
+            budget.setLinkCapacity(hasHeldChanges ? 0 : link.getSnapshotCapacity());
             if (allowance.hasRemaining()) {
                 chunks.loadChunks(frame, budget, nowNanos);
             }
-            needsChunks = chunks.getMissingCount() > 0;
+            needsChunks = hasHeldChanges || chunks.getMissingCount() > 0;
             if (!needsChunks) {
                 budget.finishLoad();
+            } else if (budget.isLinkCapacityExhausted()) {
+                link.markLimited();
             }
         }
-        if (isLoading() && !isLoadScheduled && !budget.isLinkSlow() && allowance.hasRemaining()) {
+        if (isLoading()
+                && !isLoadScheduled
+                && !budget.isLinkSlow()
+                && !link.isWaitingForReceipt()
+                && allowance.hasRemaining()) {
             isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
         }
-        if (isLoading() || needsPlayerSnapshot) {
+        if (isLoading() || hasHeldChanges || needsPlayerSnapshot) {
             flushRequester.run();
         }
     }

@@ -18,7 +18,10 @@ final class OutputBatch {
     /** Encrypting and copying this much takes about as long as a small write. */
     private static final int BYTES_PER_WRITE = 16 << 10;
 
-    private static final int FINAL_BINARY_FRAME = 0x82;
+    static final int BINARY_OPCODE = 0x2;
+    static final int PING_OPCODE = 0x9;
+
+    private static final int FINAL_FRAME_BIT = 0x80;
     private static final int LENGTH_IN_16_BITS = 126;
     private static final int LENGTH_IN_64_BITS = 127;
     private static final int MAX_HEADER_BYTES = 2 + Long.BYTES;
@@ -44,12 +47,12 @@ final class OutputBatch {
     }
 
     /**
-     * Appends a binary message in the format of RFC 6455, section 5.2, and returns its size in bytes. Consecutive
+     * Appends a message in the format of RFC 6455, section 5.2, and returns its size in bytes. Consecutive
      * messages of one connection share a socket write.
      */
-    int appendMessage(WebSocketConnection connection, byte[] payload, int length) {
+    int appendMessage(WebSocketConnection connection, int opcode, byte[] payload, int length) {
         int startOffset = buffer.writerIndex();
-        buffer.writeByte(FINAL_BINARY_FRAME);
+        buffer.writeByte(FINAL_FRAME_BIT | opcode);
         if (length < LENGTH_IN_16_BITS) {
             buffer.writeByte(length);
         } else if (length <= Character.MAX_VALUE) {

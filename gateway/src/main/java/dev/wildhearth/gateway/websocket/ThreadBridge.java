@@ -58,11 +58,11 @@ final class ThreadBridge {
     }
 
     /**
-     * Queues a binary message, and returns its encoded size in bytes. Called on the event loop.
+     * Queues a message, and returns its encoded size in bytes. Called on the event loop.
      *
-     * @param isUrgent lets it overtake other messages, so none of {@code connection} may be queued
+     * @param isUrgent lets it overtake other messages, so no ordinary one of {@code connection} may be queued
      */
-    int submitMessage(WebSocketConnection connection, byte[] payload, int length, boolean isUrgent) {
+    int submitMessage(WebSocketConnection connection, int opcode, byte[] payload, int length, boolean isUrgent) {
         OutputBatch batch = isUrgent ? urgentBatch : ordinaryBatch;
         if (batch == null || !batch.hasCapacity(length)) {
             if (batch != null) {
@@ -76,7 +76,7 @@ final class ThreadBridge {
             }
             logicLoop.execute(this::transferBatches);
         }
-        return batch.appendMessage(connection, payload, length);
+        return batch.appendMessage(connection, opcode, payload, length);
     }
 
     /** Runs {@code task} after the messages that are already queued. Called on the event loop. */

@@ -20,6 +20,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,10 +43,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     private final Function<PlayerConnection, ConnectionHandler<byte[]>> acceptor;
     private final TlsWriter writer;
 
-    /** Confined to the event loop, like {@code submittedBytes}. */
+    /** Confined to the event loop, like the next two fields. */
     private @Nullable ConnectionHandler<byte[]> handler;
 
     private long submittedBytes;
+    private boolean isLastMessageUrgent;
 
     /** How many of the {@code submittedBytes} have reached the writer. Only the I/O thread writes it. */
     private volatile long writtenBytes;
@@ -79,12 +81,25 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
 
     @Override
     public void send(byte[] frame, int length) {
-        submittedBytes += bridge.submitMessage(this, frame, length, false);
+        submitMessage(OutputBatch.BINARY_OPCODE, frame, length, false);
     }
 
     @Override
     public void sendReply(byte[] frame, int length) {
-        submittedBytes += bridge.submitMessage(this, frame, length, submittedBytes == writtenBytes);
+        submitMessage(OutputBatch.BINARY_OPCODE, frame, length, submittedBytes == writtenBytes);
+    }
+
+    @Override
+    public boolean trySubscribeToReceipts(LongConsumer listener) {
+        guard.setPongListener(value -> bridge.submitToLogicLoop(() -> listener.accept(value)));
+        return true;
+    }
+
+    /** Every WebSocket client returns the payload of a ping. This one shares the write of the preceding frame. */
+    @Override
+    public void requestReceipt(long value) {
+        byte[] payload = ByteBuffer.allocate(Long.BYTES).putLong(value).array();
+        submitMessage(OutputBatch.PING_OPCODE, payload, payload.length, isLastMessageUrgent);
     }
 
     @Override
@@ -174,6 +189,11 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<Object> impl
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
         guard.exceptionCaught(context, cause);
+    }
+
+    private void submitMessage(int opcode, byte[] payload, int length, boolean isUrgent) {
+        isLastMessageUrgent = isUrgent;
+        submittedBytes += bridge.submitMessage(this, opcode, payload, length, isUrgent);
     }
 
     private void startSession() {

@@ -19,6 +19,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.netty.handler.codec.http.websocketx.WebSocketFrame;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ final class WebSocketGuard extends ChannelDuplexHandler {
     private final TokenBucket extraRecordLimit =
             new TokenBucket(MAX_EXTRA_RECORDS_PER_SECOND, MAX_EXTRA_RECORDS_PER_SECOND);
     private final long startNanos = System.nanoTime();
+    private volatile LongConsumer pongListener = _ -> {};
     private boolean isClosing;
 
     /** The frames since the last call of {@link #chargeSmallRecords}. */
@@ -74,6 +76,11 @@ final class WebSocketGuard extends ChannelDuplexHandler {
         if (!isClosing) {
             channel.writeAndFlush(new PingWebSocketFrame());
         }
+    }
+
+    /** {@code listener} gets each pong whose payload is a 64-bit value. May be called on any thread. */
+    void setPongListener(LongConsumer listener) {
+        pongListener = listener;
     }
 
     /** Charges the small TLS records of one read, after its frames have passed this handler. */
@@ -148,6 +155,9 @@ final class WebSocketGuard extends ChannelDuplexHandler {
         }
         if (frame instanceof PingWebSocketFrame || frame instanceof PongWebSocketFrame) {
             hasKeepalive.set(true);
+        }
+        if (frame instanceof PongWebSocketFrame && !isClosing && frame.content().readableBytes() == Long.BYTES) {
+            pongListener.accept(frame.content().getLong(frame.content().readerIndex()));
         }
         return !isClosing && (!(frame instanceof PingWebSocketFrame) || shouldAnswerPing());
     }

@@ -1,0 +1,212 @@
+package dev.wildhearth.gateway;
+
+import com.google.protobuf.ByteString;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.ReceivedFrame;
+import dev.wildhearth.client.Scheduler;
+import dev.wildhearth.client.Transport;
+import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The real SDK behind a {@link ShapedLink}. It measures its replies and its traffic, and checks what it is shown. */
+final class ShapedPlayer implements Scheduler, Transport, ClientListener {
+    private static final Duration EDIT_INTERVAL = Duration.ofMillis(47);
+
+    /** The TLS record and WebSocket header around a message. */
+    private static final int MESSAGE_OVERHEAD_BYTES = 26;
+
+    final ShapedLink link;
+
+    /** Has the state that the SDK's listeners were shown. */
+    final TestClient view;
+
+    /** Removes the optional features from the {@code Hello}, as the first release's SDK has none. */
+    boolean isRelease;
+
+    /** Without receipts, the gateway sends as fast as the socket accepts. */
+    boolean hasReceipts = true;
+
+    /** The share of the requests for a receipt that are answered. */
+    double receiptProbability = 1;
+
+    WildhearthClient client;
+    long receivedBytes;
+    int frameCount;
+    int receiptCount;
+    int connectionCount;
+
+    private final GatewayFixture fixture;
+    private final EventLoop loop;
+    private final String token;
+    private List<Long> replyMillis = new ArrayList<>();
+
+    ShapedPlayer(GatewayFixture fixture, String token, int bytesPerSecond, long roundTripMillis) {
+        this.fixture = fixture;
+        this.token = token;
+        int playerId = Integer.parseInt(token.split(" ", -1)[0]);
+        loop = fixture.addClientLoop(playerId);
+        link = new ShapedLink(loop, fixture.simulation.getRandom(), bytesPerSecond, Duration.ofMillis(roundTripMillis));
+        view = fixture.createClient(token);
+    }
+
+    /** Starts a new instance of the SDK, as a start of the application does. */
+    ShapedPlayer logIn(ClientSettings settings) {
+        view.received = ServerFrame.newBuilder();
+        view.chunks.clear();
+        client = new WildhearthClient(this, this, fixture.simulation.getRandom(), () -> token, settings, this);
+        client.start();
+        fixture.waitUntil(client::isConnected);
+        return this;
+    }
+
+    void startEditing() {
+        loop.scheduleRepeating(EDIT_INTERVAL, () -> {
+            long startNanos = getMonotonicNanos();
+            List<Long> samples = replyMillis;
+            client.submit(
+                    new Action(1, ByteString.EMPTY, null),
+                    _ -> samples.add((getMonotonicNanos() - startNanos) / 1_000_000));
+        });
+    }
+
+    /** Walks this many chunks at 4 blocks a second; to the west if {@code chunkCount} is negative. */
+    void walkEast(int chunkCount) {
+        for (int step = 0; step < 4 * Math.abs(chunkCount); step++) {
+            fixture.runMillis(1000);
+            Position position = client.getPosition().orElseThrow();
+            client.moveTo(position.toBuilder()
+                    .setX(position.getX() + 4 * Integer.signum(chunkCount))
+                    .build());
+        }
+        fixture.runMillis(1000);
+    }
+
+    /** Returns the p99 of the replies to the edits that are submitted while {@code period} runs. */
+    long measureReplyMillis(Runnable period) {
+        List<Long> samples = new ArrayList<>();
+        replyMillis = samples;
+        period.run();
+        replyMillis = new ArrayList<>();
+        fixture.runMillis(11_000);
+        samples.sort(null);
+        return samples.get(samples.size() * 99 / 100);
+    }
+
+    /** Returns the milliseconds until this many chunks are loaded. */
+    long waitForChunks(int chunkCount) {
+        long startNanos = getMonotonicNanos();
+        fixture.simulation.waitUntil(() -> view.chunks.size() >= chunkCount, Duration.ofMinutes(2));
+        return (getMonotonicNanos() - startNanos) / 1_000_000;
+    }
+
+    @Override
+    public long getMonotonicNanos() {
+        return loop.getMonotonicNanos();
+    }
+
+    @Override
+    public void execute(Runnable task) {
+        loop.execute(task);
+    }
+
+    @Override
+    public void schedule(Duration delay, Runnable task) {
+        loop.schedule(delay, task);
+    }
+
+    @Override
+    public void reportCallbackFailure(Throwable failure) {
+        execute(() -> {
+            throw new AssertionError(failure.getMessage(), failure);
+        });
+    }
+
+    @Override
+    public int getGatewayCount() {
+        return fixture.gateways.size();
+    }
+
+    @Override
+    public Transport.Connection connect(int gatewayIndex, Handler handler) {
+        connectionCount++;
+        ConnectionHandler<byte[]> session = fixture.gateways.get(gatewayIndex).acceptPlayer(new GatewaySide(handler));
+        execute(handler::onOpen);
+        return new Transport.Connection() {
+            @Override
+            public void send(ClientFrame frame) {
+                ClientFrame.Builder sentFrame = frame.toBuilder();
+                if (isRelease && frame.hasHello()) {
+                    sentFrame.getHelloBuilder().clearFeatures();
+                }
+                link.sendUp(() -> session.onMessage(sentFrame.build().toByteArray()));
+            }
+
+            @Override
+            public void close() {
+                link.sendUp(session::onClose);
+            }
+        };
+    }
+
+    @Override
+    public void onFrame(ServerFrame frame, int frameBytes) {
+        view.applyFrame(frame);
+    }
+
+    private final class GatewaySide implements PlayerConnection {
+        private final Handler handler;
+        private LongConsumer receiptListener;
+
+        GatewaySide(Handler handler) {
+            this.handler = handler;
+        }
+
+        @Override
+        public void send(byte[] frame, int length) {
+            var received = new ReceivedFrame();
+            received.decodeBytes(ByteBuffer.wrap(frame, 0, length));
+            link.sendDown(length + MESSAGE_OVERHEAD_BYTES, () -> {
+                receivedBytes += length;
+                frameCount++;
+                handler.onFrameReceived(received);
+            });
+        }
+
+        @Override
+        public boolean trySubscribeToReceipts(LongConsumer listener) {
+            receiptListener = listener;
+            return hasReceipts;
+        }
+
+        @Override
+        public void requestReceipt(long value) {
+            link.sendDown(0, () -> {
+                if (fixture.simulation.getRandom().nextDouble() < receiptProbability) {
+                    receiptCount++;
+                    link.sendUp(() -> receiptListener.accept(value));
+                }
+            });
+        }
+
+        @Override
+        public long getQueuedBytes() {
+            return link.getRefusedBytes();
+        }
+
+        @Override
+        public void close() {
+            link.sendDown(0, () -> handler.onClose("closed"));
+        }
+    }
+}
