@@ -3,6 +3,7 @@ package dev.wildhearth.assembly;
 import dev.wildhearth.chunkstore.ChunkStoreServer;
 import dev.wildhearth.chunkstore.ChunkStoreSettings;
 import dev.wildhearth.chunkstore.storage.RowStore;
+import dev.wildhearth.cluster.health.HealthMonitor;
 import dev.wildhearth.cluster.lock.LockClient;
 import dev.wildhearth.cluster.log.CommitStreamClient;
 import dev.wildhearth.cluster.log.PartitionViewClient;
@@ -44,35 +45,44 @@ public class ServerAssembly {
     }
 
     public Server createLockServer(LockSettings settings, ConsensusSettings consensus) {
-        return new LockServer(context, world, settings, new RaftReplicaFactory(context, world.instanceId(), consensus));
+        return HealthMonitor.attachTo(
+                context,
+                new LockServer(
+                        context, world, settings, new RaftReplicaFactory(context, world.instanceId(), consensus)));
     }
 
     public Server createCommitLog(CommitLogSettings settings, ConsensusSettings consensus) {
-        return new CommitLogServer(
+        return HealthMonitor.attachTo(
                 context,
-                world,
-                settings,
-                new RaftReplicaFactory(context, world.instanceId(), consensus),
-                new PlacementClient(context));
+                new CommitLogServer(
+                        context,
+                        world,
+                        settings,
+                        new RaftReplicaFactory(context, world.instanceId(), consensus),
+                        new PlacementClient(context)));
     }
 
     public Server createChunkStore(ChunkStoreSettings settings, RowStore rows) throws IOException {
-        return new ChunkStoreServer(
+        return HealthMonitor.attachTo(
                 context,
-                world,
-                settings,
-                rows,
-                new PartitionViewClient(context),
-                listener -> new RecordFeedClient(context, listener));
+                new ChunkStoreServer(
+                        context,
+                        world,
+                        settings,
+                        rows,
+                        new PartitionViewClient(context),
+                        listener -> new RecordFeedClient(context, listener)));
     }
 
     public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
-        return new Worker(context, settings, world, rules, createWorkerClients());
+        return HealthMonitor.attachTo(context, new Worker(context, settings, world, rules, createWorkerClients()));
     }
 
     public Gateway createGateway(GatewaySettings settings, TokenVerifier tokenVerifier) {
-        return new Gateway(
-                context, settings, world, new PlacementClient(context), this::createViewSource, tokenVerifier);
+        return HealthMonitor.attachTo(
+                context,
+                new Gateway(
+                        context, settings, world, new PlacementClient(context), this::createViewSource, tokenVerifier));
     }
 
     protected WorkerClients createWorkerClients() {

@@ -92,6 +92,11 @@ public final class CommitLogServer implements Server {
     }
 
     @Override
+    public Duration getOldestWriteAge() {
+        return replica.getOldestWriteAge();
+    }
+
+    @Override
     public boolean isLeader() {
         return leadership.isLeader();
     }

@@ -132,7 +132,8 @@ final class SimulatedGroup {
     /** Returns the running nodes that consider themselves the leader. */
     List<SimulatedNode> getLeaders() {
         return simulation.getNodes().stream()
-                .filter(node -> node.isRunning()
+                .filter(node -> services.containsKey(node.getId())
+                        && node.isRunning()
                         && !node.isPaused()
                         && getService(node).getReplica().isLeader())
                 .toList();

@@ -58,6 +58,11 @@ public final class LockServer implements Server {
     }
 
     @Override
+    public Duration getOldestWriteAge() {
+        return context.replica().getOldestWriteAge();
+    }
+
+    @Override
     public boolean isLeader() {
         return term.isPresent();
     }

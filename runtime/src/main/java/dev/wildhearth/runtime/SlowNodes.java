@@ -1,6 +1,5 @@
 package dev.wildhearth.runtime;
 
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -16,23 +15,28 @@ public final class SlowNodes {
         /** The time in which the node answers a ping. It includes the lag of its event loop. */
         ROUND_TRIP,
         /** The age of a Raft replica's oldest unfinished write. */
-        WRITE_AGE
+        WRITE_AGE;
+
+        @Override
+        public String toString() {
+            return name().toLowerCase(Locale.ROOT);
+        }
     }
 
     /**
      * A decision and its evidence.
      *
-     * @param delay the node's value of {@code signal} when it was judged
-     * @param typicalDelay the median value of the other nodes of its role at that time
+     * @param delayMicros the node's value of {@code signal} when it was judged
+     * @param typicalDelayMicros the median value in its role at that time
      */
-    public record Verdict(NodeId nodeId, Signal signal, Duration delay, Duration typicalDelay) {
+    public record Verdict(NodeId nodeId, Signal signal, long delayMicros, long typicalDelayMicros) {
         public String formatEvidence() {
             return String.format(
                     Locale.ROOT,
                     "signal=%s delay_millis=%.1f typical_delay_millis=%.1f",
-                    signal.name().toLowerCase(Locale.ROOT),
-                    delay.toNanos() / 1e6,
-                    typicalDelay.toNanos() / 1e6);
+                    signal,
+                    delayMicros / 1e3,
+                    typicalDelayMicros / 1e3);
         }
     }
 

@@ -184,7 +184,9 @@ final class SimulatedConnection<S, M> implements Connection<S> {
             inboundPackets.add(new Packet(
                     network.getNowNanos()
                             + network.drawDelayNanos()
-                            + network.getIngressDelayNanos(process.getNodeId()),
+                            + network.getIngressDelayNanos(process.getNodeId())
+                            + network.getUplink(peer)
+                                    .transmitBytes(bytes == null ? 0 : bytes.length, network.getNowNanos()),
                     bytes));
             scheduleDelivery();
         }

@@ -31,6 +31,7 @@ public final class SimulatedNetwork {
     private final Set<Link> blockedLinks = new HashSet<>();
     private final List<SimulatedConnection<?, ?>> connections = new ArrayList<>();
     private final Map<NodeId, Long> ingressDelayNanos = new HashMap<>();
+    private final Map<NodeId, Uplink> uplinks = new HashMap<>();
     private long minDelayNanos = 100_000;
     private long maxDelayNanos = 1_000_000;
     private double delaySpikeProbability;
@@ -55,6 +56,11 @@ public final class SimulatedNetwork {
     /** Adds {@code delay} to every message that {@code destination} receives, like a standing queue on its machine. */
     public void setIngressDelay(NodeId destination, Duration delay) {
         ingressDelayNanos.put(destination, delay.toNanos());
+    }
+
+    /** Returns the link on which {@code source} sends. */
+    public Uplink getUplink(NodeId source) {
+        return uplinks.computeIfAbsent(source, _ -> new Uplink());
     }
 
     /** With {@code probability}, delays a message, and those behind it, by up to {@code maxDelay} more. */

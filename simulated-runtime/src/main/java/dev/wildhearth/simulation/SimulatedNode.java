@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -68,6 +69,11 @@ public final class SimulatedNode {
         if (process != null) {
             process.getLoop().resume();
         }
+    }
+
+    /** Alternately runs and pauses the process, as a starved machine does, until the returned action runs. */
+    public Runnable startThrottling(Duration runningTime, Duration stoppedTime) {
+        return new Throttle(simulation, this, runningTime, stoppedTime)::end;
     }
 
     public boolean isRunning() {

@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import java.util.EnumMap;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,12 +14,18 @@ import java.util.Set;
 /** The cluster file of a simulation. All nodes observe a change immediately. */
 public final class SimulatedTopology implements Topology {
     private final Map<NodeId, String> zonesByNode = new LinkedHashMap<>();
+    private final Map<NodeId, String> hostsByNode = new HashMap<>();
     private final Set<NodeId> retiringNodes = new HashSet<>();
     private final Map<Role, List<NodeId>> cachedNodesByRole = new EnumMap<>(Role.class);
 
     public void addNode(NodeId nodeId, String zone) {
         zonesByNode.put(nodeId, zone);
         cachedNodesByRole.remove(nodeId.role());
+    }
+
+    /** Names the machine of {@code nodeId}. This makes no fault affect its other nodes. */
+    public void setHost(NodeId nodeId, String host) {
+        hostsByNode.put(nodeId, host);
     }
 
     public void markRetiring(NodeId nodeId) {
@@ -45,6 +52,11 @@ public final class SimulatedTopology implements Topology {
     @Override
     public boolean isRetiring(NodeId nodeId) {
         return retiringNodes.contains(nodeId);
+    }
+
+    @Override
+    public String getHost(NodeId nodeId) {
+        return hostsByNode.getOrDefault(nodeId, nodeId.toString());
     }
 
     @Override

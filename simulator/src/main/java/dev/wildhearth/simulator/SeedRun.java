@@ -32,6 +32,7 @@ public final class SeedRun {
             "stale_writes_rejected_total",
             "lock_expired_sessions_total",
             "lock_revocations_total",
+            "node_slow_verdicts_total",
             "raft_snapshots_total",
             "raft_corrupt_disks_total",
             "raft_write_failures_total",

@@ -35,6 +35,7 @@ public final class Worker implements Server {
     private final WorkerContext worker;
     private final MachineScheduler machines;
     private @Nullable WorkerSession session;
+    private boolean isSlow;
     private boolean isStopping;
     private boolean isClosed;
     private long lastReportTick;
@@ -61,6 +62,7 @@ public final class Worker implements Server {
         machines = new MachineScheduler(worker, clock, clients.machineIndex());
         lastReportTick = clock.getCurrentTick();
         clock.startTicking(this::runTick);
+        context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
         context.network()
                 .listen(
                         EditProtocol.PROTOCOL,
@@ -90,21 +92,48 @@ public final class Worker implements Server {
     @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
-        worker.lockSession().startDraining();
-        closeWhenDrained(worker.loop().getMonotonicNanos() + DRAIN_TIMEOUT.toNanos(), onStopped);
+        drainSession(() -> {
+            isClosed = true;
+            dropSession();
+            worker.lockSession().close(onStopped);
+        });
     }
 
-    private void closeWhenDrained(long deadlineNanos, Runnable onStopped) {
+    /**
+     * A slow worker drains as if it stopped, so that no edit has to wait for one of its leases. It then keeps a session
+     * outside the placement, and returns with a new one, as a restarted worker does.
+     */
+    private void setSlow(boolean isNowSlow) {
+        if (isNowSlow == isSlow || isStopping) {
+            return;
+        }
+        isSlow = isNowSlow;
+        if (isSlow) {
+            drainSession(() -> {
+                if (isSlow && !isStopping) {
+                    replaceSession();
+                }
+            });
+        } else {
+            worker.lockSession().stopDraining();
+            replaceSession();
+        }
+    }
+
+    private void drainSession(Runnable onDrained) {
+        worker.lockSession().startDraining();
+        runWhenDrained(worker.loop().getMonotonicNanos() + DRAIN_TIMEOUT.toNanos(), onDrained);
+    }
+
+    private void runWhenDrained(long deadlineNanos, Runnable action) {
         boolean isDrained = session == null
                 || (!worker.placement().getLiveWorkers().contains(worker.nodeId())
                         && session.players.isEmpty()
                         && session.pipeline.isEmpty());
         if (isDrained || worker.loop().getMonotonicNanos() > deadlineNanos) {
-            isClosed = true;
-            dropSession();
-            worker.lockSession().close(onStopped);
+            action.run();
         } else {
-            worker.loop().schedule(Machine.Schedule.TICK_DURATION, () -> closeWhenDrained(deadlineNanos, onStopped));
+            worker.loop().schedule(Machine.Schedule.TICK_DURATION, () -> runWhenDrained(deadlineNanos, action));
         }
     }
 
@@ -127,9 +156,13 @@ public final class Worker implements Server {
     /** Gateways resend the queued edits, as after an expiry. */
     private void replaceExhaustedSession() {
         if (session != null && session.isExhausted()) {
-            dropSession();
-            worker.lockSession().replaceSession();
+            replaceSession();
         }
+    }
+
+    private void replaceSession() {
+        dropSession();
+        worker.lockSession().replaceSession();
     }
 
     /** A worker that can neither commit nor read must not keep areas and leases from workers that can. */

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
             ExportCommand.class,
             AddCommand.class,
             RemoveCommand.class,
+            TransferLeadershipCommand.class,
             ForceRejoinCommand.class,
         })
 public final class ClusterCommand {}

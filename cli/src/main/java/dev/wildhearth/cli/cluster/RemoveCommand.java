@@ -49,12 +49,20 @@ final class RemoveCommand implements Runnable {
             editor.retireNodes(listedIds);
             directoryOption.printZoneWarnings(cluster.getConfig());
             for (NodeId nodeId : nodeIds) {
-                output.printf("Retiring %s. Draining starts once every host has the new cluster.yaml.%n", nodeId);
+                output.println(
+                        listedIds.contains(nodeId)
+                                ? "Retiring %s. Draining starts once every host has the new cluster.yaml."
+                                        .formatted(nodeId)
+                                : "%s is already unlisted. Waiting for the running cluster to confirm that it is not needed."
+                                        .formatted(nodeId));
             }
             Polling.waitUntil(
                     () -> nodeIds.stream().allMatch(nodeId -> isDrained(cluster, nodeId)),
                     timeout,
-                    () -> "the cluster still needs the node, which stays listed as retiring: id=" + nodeIds);
+                    () -> listedIds.isEmpty()
+                            ? "the node is unlisted, but the cluster has not confirmed that it is not needed; check `cluster status`: id="
+                                    + nodeIds
+                            : "the cluster still needs the node, which stays listed as retiring: id=" + listedIds);
             editor.unlistNodes(listedIds);
             for (NodeId nodeId : nodeIds) {
                 boolean runsHere = cluster.findPid(nodeId).isPresent();

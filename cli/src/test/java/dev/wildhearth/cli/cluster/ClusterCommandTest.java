@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.NodeListEditor;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.HostConfig;
@@ -86,6 +87,28 @@ class ClusterCommandTest {
                 .contains("role=lock zone=zone-0");
         assertThat(runCommand(root, "cluster remove --id lock-1 --timeout 1ms").output())
                 .contains("role=lock zone=zone-0 ids=[lock-0, lock-2, lock-3]");
+    }
+
+    @Test
+    void repeatedRemovalOnStoppedClusterDoesNotCallTheNodeListed() {
+        runCommand(root, "cluster init --base-port 7000").assertSuccess();
+        runCommand(root, "cluster add --role lock --host local-0").assertSuccess();
+        new NodeListEditor(new ClusterDirectory(root)).unlistNodes(List.of(NodeId.parse("lock-0")));
+
+        CommandResult result = runCommand(root, "cluster remove --id lock-0 --timeout 1ms");
+
+        result.assertFailure("the node is unlisted");
+        assertThat(result.output()).doesNotContainIgnoringCase("retiring");
+    }
+
+    @Test
+    void explainsWhyLeadershipCannotBeTransferred() {
+        runCommand(root, "cluster init --base-port 7000").assertSuccess();
+
+        runCommand(root, "cluster transfer-leadership --id worker-0").assertFailure("lock or commitlog replica");
+        runCommand(root, "cluster transfer-leadership --id lock-9").assertFailure("lock-9");
+        runCommand(root, "cluster transfer-leadership --id lock-1 --timeout 1ms")
+                .assertFailure("has no leader");
     }
 
     @Test

@@ -136,9 +136,17 @@ public final class LockClient implements LockSession {
         sendSessionRequest();
     }
 
-    /** To the lock service, this is a restart of the process. */
+    @Override
+    public void stopDraining() {
+        isDraining = false;
+    }
+
+    /** To the lock service, this is a restart of the process, so a superseded process must not do it. */
     @Override
     public void replaceSession() {
+        if (isSuperseded) {
+            return;
+        }
         processId = context.random().nextLong();
         isFirstSession = true;
         discardSession();

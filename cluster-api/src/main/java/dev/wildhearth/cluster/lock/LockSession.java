@@ -67,8 +67,11 @@ public interface LockSession {
     /** Sends best-effort input to the placement planner. */
     void reportLoad(LoadReport report);
 
-    /** Removes this worker from the placement for the rest of the process's life, while it keeps its leases. */
+    /** Removes this worker from the placement, in this session and later ones, while it keeps its leases. */
     void startDraining();
+
+    /** Lets later sessions take part in the placement. The current one stays outside it. */
+    void stopDraining();
 
     /** Ends the session and all its leases, and opens another. The listener is told only of the new one. */
     void replaceSession();

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.SlowNodes;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -11,6 +12,7 @@ import java.util.Optional;
 /**
  * Decides when a store changes the replica that feeds it. Stores spread evenly over the followers, and use the leader
  * last: when every follower lags a little, the log is overloaded, and a feed from the leader would slow commits too.
+ * A follower that is judged slow counts as one with a long lag.
  */
 final class FeedReplicaSelector {
     static final Duration CHECK_PERIOD = Duration.ofMillis(100);
@@ -25,6 +27,7 @@ final class FeedReplicaSelector {
     private static final int MAX_LEADER_CHECKS = 50;
 
     private final int storeIndex;
+    private final SlowNodes slowNodes;
 
     /** The leader's position at the latest checks, newest first. */
     private final long[] leaderPositions = new long[LONG_LAG_CHECKS];
@@ -34,7 +37,8 @@ final class FeedReplicaSelector {
 
     private int leaderCheckCount;
 
-    FeedReplicaSelector(int storeIndex) {
+    FeedReplicaSelector(int storeIndex, SlowNodes slowNodes) {
+        this.slowNodes = slowNodes;
         this.storeIndex = storeIndex;
     }
 
@@ -53,9 +57,11 @@ final class FeedReplicaSelector {
                     : leader;
         }
         leaderCheckCount = 0;
-        int lagChecks = (int) Arrays.stream(leaderPositions)
-                .filter(position -> position > replicaPosition)
-                .count();
+        int lagChecks = slowNodes.contains(replica)
+                ? LONG_LAG_CHECKS
+                : (int) Arrays.stream(leaderPositions)
+                        .filter(position -> position > replicaPosition)
+                        .count();
         if (lagChecks == 0) {
             lagsByFollower.clear();
         }
@@ -70,6 +76,7 @@ final class FeedReplicaSelector {
 
     private Optional<NodeId> selectFollower(List<NodeId> followers, int lagLimitChecks) {
         List<NodeId> candidates = followers.stream()
+                .filter(follower -> !slowNodes.contains(follower))
                 .filter(follower -> lagsByFollower.getOrDefault(follower, 0) < lagLimitChecks)
                 .toList();
         return candidates.isEmpty() ? Optional.empty() : Optional.of(candidates.get(storeIndex % candidates.size()));

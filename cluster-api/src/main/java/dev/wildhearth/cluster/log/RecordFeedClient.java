@@ -68,7 +68,7 @@ public final class RecordFeedClient implements RecordFeed {
         reporter = new ProgressReporter(context);
         witnessFile = new WitnessFile(context);
         comparisonLog = new LogAdminClient(context);
-        selector = new FeedReplicaSelector(context.nodeId().index());
+        selector = new FeedReplicaSelector(context.nodeId().index(), context.slowNodes());
         feed = new FailoverConnection<>(
                 context, LogProtocols.FEED, this::listReplicas, SILENCE_TIMEOUT, new FeedHandler());
         checkTimer = context.loop().scheduleRepeating(FeedReplicaSelector.CHECK_PERIOD, this::checkReplica);

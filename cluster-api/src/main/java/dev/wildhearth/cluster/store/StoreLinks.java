@@ -64,6 +64,7 @@ final class StoreLinks<Q, R, S> {
         linksByPartition = new ArrayList<>(Collections.nCopies(partitionCount, List.of()));
         reconnectTimer = context.loop().scheduleRepeating(RECONNECT_INTERVAL, this::connectLinks);
         partitionView.addListener(this::applyAssignment);
+        context.slowNodes().addListener(this::applyAssignment);
         context.loop().execute(this::applyAssignment);
     }
 
@@ -113,7 +114,7 @@ final class StoreLinks<Q, R, S> {
         connectLinks();
     }
 
-    /** Ranks this node's zone first, and rotates the other copies so that their load is even. */
+    /** Ranks slow stores last and this node's zone first, and rotates the other copies so that their load is even. */
     private List<NodeId> rankStores(int partition) {
         var stores = new ArrayList<>(partitionView.getServingStores(partition));
         Collections.sort(stores);
@@ -121,6 +122,7 @@ final class StoreLinks<Q, R, S> {
         String ownZone = context.topology().getZone(context.nodeId());
         stores.sort(
                 Comparator.comparing(store -> !context.topology().getZone(store).equals(ownZone)));
+        stores.sort(Comparator.comparing(context.slowNodes()::contains));
         return stores;
     }
 

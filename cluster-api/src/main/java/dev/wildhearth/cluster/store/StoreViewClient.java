@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.SlowNodes;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -19,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Subscribes at one store for each partition, and changes store when that one fails, lags or loses the partition. */
+/** Subscribes at one store for each partition, and changes store when that one fails, lags, is slow or loses the partition. */
 public final class StoreViewClient implements ViewSource {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(4);
     private static final int MAX_OUTSTANDING_REQUESTS = 4096;
@@ -38,6 +39,7 @@ public final class StoreViewClient implements ViewSource {
 
     private final WorldSettings world;
     private final Listener listener;
+    private final SlowNodes slowNodes;
     private final List<ViewRoute> routes;
     private final ArrayDeque<ViewRoute> routesToMove = new ArrayDeque<>();
     private final StoreLinks<ViewProtocol.Commands, ViewProtocol.Update, ViewLink> links;
@@ -58,6 +60,7 @@ public final class StoreViewClient implements ViewSource {
     public StoreViewClient(NodeContext context, WorldSettings world, PartitionView partitionView, Listener listener) {
         this.world = world;
         this.listener = listener;
+        slowNodes = context.slowNodes();
         routes = IntStream.range(0, world.partitionCount())
                 .mapToObj(partition -> new ViewRoute(partition, listener))
                 .toList();
@@ -126,7 +129,7 @@ public final class StoreViewClient implements ViewSource {
     private void checkStores() {
         long expectedPosition = recentPositions.removeLong(0);
         recentPositions.add(highestPosition);
-        links.forEachStore(link -> link.checkHealth(expectedPosition));
+        links.forEachStore(link -> link.checkHealth(expectedPosition, slowNodes));
         boolean isFailbackDue = ++checkCount % FAILBACK_INTERVAL_CHECKS == 0;
         routesToMove.clear();
         movedCount = 0;

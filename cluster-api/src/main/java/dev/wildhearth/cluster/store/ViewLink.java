@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.SlowNodes;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -58,9 +59,11 @@ final class ViewLink {
         minPosition = update.minPosition();
     }
 
-    void checkHealth(long expectedPosition) {
+    void checkHealth(long expectedPosition, SlowNodes slowNodes) {
         silentCheckCount++;
-        boolean isHealthy = silentCheckCount < FAILURE_CHECK_COUNT && minPosition >= expectedPosition;
+        boolean isHealthy = silentCheckCount < FAILURE_CHECK_COUNT
+                && minPosition >= expectedPosition
+                && !slowNodes.contains(connection.getPeer());
         healthyCheckCount = isHealthy ? Math.min(healthyCheckCount + 1, STABLE_CHECK_COUNT) : 0;
         unhealthyCheckCount = isHealthy ? 0 : Math.min(unhealthyCheckCount + 1, RELIABLE_CHECK_COUNT);
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.SlowNodes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -20,7 +21,7 @@ class FeedReplicaSelectorTest {
     @CsvSource({"0, 1, 0, 0", "0, 5, 0, 1", "0, 5, 5, 0", "1, 5, 5, 1", "0, 30, 5, 1", "0, 30, 30, 2"})
     void settlesOnTheLeaderOnlyIfEveryFollowerIsFarBehind(
             int storeIndex, int firstLag, int secondLag, int expectedIndex) {
-        var selector = new FeedReplicaSelector(storeIndex);
+        var selector = new FeedReplicaSelector(storeIndex, new SlowNodes());
         int[] lags = {firstLag, secondLag, 0};
         var selectedReplicas = new ArrayList<>(List.of(REPLICAS.getFirst()));
 

@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -87,6 +88,11 @@ public final class IdentifiedReplica implements Replica {
     @Override
     public List<String> getProblems() {
         return delegate == null ? List.of() : delegate.getProblems();
+    }
+
+    @Override
+    public Duration getOldestWriteAge() {
+        return delegate == null ? Duration.ZERO : delegate.getOldestWriteAge();
     }
 
     @Override

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  * Detects the loss of the leader, then collects pre-votes and votes until this replica or another one leads.
  *
  * <p>The first round after the loss of a leader has no random delay. Followers then ask for pre-votes at about the same
- * time, and all but the one with the longest log and the lowest id withdraw. Later rounds are randomized.
+ * time, and all but the one with the longest log and the lowest id withdraw. Later rounds are randomized. A slow replica
+ * waits another election timeout, unless it has to refuse a candidate whose log is shorter.
  */
 final class Election {
     /** Each failed candidacy doubles the random delay, so that it outgrows a slow disk or network. */
@@ -59,8 +60,13 @@ final class Election {
         if (campaignTimer != null) {
             return;
         }
-        if (core.getLeader().isPresent()) {
+        boolean isFirstRound = core.getLeader().isPresent();
+        if (isFirstRound) {
             core.becomeFollower(core.getTerm(), Optional.empty());
+        }
+        if (raft.node().slowNodes().contains(nodeId)) {
+            schedulePreVote(raft.settings().electionTimeout().toNanos());
+        } else if (isFirstRound) {
             schedulePreVote(raft.getTickPeriod().toNanos());
             requestPreVotesWhenDurable();
         } else {

@@ -46,9 +46,15 @@ final class FollowerProgress implements RaftCore.RequestSender {
     private boolean isSendingSnapshot;
 
     private long sentCommitIndex;
-    private long sentRound;
+    private RaftRequest.@Nullable Heartbeat lastHeartbeat;
 
+    /** The highest round answered on either connection. */
     private long acknowledgedRound;
+
+    /** The highest round answered on the connection that carries the appends. */
+    private long orderedRound;
+
+    private long previousTickRound;
     private int silentTickCount;
     /** Whether the follower needed a snapshot, and has not reached the commit index since. */
     private boolean isCatchingUp;
@@ -96,8 +102,25 @@ final class FollowerProgress implements RaftCore.RequestSender {
     }
 
     void sendHeartbeat(RaftRequest.Heartbeat heartbeat) {
-        sentRound = heartbeat.round();
+        lastHeartbeat = heartbeat;
         sendRequest(heartbeat);
+    }
+
+    /** Is called on each tick. Repeats its heartbeat on the bypass if the previous one waits behind other requests. */
+    void repeatDelayedHeartbeat() {
+        if (lastHeartbeat != null && orderedRound < previousTickRound) {
+            raft.peers().sendBypassRequest(follower, new RaftRequest(term, lastHeartbeat));
+        }
+        previousTickRound = getSentRound();
+    }
+
+    /** An answer on the bypass confirms the term, but says nothing about the requests that it has overtaken. */
+    void handleBypassResponse(RaftResponse response) {
+        if (response.body() instanceof RaftResponse.HeartbeatAck ack && ack.round() > acknowledgedRound) {
+            status = response.status();
+            silentTickCount = 0;
+            acknowledgedRound = ack.round();
+        }
     }
 
     void sendNewEntries() {
@@ -157,6 +180,10 @@ final class FollowerProgress implements RaftCore.RequestSender {
         raft.peers().sendRequest(follower, new RaftRequest(term, body));
     }
 
+    private long getSentRound() {
+        return lastHeartbeat == null ? 0 : lastHeartbeat.round();
+    }
+
     private boolean canSend() {
         int maxRequestCount = matchIndex == 0 ? 1 : WINDOW_REQUEST_COUNT;
         return !isSendingSnapshot && inFlightRequests.size() < maxRequestCount && inFlightBytes < WINDOW_BYTES;
@@ -190,7 +217,8 @@ final class FollowerProgress implements RaftCore.RequestSender {
                     CommitGuard.describeLoss("follower=%s followerCommitIndex=%d leaderLastIndex=%d"
                             .formatted(follower, ack.commitIndex(), core.getLastIndex())));
         }
-        acknowledgedRound = ack.round();
+        orderedRound = ack.round();
+        acknowledgedRound = Math.max(acknowledgedRound, orderedRound);
         SentRequest oldest = inFlightRequests.peekFirst();
         boolean isMessageLost = oldest == null
                 ? !isSendingSnapshot && ack.commitIndex() < core.getCommitIndex()
@@ -207,7 +235,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     private void trackRequest(long sequence, int entryCount, long sizeBytes) {
         inFlightRequests.add(new SentRequest(
-                sequence, nextIndex, nextIndex + entryCount - 1, sizeBytes, sentCommitIndex, sentRound));
+                sequence, nextIndex, nextIndex + entryCount - 1, sizeBytes, sentCommitIndex, getSentRound()));
         inFlightBytes += sizeBytes;
         nextIndex += entryCount;
     }

@@ -113,8 +113,8 @@ final class Leader {
         return followers;
     }
 
-    void transferLeadership(String reason) {
-        transfer.startAttempt(reason);
+    LeadershipTransfer getTransfer() {
+        return transfer;
     }
 
     void handleTick() {
@@ -134,6 +134,7 @@ final class Leader {
         followers.forEach(FollowerProgress::handleTick);
         diskLag.handleTick(durableIndex, core.getCommitIndex());
         sendHeartbeats();
+        followers.forEach(FollowerProgress::repeatDelayedHeartbeat);
         transfer.handleTick();
         appendProposals();
         boolean isDiskKeepingUp = !raft.store().isFailing() && !diskLag.isLagging();
@@ -162,6 +163,11 @@ final class Leader {
             requestCommitNotices();
         }
         transfer.chooseSuccessor();
+    }
+
+    void handleBypassResponse(NodeId peer, RaftResponse response) {
+        followers.findFollower(peer).ifPresent(follower -> follower.handleBypassResponse(response));
+        advanceConfirmedRound();
     }
 
     private boolean canAppend() {

@@ -2,6 +2,7 @@ package dev.wildhearth.consensus.raft;
 
 import dev.wildhearth.runtime.NodeId;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,33 +33,35 @@ final class LeadershipTransfer {
         return remainingTicks > 0;
     }
 
-    /** Does nothing without a candidate. A retiring voter is a candidate only if no other is. */
+    /** Does nothing without a candidate. A slow or retiring voter is a candidate only if no other is. */
     void startAttempt(String reason) {
-        List<NodeId> voters = followers.findVoters(FollowerProgress::isKeepingUp);
-        if (voters.isEmpty()) {
-            return;
+        List<NodeId> targets = listTargets();
+        startAttempt(targets.isEmpty() ? followers.findVoters(FollowerProgress::isKeepingUp) : targets, reason);
+    }
+
+    /** Returns why {@code target} cannot take over, or else starts an attempt if one is due. */
+    Optional<String> startAttemptTo(NodeId target) {
+        Optional<String> obstacle = findObstacle(target);
+        if (obstacle.isEmpty() && isDue()) {
+            startAttempt(List.of(target), "an operator's request");
         }
-        List<NodeId> stayingVoters = voters.stream()
-                .filter(raft.readListing().targetNodes()::contains)
-                .toList();
-        candidates = stayingVoters.isEmpty() ? voters : stayingVoters;
-        LOGGER.info("Transferring leadership: candidates={} reason={}", candidates, reason);
-        appendProposals.run();
-        remainingTicks = RaftContext.TICKS_PER_TIMEOUT;
-        ticksSinceAttempt = 0;
-        chooseSuccessor();
+        return obstacle;
     }
 
     /** Leaves time between attempts, since each one delays commands. */
     void startAttemptIfDue(String reason) {
-        if (ticksSinceAttempt == RaftContext.HEALTH_TIMEOUT_TICKS) {
+        if (isDue()) {
             startAttempt(reason);
         }
     }
 
+    /** A leader that is judged slow hands over, but only to a voter that would not hand over in turn. */
     void handleTick() {
         remainingTicks = Math.max(0, remainingTicks - 1);
         ticksSinceAttempt = Math.min(RaftContext.HEALTH_TIMEOUT_TICKS, ticksSinceAttempt + 1);
+        if (isDue() && raft.node().slowNodes().contains(raft.node().nodeId())) {
+            startAttempt(listTargets(), "the leader is slow");
+        }
     }
 
     /** Is called whenever a follower's match index may have advanced. */
@@ -75,5 +78,40 @@ final class LeadershipTransfer {
                     candidates = List.of();
                     successor.sendRequest(new RaftRequest.TimeoutNow());
                 });
+    }
+
+    private boolean isDue() {
+        return ticksSinceAttempt == RaftContext.HEALTH_TIMEOUT_TICKS;
+    }
+
+    private void startAttempt(List<NodeId> newCandidates, String reason) {
+        if (newCandidates.isEmpty()) {
+            return;
+        }
+        candidates = newCandidates;
+        LOGGER.info("Transferring leadership: candidates={} reason={}", candidates, reason);
+        appendProposals.run();
+        remainingTicks = RaftContext.TICKS_PER_TIMEOUT;
+        ticksSinceAttempt = 0;
+        chooseSuccessor();
+    }
+
+    private List<NodeId> listTargets() {
+        return followers.findVoters(_ -> true).stream()
+                .filter(voter -> findObstacle(voter).isEmpty())
+                .toList();
+    }
+
+    private Optional<String> findObstacle(NodeId target) {
+        if (!followers.findVoters(FollowerProgress::isKeepingUp).contains(target)) {
+            return Optional.of("the target is not a voter that answers and keeps up: target=" + target);
+        }
+        if (!raft.readListing().targetNodes().contains(target)) {
+            return Optional.of("the target is retiring or not listed: target=" + target);
+        }
+        return raft.node()
+                .slowNodes()
+                .findVerdict(target)
+                .map(verdict -> "the target is slow: target=%s %s".formatted(target, verdict.formatEvidence()));
     }
 }

@@ -12,10 +12,12 @@ import dev.wildhearth.runtime.Role;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
- * A replica's connections: one to each peer for its own requests, and one from each peer. They stay open while idle,
- * so an election needs no handshake.
+ * A replica's connections: two to each peer for its own requests, and two from each peer. One carries all requests in
+ * order. The other, the bypass, carries the heartbeats that would otherwise wait behind large appends. They stay open
+ * while idle, so an election needs no handshake.
  */
 final class PeerConnections {
     /** Receives the events of all connections. */
@@ -23,6 +25,8 @@ final class PeerConnections {
         void onRequest(Connection<RaftResponse> connection, RaftRequest request);
 
         void onResponse(NodeId peer, RaftResponse response);
+
+        void onBypassResponse(NodeId peer, RaftResponse response);
 
         /** A connection from {@code peer} closed, which suggests that its process has ended. */
         void onDisconnect(NodeId peer);
@@ -33,12 +37,15 @@ final class PeerConnections {
     private final Network network;
     private final Protocol<RaftRequest, RaftResponse> protocol;
     private final Listener listener;
-    private final Map<NodeId, Connection<RaftRequest>> connections = new TreeMap<>();
+    private final ConnectionSet ordered;
+    private final ConnectionSet bypass;
 
     PeerConnections(NodeContext context, Listener listener) {
         this.network = context.network();
         this.protocol = createProtocol(context.nodeId().role());
         this.listener = listener;
+        ordered = new ConnectionSet(listener::onResponse);
+        bypass = new ConnectionSet(listener::onBypassResponse);
     }
 
     static Protocol<RaftRequest, RaftResponse> createProtocol(Role role) {
@@ -47,47 +54,76 @@ final class PeerConnections {
 
     void acceptConnections() {
         network.listen(protocol, connection -> new ConnectionHandler<>() {
+            private boolean hasCarriedRequest;
+
             @Override
             public void onMessage(RaftRequest request) {
+                hasCarriedRequest = true;
                 listener.onRequest(connection, request);
             }
 
             @Override
             public void onClose() {
-                listener.onDisconnect(connection.getPeer());
+                if (hasCarriedRequest) {
+                    listener.onDisconnect(connection.getPeer());
+                }
             }
         });
     }
 
     /** Opens the missing connections to {@code peers}, and closes those to other nodes. */
     void updateConnections(List<NodeId> peers) {
-        for (NodeId peer : List.copyOf(connections.keySet())) {
-            if (!peers.contains(peer)) {
-                requireNonNull(connections.remove(peer)).close();
-            }
-        }
-        peers.forEach(peer -> connections.computeIfAbsent(peer, this::openConnection));
+        ordered.updateConnections(peers);
+        bypass.updateConnections(peers);
     }
 
     /** Sends {@code request}, or drops it between connections. */
     void sendRequest(NodeId peer, RaftRequest request) {
-        Connection<RaftRequest> connection = connections.get(peer);
-        if (connection != null) {
-            connection.send(request);
-        }
+        ordered.sendRequest(peer, request);
     }
 
-    private Connection<RaftRequest> openConnection(NodeId peer) {
-        return network.connect(peer, protocol, new ConnectionHandler<>() {
-            @Override
-            public void onMessage(RaftResponse response) {
-                listener.onResponse(peer, response);
-            }
+    /** Like {@link #sendRequest}, but the request may overtake earlier ones. */
+    void sendBypassRequest(NodeId peer, RaftRequest request) {
+        bypass.sendRequest(peer, request);
+    }
 
-            @Override
-            public void onClose() {
-                connections.remove(peer);
+    /** One outgoing connection to each peer. */
+    private final class ConnectionSet {
+        private final BiConsumer<NodeId, RaftResponse> onResponse;
+        private final Map<NodeId, Connection<RaftRequest>> connections = new TreeMap<>();
+
+        ConnectionSet(BiConsumer<NodeId, RaftResponse> onResponse) {
+            this.onResponse = onResponse;
+        }
+
+        void updateConnections(List<NodeId> peers) {
+            for (NodeId peer : List.copyOf(connections.keySet())) {
+                if (!peers.contains(peer)) {
+                    requireNonNull(connections.remove(peer)).close();
+                }
             }
-        });
+            peers.forEach(peer -> connections.computeIfAbsent(peer, this::openConnection));
+        }
+
+        void sendRequest(NodeId peer, RaftRequest request) {
+            Connection<RaftRequest> connection = connections.get(peer);
+            if (connection != null) {
+                connection.send(request);
+            }
+        }
+
+        private Connection<RaftRequest> openConnection(NodeId peer) {
+            return network.connect(peer, protocol, new ConnectionHandler<>() {
+                @Override
+                public void onMessage(RaftResponse response) {
+                    onResponse.accept(peer, response);
+                }
+
+                @Override
+                public void onClose() {
+                    connections.remove(peer);
+                }
+            });
+        }
     }
 }

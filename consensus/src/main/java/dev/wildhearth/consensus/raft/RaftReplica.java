@@ -3,6 +3,7 @@ package dev.wildhearth.consensus.raft;
 import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.consensus.StateMachine;
+import dev.wildhearth.consensus.TransferProtocol;
 import dev.wildhearth.consensus.rejoin.RejoinState;
 import dev.wildhearth.consensus.storage.GroupIdentity;
 import dev.wildhearth.consensus.storage.LogRecord;
@@ -14,6 +15,7 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -162,6 +164,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public Duration getOldestWriteAge() {
+        return raft.store().getOldestWriteAge();
+    }
+
+    @Override
     public boolean isLeader() {
         return isLeadershipAnnounced;
     }
@@ -175,7 +182,7 @@ public final class RaftReplica implements Replica {
             if (leader == null) {
                 onStopped.run();
             } else {
-                leader.transferLeadership("the leader is stopping");
+                leader.getTransfer().startAttempt("the leader is stopping");
                 awaitSuccessor(2 * RaftContext.TICKS_PER_TIMEOUT, onStopped);
             }
         });
@@ -199,6 +206,8 @@ public final class RaftReplica implements Replica {
                 core.getVoters(),
                 raft.getLocalStatus());
         raft.peers().acceptConnections();
+        context.network()
+                .listen(TransferProtocol.PROTOCOL, connection -> new TransferHandler(() -> leader, connection));
         context.loop().scheduleRepeating(raft.getTickPeriod(), this::handleTick);
         handleTick();
     }
@@ -365,6 +374,13 @@ public final class RaftReplica implements Replica {
                 election.countPreVote(peer, response.status());
             } else if (response.body() instanceof RaftResponse.VoteGranted) {
                 election.countVote(peer, response.status());
+            }
+        }
+
+        @Override
+        public void onBypassResponse(NodeId peer, RaftResponse response) {
+            if (leader != null && response.term() == core.getTerm()) {
+                leader.handleBypassResponse(peer, response);
             }
         }
 

@@ -117,8 +117,7 @@ public final class NodeRuntime implements Closeable {
         NodeConfig node = topology.getConfig().getNode(context.nodeId());
         network.bindPort(node.resolveBindAddress(node.getPort()));
         operationsLoop = new NettyEventLoop("operations", failureHandler);
-        var reporter =
-                new StatusReporter(node.id(), server, fileMonitor, directory.getRestartLockFile(node.id()), metrics);
+        var reporter = new StatusReporter(context, server, fileMonitor, directory.getRestartLockFile(node.id()));
         loop.execute(() -> reporter.startPublishingMetrics(loop));
         new OperationsServer(metrics, () -> reporter.fetchReport(loop))
                 .bindPort(operationsLoop, node.resolveBindAddress(node.getOperationsPort()), tlsContexts);

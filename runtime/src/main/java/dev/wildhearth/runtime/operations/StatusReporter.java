@@ -2,25 +2,28 @@ package dev.wildhearth.runtime.operations;
 
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /** Collects a node's status from its server and its files, for the operations port and as metrics. */
-public record StatusReporter(NodeId nodeId, Server server, FileMonitor files, Path restartLockFile, Metrics metrics) {
+public record StatusReporter(NodeContext context, Server server, FileMonitor files, Path restartLockFile) {
     private static final Duration METRICS_PERIOD = Duration.ofSeconds(1);
     private static final String VERSION =
             Objects.requireNonNullElse(StatusReporter.class.getPackage().getImplementationVersion(), "development");
 
     /** Must be called on {@code loop}, the server's event loop. */
     public void startPublishingMetrics(EventLoop loop) {
-        metrics.getGauge("build_info", "1, with the node's version as a label", "version", VERSION)
+        context.metrics()
+                .getGauge("build_info", "1, with the node's version as a label", "version", VERSION)
                 .set(1);
         publishMetrics();
         loop.scheduleRepeating(METRICS_PERIOD, this::publishMetrics);
@@ -31,22 +34,33 @@ public record StatusReporter(NodeId nodeId, Server server, FileMonitor files, Pa
         boolean isRestarting = ProcessLock.isHeld(restartLockFile);
         return CompletableFuture.supplyAsync(
                 () -> new StatusReport(
-                        nodeId,
+                        context.nodeId(),
                         server.getState(),
                         server.isLeader(),
                         server.getProblems(),
-                        files.getWarnings(),
+                        listWarnings(),
                         VERSION,
                         Collections.min(files.getExpirations().values()),
                         isRestarting),
                 loop::execute);
     }
 
+    private List<String> listWarnings() {
+        var warnings = new ArrayList<>(files.getWarnings());
+        context.slowNodes()
+                .findVerdict(context.nodeId())
+                .ifPresent(verdict -> warnings.add("is slow, so work avoids it: " + verdict.formatEvidence()));
+        return warnings;
+    }
+
     private void publishMetrics() {
+        Metrics metrics = context.metrics();
         metrics.getGauge("node_problems", "Reasons for which the node cannot save edits; /status lists them")
                 .set(server.getProblems().size());
-        metrics.getGauge("node_warnings", "Failed reloads, skipped keys and expiring certificates; /status lists them")
-                .set(files.getWarnings().size());
+        metrics.getGauge(
+                        "node_warnings",
+                        "Failed reloads, skipped keys, expiring certificates and slowness; /status lists them")
+                .set(listWarnings().size());
         files.getExpirations()
                 .forEach((file, expiration) -> metrics.getGauge(
                                 "certificate_expiration_timestamp_seconds",

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedNetwork;
+import dev.wildhearth.simulation.Uplink;
 import dev.wildhearth.simulator.cluster.Choices;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
@@ -82,6 +83,8 @@ final class FaultInjector {
                                 probability -> network.setDelaySpikes(probability, choices.drawDuration(10, 1000)),
                                 0.05);
                     case MESSAGE_DUPLICATION -> setProbability(network::setDuplicationProbability, 0.5);
+                    case SLOW_NETWORK -> slowUplink();
+                    case CPU_THROTTLE -> throttleNode();
                     case SLOW_DISK -> delaySyncs();
                     case FULL_DISK -> fillDisks();
                     case EMPTY_DISK -> damageDisk(disks::wipeDisk);
@@ -146,6 +149,25 @@ final class FaultInjector {
         double probability = choices.random().nextDouble(maxProbability);
         setter.accept(probability);
         return new Fault("probability=" + probability, () -> setter.accept(0));
+    }
+
+    private Fault slowUplink() {
+        NodeId nodeId = drawNode(SERVER_ROLES).getId();
+        Uplink uplink = network.getUplink(nodeId);
+        Duration delay = choices.drawDuration(10, 300);
+        long bytesPerSecond = choices.drawElement(List.of(1L << 30, 256L << 10));
+        uplink.setDelay(delay);
+        uplink.setBandwidth(bytesPerSecond);
+        return new Fault("%s delay=%s bytesPerSecond=%d".formatted(nodeId, delay, bytesPerSecond), uplink::clearFaults);
+    }
+
+    private Fault throttleNode() {
+        ClusterNode node = drawNode(SERVER_ROLES);
+        Duration runningTime = choices.drawDuration(10, 100);
+        Duration stoppedTime = choices.drawDuration(20, 400);
+        return new Fault(
+                "%s runningTime=%s stoppedTime=%s".formatted(node, runningTime, stoppedTime),
+                node.getMachine().startThrottling(runningTime, stoppedTime));
     }
 
     private Fault delaySyncs() {

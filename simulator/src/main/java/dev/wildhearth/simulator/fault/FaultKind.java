@@ -23,6 +23,9 @@ enum FaultKind {
     MESSAGE_LOSS,
     MESSAGE_DELAY,
     MESSAGE_DUPLICATION,
+    /** All that one node sends is late, or has little bandwidth. */
+    SLOW_NETWORK,
+    CPU_THROTTLE,
     SLOW_DISK,
     FULL_DISK,
     EMPTY_DISK,

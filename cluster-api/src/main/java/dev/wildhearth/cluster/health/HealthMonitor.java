@@ -1,0 +1,81 @@
+package dev.wildhearth.cluster.health;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.health.HealthProtocols.Measurement;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.SlowNodes.Signal;
+import dev.wildhearth.runtime.SlowNodes.Verdict;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Runs the detection of slow nodes on one lock replica. Followers measure and keep the same records as the leader, so a
+ * new leader continues where the last one stopped.
+ */
+public final class HealthMonitor {
+    private final NodeContext context;
+    private final Server server;
+    private final PingSender pings;
+    private final ReportExchange reports;
+    private final Map<Role, SlowNodeJudge> judges = new EnumMap<>(Role.class);
+
+    private HealthMonitor(NodeContext context, Server server) {
+        this.context = context;
+        this.server = server;
+        SlowNodeJudge.JUDGED_ROLES.forEach(role -> judges.put(role, new SlowNodeJudge(role, context.topology())));
+        pings = new PingSender(context, this::isSuspected);
+        reports = new ReportExchange(context);
+    }
+
+    /** Makes {@code server}'s node answer pings and report verdicts, and a lock replica also measure the others. */
+    public static <S extends Server> S attachTo(NodeContext context, S server) {
+        context.network().listen(HealthProtocols.PING, connection -> new PingResponder(context, server, connection));
+        context.slowNodes().addListener(new VerdictReporter(context, server)::reportChanges);
+        if (context.nodeId().role() == Role.LOCK) {
+            context.loop().scheduleRepeating(SlowNodeJudge.ROUND_PERIOD, new HealthMonitor(context, server)::runRound);
+        }
+        return server;
+    }
+
+    private boolean isSuspected(NodeId nodeId) {
+        return requireNonNull(judges.get(nodeId.role())).isSuspected(nodeId);
+    }
+
+    private void runRound() {
+        pings.updateChannels();
+        reports.publishReport(pings.createReport());
+        List<Measurement> measurements = reports.combineReports();
+        measurements.forEach(this::updateGauges);
+        judges.values()
+                .forEach(judge ->
+                        judge.recordRound(measurements, context.slowNodes().getVerdicts()));
+        if (server.isLeader()) {
+            List<Verdict> verdicts = judges.values().stream()
+                    .flatMap(judge -> judge.decideVerdicts().stream())
+                    .toList();
+            pings.sendVerdicts(verdicts);
+            context.slowNodes().replaceVerdicts(verdicts);
+        } else {
+            pings.forgetSentVerdicts();
+        }
+    }
+
+    private void updateGauges(Measurement measurement) {
+        for (Signal signal : Signal.values()) {
+            context.metrics()
+                    .getGauge(
+                            "health_delay_microseconds",
+                            "A node's delay over the last second, as most lock replicas measure it",
+                            "peer",
+                            measurement.nodeId().toString(),
+                            "signal",
+                            signal.toString())
+                    .set(measurement.getMicros(signal));
+        }
+    }
+}

@@ -1,0 +1,170 @@
+package dev.wildhearth.cluster.health;
+
+import dev.wildhearth.cluster.health.HealthProtocols.Measurement;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.SlowNodes.Signal;
+import dev.wildhearth.runtime.SlowNodes.Verdict;
+import dev.wildhearth.runtime.Topology;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * Decides which nodes of one role are slow. It does no I/O, and counts rounds instead of time, so that a local pause
+ * does not count against any node.
+ *
+ * <p>A node is an outlier while a delay exceeds both a threshold and a multiple of its role's median. A
+ * lasting outlier gets a verdict only if all outliers together are so few that the rest can do their work. Otherwise
+ * the slowness is shared, and moving work would only add to it.
+ */
+final class SlowNodeJudge {
+    static final Duration ROUND_PERIOD = Duration.ofMillis(250);
+    static final List<Role> JUDGED_ROLES =
+            List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY);
+
+    /** An edit passes a replica, worker or store up to five times, so this adds up to 60 ms. */
+    private static final long THRESHOLD_MICROS = 12_000;
+
+    /** An edit passes its gateway twice, and moving players costs the most. */
+    private static final long GATEWAY_THRESHOLD_MICROS = 20_000;
+
+    private static final int OUTLIER_FACTOR = 3;
+
+    /** Recovery needs a delay below this fraction of an outlier's, so a node at the limit keeps its verdict. */
+    private static final double RECOVERY_FRACTION = 2.0 / 3;
+
+    /** Of the machines that carry load, one in this many may be slow, and always one. */
+    private static final int MACHINES_PER_SLOW_MACHINE = 5;
+
+    private final Role role;
+    private final Topology topology;
+    private final Map<NodeId, NodeRecord> records = new TreeMap<>();
+    private final Cooldown cooldown = new Cooldown();
+    private Set<NodeId> answeringNodes = Set.of();
+
+    SlowNodeJudge(Role role, Topology topology) {
+        this.role = role;
+        this.topology = topology;
+    }
+
+    static int countRounds(Duration duration) {
+        return Math.toIntExact(duration.dividedBy(ROUND_PERIOD));
+    }
+
+    boolean isSuspected(NodeId nodeId) {
+        NodeRecord record = records.get(nodeId);
+        return record != null && record.getScore() > 0;
+    }
+
+    /** Both arguments may include other roles. {@code verdicts} are those in effect, whichever leader decided them. */
+    void recordRound(List<Measurement> measurements, List<Verdict> verdicts) {
+        List<NodeId> listedNodes = topology.getNodes(role);
+        records.keySet().retainAll(Set.copyOf(listedNodes));
+        listedNodes.forEach(nodeId -> records.computeIfAbsent(nodeId, _ -> new NodeRecord()));
+        records.forEach((nodeId, record) -> {
+            if (record.startRound(verdicts.stream()
+                    .filter(verdict -> verdict.nodeId().equals(nodeId))
+                    .findFirst())) {
+                cooldown.recordVerdict(nodeId);
+            }
+        });
+        recordMeasurements(measurements.stream()
+                .filter(measurement -> records.containsKey(measurement.nodeId()))
+                .toList());
+        cooldown.recordRound(
+                nodeId -> records.containsKey(nodeId) && records.get(nodeId).isOutlier());
+    }
+
+    /** Returns the verdicts that should be in effect after the last round. */
+    List<Verdict> decideVerdicts() {
+        var verdicts = new ArrayList<>(findNewVerdicts());
+        // A node that is still slow keeps its verdict in preference to one that only waits for its recovery time.
+        records.values().stream()
+                .sorted(Comparator.comparingInt(NodeRecord::getNormalRoundCount))
+                .flatMap(record -> record.findValidVerdict().stream())
+                .forEach(verdict -> {
+                    verdicts.add(verdict);
+                    if (!areFew(verdicts.stream().map(Verdict::nodeId).toList())) {
+                        verdicts.removeLast();
+                    }
+                });
+        verdicts.sort(Comparator.comparing(Verdict::nodeId));
+        return verdicts;
+    }
+
+    private void recordMeasurements(List<Measurement> measurements) {
+        var evidenceByNode = new HashMap<NodeId, Verdict>();
+        for (Signal signal : measurements.isEmpty() ? new Signal[0] : Signal.values()) {
+            long typicalMicros = Measurement.findLowerMedian(measurements, signal);
+            for (Measurement measurement : measurements) {
+                evidenceByNode.merge(
+                        measurement.nodeId(),
+                        new Verdict(measurement.nodeId(), signal, measurement.getMicros(signal), typicalMicros),
+                        BinaryOperator.maxBy(Comparator.comparingDouble(this::computeExcess)));
+            }
+        }
+        answeringNodes = evidenceByNode.keySet();
+        records.forEach((nodeId, record) -> {
+            Verdict evidence = evidenceByNode.get(nodeId);
+            if (evidence == null) {
+                record.recordSilence();
+            } else if (computeExcess(evidence) >= 1) {
+                record.recordOutlier(evidence);
+            } else {
+                record.recordNonOutlier(computeExcess(evidence) < RECOVERY_FRACTION);
+            }
+        });
+    }
+
+    /** Returns the node's delay divided by the lowest delay of an outlier. */
+    private double computeExcess(Verdict evidence) {
+        long thresholdMicros = role == Role.GATEWAY ? GATEWAY_THRESHOLD_MICROS : THRESHOLD_MICROS;
+        return (double) evidence.delayMicros()
+                / Math.max(thresholdMicros, OUTLIER_FACTOR * evidence.typicalDelayMicros());
+    }
+
+    /** Returns verdicts on the nodes of at most one machine. */
+    private List<Verdict> findNewVerdicts() {
+        List<Verdict> candidates = records.values().stream()
+                .flatMap(record -> record.findNewVerdict().stream()
+                        .filter(verdict -> cooldown.allowsVerdict(verdict.nodeId(), record.getSuspectedRoundCount())))
+                .toList();
+        if (candidates.isEmpty() || !areFew(listLastingOutliers())) {
+            return List.of();
+        }
+        String host = topology.getHost(candidates.getFirst().nodeId());
+        return candidates.stream()
+                .filter(verdict -> topology.getHost(verdict.nodeId()).equals(host))
+                .toList();
+    }
+
+    private List<NodeId> listLastingOutliers() {
+        return records.entrySet().stream()
+                .filter(entry -> 2 * entry.getValue().getScore() > NodeRecord.VERDICT_SCORE)
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Returns whether the other answering nodes can do the work of {@code nodes}. */
+    private boolean areFew(List<NodeId> nodes) {
+        List<NodeId> slowNodes = nodes.stream().filter(answeringNodes::contains).toList();
+        if (2 * slowNodes.size() > answeringNodes.size()) {
+            return false;
+        }
+        return role == Role.LOCK
+                || role == Role.COMMITLOG
+                || countMachines(slowNodes) <= Math.max(1, countMachines(answeringNodes) / MACHINES_PER_SLOW_MACHINE);
+    }
+
+    private long countMachines(Collection<NodeId> nodes) {
+        return nodes.stream().map(topology::getHost).distinct().count();
+    }
+}

@@ -1,0 +1,137 @@
+package dev.wildhearth.consensus;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.SlowNodes;
+import dev.wildhearth.simulation.SimulatedNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlowReplicaTest {
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void slowLeaderHandsOverOnceAndNotToAnotherSlowReplica(long seed) {
+        var group = SimulatedGroup.startServing(seed, 5);
+        SimulatedNode leader = group.waitForLeader();
+        SimulatedNode slowFollower = group.getFollowers().getFirst();
+        int term = getTerm(group);
+
+        announceVerdicts(group, leader, slowFollower);
+        group.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(group.waitForLeader()).isNotIn(leader, slowFollower);
+        assertThat(getTerm(group)).isEqualTo(term + 1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5})
+    void slowFollowerWithLowestIdLosesTheElection(long seed) {
+        var group = SimulatedGroup.startServing(seed, 3);
+        List<SimulatedNode> followers = group.getFollowers();
+        announceVerdicts(group, followers.getFirst());
+
+        group.waitForLeader().crash();
+
+        assertThat(group.waitForLeader()).isEqualTo(followers.getLast());
+    }
+
+    @Test
+    void slowFollowerWithLongestLogLeadsUntilAnotherHasCaughtUp() {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode leader = group.waitForLeader();
+        List<SimulatedNode> followers = group.getFollowers();
+        announceVerdicts(group, followers.getFirst());
+        group.simulation
+                .getNetwork()
+                .blockLink(leader.getId(), followers.getLast().getId());
+        group.commitCommands(2);
+
+        leader.crash();
+
+        assertThat(group.waitForLeader()).isEqualTo(followers.getFirst());
+        group.simulation.runFor(Duration.ofSeconds(2));
+        assertThat(group.waitForLeader()).isEqualTo(followers.getLast());
+    }
+
+    @Test
+    void transfersToNamedTargetUnlessItIsSlowOrDown() {
+        var group = SimulatedGroup.startServing(5);
+        NodeContext admin = group.simulation.addNode(new NodeId(Role.ADMIN, 0)).start();
+        List<SimulatedNode> followers = group.getFollowers();
+        announceVerdicts(group, followers.get(0));
+        followers.get(1).crash();
+        group.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(requestTransfer(group, admin, followers.get(0)))
+                .get()
+                .asString()
+                .contains("is slow");
+        assertThat(requestTransfer(group, admin, followers.get(1)))
+                .get()
+                .asString()
+                .contains("keeps up");
+        assertThat(requestTransfer(group, admin, followers.get(3))).isEmpty();
+        group.simulation.runFor(Duration.ofMillis(100));
+
+        assertThat(group.getLeaders()).containsExactly(followers.get(3));
+    }
+
+    /** On 1 Gbit/s, the command takes 190 ms to each of four followers. */
+    @Test
+    void largeAppendDoesNotDeposeTheLeader() {
+        var group = new SimulatedGroup(1, 5, UnaryOperator.identity(), ConsensusSettings.DEFAULTS);
+        group.commitCommands(1);
+        group.waitUntilConverged();
+        SimulatedNode leader = group.waitForLeader();
+        int term = getTerm(group);
+        group.simulation.getNetwork().getUplink(leader.getId()).setBandwidth(125_000_000);
+        int appliedCount = group.getService(leader).getAppliedCount();
+
+        group.getService(leader).proposeCommand(23 << 20);
+        group.simulation.runFor(Duration.ofMillis(300));
+        assertThat(group.getService(leader).getAppliedCount()).isEqualTo(appliedCount);
+        group.simulation.runFor(Duration.ofSeconds(2));
+
+        assertThat(getTerm(group)).isEqualTo(term);
+        assertThat(group.getService(leader).getAppliedCount()).isEqualTo(appliedCount + 1);
+    }
+
+    private static int getTerm(SimulatedGroup group) {
+        return group.getService(group.waitForLeader()).getReplica().getTerm();
+    }
+
+    private static void announceVerdicts(SimulatedGroup group, SimulatedNode... slowNodes) {
+        List<SlowNodes.Verdict> verdicts = Arrays.stream(slowNodes)
+                .map(node -> new SlowNodes.Verdict(node.getId(), SlowNodes.Signal.ROUND_TRIP, 60_000, 1000))
+                .toList();
+        group.getNodes().forEach(node -> node.getContext().slowNodes().replaceVerdicts(verdicts));
+    }
+
+    private static Optional<String> requestTransfer(SimulatedGroup group, NodeContext admin, SimulatedNode target) {
+        var responses = new ArrayList<TransferProtocol.Response>();
+        admin.network()
+                .connect(group.waitForLeader().getId(), TransferProtocol.PROTOCOL, new ConnectionHandler<>() {
+                    @Override
+                    public void onMessage(TransferProtocol.Response response) {
+                        responses.add(response);
+                    }
+
+                    @Override
+                    public void onClose() {}
+                })
+                .send(new TransferProtocol.Request(target.getId()));
+        group.simulation.waitUntil(() -> !responses.isEmpty(), SimulatedGroup.TIMEOUT);
+        return responses.getFirst().refusal();
+    }
+}
