@@ -92,7 +92,7 @@ final class Bot implements ClientListener {
                 this);
         inventory = new SlotView(shard.population().getLayout().computeInventory(player.index()));
         reconnectTimer = new ReconnectTimer(shard, player);
-        tracer = new EditTracer(shard);
+        tracer = new EditTracer(shard, transport);
         var session = new BotSession(shard, player, client, inventory, tracer, random);
         blocks = new BlockBehaviour(session);
         containers = new ContainerBehaviour(session);

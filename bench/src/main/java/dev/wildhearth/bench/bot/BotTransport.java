@@ -33,6 +33,7 @@ final class BotTransport implements Transport {
     private final boolean isSlowReader;
 
     private @Nullable Link currentLink;
+    private int currentGatewayIndex;
     private boolean isMisbehaving;
 
     BotTransport(
@@ -49,6 +50,10 @@ final class BotTransport implements Transport {
         oneWayDelayNanos = (long) (options.roundTripMillis().drawValue(random) * 1e6 / 2);
         downlinkBytesPerSecond = options.downlinkBytesPerSecond().drawValue(random);
         isSlowReader = player.kind() == ClientKind.SLOW_READER;
+    }
+
+    int getCurrentGatewayIndex() {
+        return currentGatewayIndex;
     }
 
     boolean isSlowReader() {
@@ -80,6 +85,7 @@ final class BotTransport implements Transport {
 
     @Override
     public Connection connect(int gatewayIndex, Handler handler) {
+        currentGatewayIndex = gatewayIndex;
         currentLink = new Link(gatewayIndex, handler);
         return currentLink;
     }

@@ -10,9 +10,11 @@ import java.util.List;
 /** Joins the traces in one bot's replies with its own times. The SDK reports each frame before it resolves its edits. */
 final class EditTracer {
     private final ShardContext shard;
+    private final BotTransport transport;
     private List<EditReply> currentReplies = List.of();
 
-    EditTracer(ShardContext shard) {
+    EditTracer(ShardContext shard, BotTransport transport) {
+        this.transport = transport;
         this.shard = shard;
     }
 
@@ -30,6 +32,13 @@ final class EditTracer {
                                 edit.groupIndex(),
                                 action,
                                 computeStages(edit, submitMicros, reply.getTrace())));
+                if (reply.getTrace().getLeaseWaitMicros() == 0 && !transport.isSlowReader()) {
+                    shard.recorder()
+                            .recordSample(new Sample.GatewayEdit(
+                                    edit.scheduledMicros(),
+                                    shard.clock().getMicros() - edit.scheduledMicros(),
+                                    transport.getCurrentGatewayIndex()));
+                }
             }
         }
     }

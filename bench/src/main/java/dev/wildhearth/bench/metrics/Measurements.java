@@ -35,6 +35,9 @@ public final class Measurements {
     /** Of normal clients in the measured phases. */
     private final Map<SampleClass, List<Sample.Trace>> tracesByClass = new TreeMap<>(SampleClass.ORDER);
 
+    /** In the measured phases. */
+    private final List<Sample.GatewayEdit> gatewayEdits = new ArrayList<>();
+
     private final VisibilityMatcher visibility = new VisibilityMatcher();
     private final ChunkAvailability availability = new ChunkAvailability();
     private final Long2ObjectOpenHashMap<Sample.Edit> firstEditsByChunk = new Long2ObjectOpenHashMap<>();
@@ -89,6 +92,10 @@ public final class Measurements {
         return breakdowns;
     }
 
+    List<Sample.GatewayEdit> getGatewayEdits() {
+        return gatewayEdits;
+    }
+
     boolean isMeasured(double timeSeconds) {
         return findSegment(Math.round(timeSeconds * 1e6))
                 .filter(segment -> segment.phase().isMeasured())
@@ -111,6 +118,11 @@ public final class Measurements {
         switch (sample) {
             case Sample.Edit edit -> addEdit(edit);
             case Sample.Trace trace -> addTrace(trace);
+            case Sample.GatewayEdit edit -> {
+                if (isMeasured(edit.scheduledMicros() / 1e6)) {
+                    gatewayEdits.add(edit);
+                }
+            }
             case Sample.Interval interval -> addInterval(interval);
             case Sample.ChangeSaved save -> visibility.addSave(save, clockDriftRatio);
             case Sample.ChangeReceived receipt -> visibility.addReceipt(receipt, clockDriftRatio);

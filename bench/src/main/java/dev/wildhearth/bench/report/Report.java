@@ -2,6 +2,7 @@ package dev.wildhearth.bench.report;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.util.JsonGeneratorDelegate;
+import dev.wildhearth.bench.metrics.CollectionEffect;
 import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitEvaluator;
 import dev.wildhearth.bench.metrics.LimitResult;
@@ -56,6 +57,7 @@ public record Report(
         List<ClassSummary> classes,
         List<ClassSummary> omittedClients,
         List<LatencyBreakdown> latencyBreakdown,
+        List<CollectionEffect> collections,
         List<VariantSummary> variants,
         Map<String, Double> messagesPerEdit,
         Map<String, Double> cpuCoresByRole,
@@ -134,6 +136,7 @@ public record Report(
                         OMITTED_CLIENT_METRICS,
                         Dimension.GROUP),
                 measurements.listBreakdowns(),
+                CollectionEffect.listEffects(measurements),
                 VariantSummary.summarizeVariants(Variants.CURRENT, measurements),
                 evaluator.computeMessagesPerEdit(),
                 cpuCores,

@@ -52,4 +52,8 @@ public sealed interface Sample {
     /** The time of a sampled, saved edit or trade offer in each {@link EditStage}. */
     @Tag(7)
     record Trace(long scheduledMicros, int groupIndex, String action, long[] stageMicros) implements Sample {}
+
+    /** A sampled, saved edit that waited for no lease. {@code gatewayIndex} counts the cluster file's gateways. */
+    @Tag(65)
+    record GatewayEdit(long scheduledMicros, long durationMicros, int gatewayIndex) implements Sample {}
 }

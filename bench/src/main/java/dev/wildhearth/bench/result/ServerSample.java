@@ -22,6 +22,7 @@ public record ServerSample(
     public enum Series {
         CPU_SECONDS("process_cpu_seconds_total"),
         STEAL_SECONDS("machine_steal_seconds_total"),
+        COLLECTION_SECONDS("jvm_gc_collection_seconds_sum"),
         MEMORY_BYTES("process_resident_memory_bytes"),
         DISK_BYTES("process_disk_written_bytes_total"),
         TICKS("wildhearth_worker_ticks_total"),
@@ -47,7 +48,7 @@ public record ServerSample(
         }
 
         public boolean isCounter() {
-            return metricName.endsWith("_total");
+            return metricName.endsWith("_total") || metricName.endsWith("_sum");
         }
     }
 

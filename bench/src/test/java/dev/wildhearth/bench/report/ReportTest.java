@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.wildhearth.bench.Scenarios;
+import dev.wildhearth.bench.metrics.CollectionEffect;
 import dev.wildhearth.bench.metrics.LatencyBreakdown;
 import dev.wildhearth.bench.metrics.LimitResult;
 import dev.wildhearth.bench.metrics.Measurements;
@@ -286,6 +287,28 @@ class ReportTest {
         assertThat(breakdown.medianMs()).containsEntry("commit_log", 3.0).containsEntry("total", 4.0);
         assertThat(breakdown.slowestMs()).containsEntry("lease_wait", 40.0).containsEntry("total", 44.0);
         assertThat(report.messagesPerEdit()).isEqualTo(Map.of("sender=worker protocol=edit", 0.5));
+    }
+
+    @Test
+    void comparesEachGatewaysLatencyWithThatOutsideItsCollections() throws IOException {
+        for (int second = 10; second < 30; second++) {
+            // The first gateway collects for 0.4 s until some time in second 15, and answers slowly from 14.7 s.
+            Map<ServerSample.Series, Double> values =
+                    Map.of(ServerSample.Series.COLLECTION_SECONDS, second == 15 ? 0.4 : 0.001);
+            serverSamples.add(
+                    new ServerSample("gateway-0", Role.GATEWAY, second, second + 1, values, List.of(), Map.of()));
+            serverSamples.add(
+                    new ServerSample("gateway-1", Role.GATEWAY, second, second + 1, Map.of(), List.of(), Map.of()));
+        }
+        for (long millis = 10_000; millis < 30_000; millis += 10) {
+            samples.add(new Sample.GatewayEdit(1000 * millis, millis >= 14_700 && millis < 15_100 ? 1500 : 1000, 0));
+            samples.add(new Sample.GatewayEdit(1000 * millis, 2000, 1));
+        }
+
+        assertThat(createReport("").collections())
+                .containsExactly(
+                        new CollectionEffect("gateway-0", 1, 400, 1.5, 1.0, 1.5),
+                        new CollectionEffect("gateway-1", 0, 0, 2, 2.0, 1.0));
     }
 
     @Test
