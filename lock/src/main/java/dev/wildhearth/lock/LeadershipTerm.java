@@ -27,6 +27,8 @@ final class LeadershipTerm {
         observers.forEach(context.state()::addObserver);
         EventLoop loop = context.node().loop();
         timers = List.of(
+                // A new world gets its regions before its first session.
+                loop.schedule(Duration.ZERO, placement::planPlacement),
                 loop.scheduleRepeating(EXPIRY_CHECK_INTERVAL, this::removeExpiredState),
                 loop.scheduleRepeating(DEFERRED_SEND_INTERVAL, leases::sendDeferredProgress),
                 loop.scheduleRepeating(PlacementPlanner.PLAN_INTERVAL, placement::planPlacement));

@@ -6,6 +6,7 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.lock.planner.PlacementChange;
+import dev.wildhearth.lock.planner.Regions;
 import dev.wildhearth.runtime.NodeId;
 
 /** A change to the replicated state. Tags version the log format: a changed command gets a new tag. */
@@ -38,4 +39,7 @@ sealed interface LockCommand {
 
     @Tag(7)
     record ChangePlacement(PlacementChange change) implements LockCommand {}
+
+    @Tag(75)
+    record ChangeRegions(Regions regions) implements LockCommand {}
 }

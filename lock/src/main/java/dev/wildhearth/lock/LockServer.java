@@ -21,7 +21,7 @@ public final class LockServer implements Server {
     private final ReplicaContext context;
     private final LeaderEndpoint<SessionProtocol.Request, SessionProtocol.Response> sessionEndpoint;
     private final LeaderEndpoint<LeaseProtocol.Request, LeaseProtocol.Response> leaseEndpoint;
-    private final LeaderEndpoint<PlacementProtocol.Subscribe, PlacementProtocol.Update> placementEndpoint;
+    private final LeaderEndpoint<PlacementProtocol.Request, PlacementProtocol.Update> placementEndpoint;
     private final List<LeaderEndpoint<?, ?>> endpoints;
     private Optional<LeadershipTerm> term = Optional.empty();
 
@@ -33,7 +33,7 @@ public final class LockServer implements Server {
         var state = new LockState(world, journal);
         Replica replica = VerdictMonitor.startReplica(
                 node, replicaFactory, new JournaledStateMachine(state, journal), new LeadershipListener());
-        context = new ReplicaContext(node, settings, state, replica, journal, metrics);
+        context = new ReplicaContext(node, world, settings, state, replica, journal, metrics);
 
         sessionEndpoint = new LeaderEndpoint<>(node, replica, SessionProtocol.PROTOCOL);
         leaseEndpoint = new LeaderEndpoint<>(node, replica, LeaseProtocol.PROTOCOL);

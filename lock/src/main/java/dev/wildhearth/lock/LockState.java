@@ -12,6 +12,7 @@ import dev.wildhearth.consensus.LongTable;
 import dev.wildhearth.consensus.verdict.DecidingStateMachine;
 import dev.wildhearth.consensus.verdict.VerdictHash;
 import dev.wildhearth.lock.planner.PlacementChange;
+import dev.wildhearth.lock.planner.Regions;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
@@ -64,6 +65,9 @@ final class LockState implements DecidingStateMachine {
             LeaseTable.Image leases,
             List<Integer> partCounts)
             implements SnapshotHeader {}
+
+    @Tag(75)
+    record HeaderWithRegions(Header header, Regions regions) implements SnapshotHeader {}
 
     private static final Codec<SnapshotHeader> HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
     private static final Codec<List<LeaseProtocol.EventBatch>> EVENTS_CODEC =
@@ -137,6 +141,7 @@ final class LockState implements DecidingStateMachine {
                         .ifPresent(session -> applyRequests(session, requests.batch()));
             case LockCommand.SweepLeases _ -> leases.sweepEndedRows();
             case LockCommand.ChangePlacement command -> changePlacement(command.change());
+            case LockCommand.ChangeRegions command -> publishPlacement(placement.applyRegions(command.regions()));
         }
         for (Session session : notifiedSessions) {
             session.outbox.closeBatch();
@@ -157,8 +162,9 @@ final class LockState implements DecidingStateMachine {
                 sessions.toImage(),
                 leases.toImage(),
                 tableParts.stream().map(List::size).toList());
+        var headerWithRegions = new HeaderWithRegions(header, placement.getRegions());
         List<Supplier<byte[]>> parts = new ArrayList<>();
-        parts.add(() -> HEADER_CODEC.encode(header));
+        parts.add(() -> HEADER_CODEC.encode(headerWithRegions));
         tableParts.forEach(parts::addAll);
         sessions.getSessions().stream()
                 .flatMap(session -> session.outbox.streamBatches())
@@ -169,7 +175,11 @@ final class LockState implements DecidingStateMachine {
 
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
-        var header = (Header) HEADER_CODEC.decode(parts.getFirst());
+        HeaderWithRegions headerWithRegions = switch (HEADER_CODEC.decode(parts.getFirst())) {
+            case Header released -> new HeaderWithRegions(released, Regions.EMPTY);
+            case HeaderWithRegions current -> current;
+        };
+        Header header = headerWithRegions.header();
         Iterator<Integer> partCounts = header.partCounts().iterator();
         int startIndex = 1;
         for (LongTable table : getTables()) {
@@ -185,7 +195,7 @@ final class LockState implements DecidingStateMachine {
             }
         }
         leases.restoreImage(header.leases());
-        placement.restoreVersion(header.placementVersion());
+        placement.restoreVersion(header.placementVersion(), headerWithRegions.regions());
     }
 
     private List<LongTable> getTables() {
@@ -241,7 +251,10 @@ final class LockState implements DecidingStateMachine {
     }
 
     private void changePlacement(PlacementChange change) {
-        PlacementProtocol.Update update = placement.applyChange(change);
+        publishPlacement(placement.applyChange(change));
+    }
+
+    private void publishPlacement(PlacementProtocol.Update update) {
         observers.forEach(observer -> observer.onPlacementChanged(update));
     }
 

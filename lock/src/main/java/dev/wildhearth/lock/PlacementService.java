@@ -3,14 +3,17 @@ package dev.wildhearth.lock;
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
-import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.WorkerTable;
+import dev.wildhearth.lock.planner.GatewayPlanner;
 import dev.wildhearth.lock.planner.PlacementChange;
 import dev.wildhearth.lock.planner.PlacementPlanner;
 import dev.wildhearth.lock.planner.RateTable;
+import dev.wildhearth.lock.planner.Regions;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
@@ -26,29 +29,48 @@ final class PlacementService implements LockState.Observer {
     private final PlacementPlanner planner;
     private final RateTable<AreaId> revocationRates = new RateTable<>(REVOCATION_RETENTION);
     private final Set<Connection<PlacementProtocol.Update>> subscribers = new LinkedHashSet<>();
-    private SlotTable slots;
+    private final GatewayPlanner gatewayPlanner;
+    /** The latest proposal, which can be ahead of the replicated state. */
+    private Regions regions;
+
+    private WorkerTable workerTable;
 
     PlacementService(ReplicaContext context) {
         this.context = context;
-        slots = new SlotTable(context.state().sessions.getPlacements());
+        PlacementTable table = context.state().placement;
+        long nowNanos = context.getMonotonicNanos();
+        regions = table.getRegions();
+        workerTable = createWorkerTable();
         planner = new PlacementPlanner(
-                context.settings().placement(), context.state().placement.getOverrides(), context.getMonotonicNanos());
+                context.settings().placement(), context.world().sideChunks(), table.getOverrides(), nowNanos);
+        gatewayPlanner =
+                new GatewayPlanner(regions.gatewayPlan(), context.node().slowNodes()::contains, nowNanos);
     }
 
-    ConnectionHandler<PlacementProtocol.Subscribe> acceptConnection(Connection<PlacementProtocol.Update> connection) {
+    ConnectionHandler<PlacementProtocol.Request> acceptConnection(Connection<PlacementProtocol.Update> connection) {
         return new ConnectionHandler<>() {
             @Override
-            public void onMessage(PlacementProtocol.Subscribe subscribe) {
-                subscribers.add(connection);
-                context.state()
-                        .placement
-                        .getUpdatesAfter(subscribe.knownVersion())
-                        .forEach(connection::send);
+            public void onMessage(PlacementProtocol.Request request) {
+                switch (request) {
+                    case PlacementProtocol.Subscribe subscribe -> {
+                        subscribers.add(connection);
+                        context.state()
+                                .placement
+                                .getUpdatesAfter(subscribe.knownVersion())
+                                .forEach(connection::send);
+                    }
+                    case PlacementProtocol.GatewayReport report -> {
+                        if (connection.getPeer().role() == Role.GATEWAY) {
+                            gatewayPlanner.recordReport(connection.getPeer(), report, context.getMonotonicNanos());
+                        }
+                    }
+                }
             }
 
             @Override
             public void onClose() {
                 subscribers.remove(connection);
+                gatewayPlanner.removeGateway(connection.getPeer());
             }
         };
     }
@@ -59,15 +81,24 @@ final class PlacementService implements LockState.Observer {
 
     int getInitialShare() {
         return planner.getInitialShare(
-                slots, context.node().topology().getNodes(Role.WORKER).size(), context.getMonotonicNanos());
+                workerTable, context.node().topology().getNodes(Role.WORKER).size(), context.getMonotonicNanos());
     }
 
     void planPlacement() {
         long nowNanos = context.getMonotonicNanos();
         revocationRates.removeIdleKeys(nowNanos);
-        PlacementChange change = planner.planChange(slots, nowNanos);
+        PlacementChange change = planner.planChange(workerTable, nowNanos);
         if (!change.equals(PlacementChange.EMPTY)) {
             context.proposeCommand(new LockCommand.ChangePlacement(change));
+        }
+        Topology topology = context.node().topology();
+        var newRegions = new Regions(
+                planner.planRegions(workerTable, topology.getNodes(Role.WORKER), nowNanos),
+                gatewayPlanner.planGateways(workerTable, topology.getNodes(Role.GATEWAY), nowNanos));
+        if (!newRegions.equals(regions)) {
+            regions = newRegions;
+            workerTable = createWorkerTable();
+            context.proposeCommand(new LockCommand.ChangeRegions(regions));
         }
     }
 
@@ -78,7 +109,9 @@ final class PlacementService implements LockState.Observer {
 
     @Override
     public void onPlacementChanged(PlacementProtocol.Update update) {
-        slots = new SlotTable(update.sessions());
+        if (update.sessions().isPresent()) {
+            workerTable = createWorkerTable();
+        }
         subscribers.forEach(subscriber -> subscriber.send(update));
     }
 
@@ -90,11 +123,15 @@ final class PlacementService implements LockState.Observer {
         }
     }
 
+    private WorkerTable createWorkerTable() {
+        return new WorkerTable(context.state().sessions.getPlacements(), regions.workerRegions());
+    }
+
     private List<LockAdminProtocol.AreaRate> getHighestRates(RateTable<AreaId> rates, int limit) {
         long nowNanos = context.getMonotonicNanos();
         return rates.getHighestKeys(limit, nowNanos).stream()
                 .map(areaId -> new LockAdminProtocol.AreaRate(
-                        areaId, planner.findOwner(areaId, slots), Math.round(rates.getRate(areaId, nowNanos))))
+                        areaId, planner.findOwner(areaId, workerTable), Math.round(rates.getRate(areaId, nowNanos))))
                 .toList();
     }
 }

@@ -2,8 +2,10 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.cluster.placement.PlacementProtocol.Update;
+import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.consensus.LongTable;
 import dev.wildhearth.lock.planner.PlacementChange;
+import dev.wildhearth.lock.planner.Regions;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
@@ -14,7 +16,7 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The replicated, versioned placement. Each change to the overrides or to the sessions makes a new version. */
+/** The replicated, versioned placement. Each change to the overrides, regions or sessions makes a new version. */
 final class PlacementTable {
     private static final int BUCKET_COUNT = 512;
     private static final int MAX_RECENT_UPDATES = 64;
@@ -31,6 +33,10 @@ final class PlacementTable {
     private final List<Update> recentUpdates = new ArrayList<>();
 
     private @Nullable Update cachedCompleteUpdate;
+    private Regions regions = Regions.EMPTY;
+    /** The sessions as of {@link #version}. */
+    private List<WorkerSession> publishedSessions = List.of();
+
     private long version;
 
     PlacementTable(SessionTable sessions, long initialVersion) {
@@ -46,13 +52,12 @@ final class PlacementTable {
         }
         change.removedOverrides().forEach(areaId -> overrides.removeRow(areaId.mortonCode()));
         change.overrides().forEach(this::writeOverride);
-        version++;
-        cachedCompleteUpdate = null;
-        if (recentUpdates.size() == MAX_RECENT_UPDATES) {
-            recentUpdates.removeFirst();
-        }
-        recentUpdates.add(createUpdate(false, change.overrides(), change.removedOverrides()));
-        return recentUpdates.getLast();
+        return addVersion(regions, change);
+    }
+
+    /** Makes a version of {@code newRegions}, and returns its diff. */
+    Update applyRegions(Regions newRegions) {
+        return addVersion(newRegions, PlacementChange.EMPTY);
     }
 
     /** Returns the updates that bring a subscriber from {@code knownVersion} to the current version. */
@@ -63,7 +68,15 @@ final class PlacementTable {
                     .toList();
         }
         if (cachedCompleteUpdate == null) {
-            cachedCompleteUpdate = createUpdate(true, getOverrides(), List.of());
+            cachedCompleteUpdate = new Update(
+                    version,
+                    true,
+                    sessions.getLastSessionId(),
+                    Optional.of(publishedSessions),
+                    Optional.of(regions.workerRegions()),
+                    Optional.of(regions.gatewayPlan()),
+                    getOverrides(),
+                    List.of());
         }
         return List.of(cachedCompleteUpdate);
     }
@@ -76,6 +89,10 @@ final class PlacementTable {
                 .toList();
     }
 
+    Regions getRegions() {
+        return regions;
+    }
+
     LongTable getTable() {
         return overrides;
     }
@@ -84,14 +101,37 @@ final class PlacementTable {
         return version;
     }
 
-    void restoreVersion(long restoredVersion) {
+    void restoreVersion(long restoredVersion, Regions restoredRegions) {
+        regions = restoredRegions;
+        publishedSessions = sessions.getPlacements();
         version = restoredVersion;
         recentUpdates.clear();
         cachedCompleteUpdate = null;
     }
 
-    private Update createUpdate(boolean isComplete, List<AreaOverride> changed, List<AreaId> removed) {
-        return new Update(version, isComplete, sessions.getLastSessionId(), sessions.getPlacements(), changed, removed);
+    private Update addVersion(Regions newRegions, PlacementChange change) {
+        List<WorkerSession> newSessions = sessions.getPlacements();
+        var update = new Update(
+                ++version,
+                false,
+                sessions.getLastSessionId(),
+                findChange(publishedSessions, newSessions),
+                findChange(regions.workerRegions(), newRegions.workerRegions()),
+                findChange(regions.gatewayPlan(), newRegions.gatewayPlan()),
+                change.overrides(),
+                change.removedOverrides());
+        publishedSessions = newSessions;
+        regions = newRegions;
+        cachedCompleteUpdate = null;
+        if (recentUpdates.size() == MAX_RECENT_UPDATES) {
+            recentUpdates.removeFirst();
+        }
+        recentUpdates.add(update);
+        return update;
+    }
+
+    private static <T> Optional<T> findChange(T previous, T current) {
+        return current.equals(previous) ? Optional.empty() : Optional.of(current);
     }
 
     private void writeOverride(AreaOverride override) {

@@ -2,10 +2,12 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.WorldSettings;
 
 /** The parts of a lock replica that outlive a leadership term. */
 record ReplicaContext(
         NodeContext node,
+        WorldSettings world,
         LockSettings settings,
         LockState state,
         Replica replica,

@@ -31,6 +31,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Simulated lock replicas on real consensus, with workers, a placement subscriber and an administration client. */
 final class LockCluster {
+    /** Has the areas with the Morton codes from 0 to 1,023. */
+    private static final WorldSettings WORLD = new WorldSettings(1, 1, 256, 256, 0, 0);
+
     static final Duration TIMEOUT = Duration.ofSeconds(20);
     static final LockSettings SETTINGS = LockSettings.DEFAULTS.withJournalBytes(64 << 20);
     private static final ConsensusSettings CONSENSUS =
@@ -46,7 +49,7 @@ final class LockCluster {
     private final LockSettings settings;
 
     LockCluster(long seed, int replicaCount, int workerCount) {
-        this(seed, replicaCount, workerCount, WorldSettings.DEFAULTS, SETTINGS);
+        this(seed, replicaCount, workerCount, WORLD, SETTINGS);
     }
 
     LockCluster(long seed, int replicaCount, int workerCount, WorldSettings world, LockSettings settings) {

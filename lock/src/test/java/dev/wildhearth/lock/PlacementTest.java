@@ -3,28 +3,32 @@ package dev.wildhearth.lock;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LoadReport;
+import dev.wildhearth.cluster.placement.AreaCurve;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementView;
-import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.IntConsumer;
-import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementTest {
-    private static final List<AreaId> TOWN =
-            LongStream.range(100, 104).mapToObj(AreaId::new).toList();
+    /** At the center of the world, where four regions meet. */
+    private static final List<AreaId> TOWN = IntStream.range(0, 4)
+            .mapToObj(corner -> AreaId.ofChunk(ResourceId.ofChunk(127 + corner % 2, 127 + corner / 2)))
+            .toList();
 
     private final LockCluster cluster = new LockCluster(1, 3, 8);
 
@@ -69,7 +73,7 @@ class PlacementTest {
         SimulatedNode node = cluster.simulation.addNode(new NodeId(Role.GATEWAY, 1));
         var subscriber = new PlacementClient(node.start());
         for (int step = 0; step < 200; step++) {
-            var link = new LoadReport.AreaLink(new AreaId(step * 2L), new AreaId(step * 2L + 1), 5);
+            var link = new LoadReport.AreaLink(new AreaId(step), new AreaId(step + 200), 5);
             cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, 0, List.of(), List.of(link)));
             cluster.runMillis(500);
             if (step == 10) {
@@ -89,41 +93,41 @@ class PlacementTest {
     @Test
     void reportsSlotsOfMovedAreasAndFewOthers() {
         SimulatedNode referenceNode = cluster.simulation.addNode(new NodeId(Role.GATEWAY, 1));
-        List<AreaId> areas = LongStream.range(0, 100_000).mapToObj(AreaId::new).toList();
-        Map<Integer, List<AreaId>> areasBySlot = areas.stream().collect(Collectors.groupingBy(SlotTable::getSlot));
+        List<AreaId> areas = LongStream.range(0, 1024).mapToObj(AreaId::new).toList();
+        NavigableMap<Integer, AreaId> areasBySlot = new TreeMap<>();
+        areas.forEach(area -> areasBySlot.put(AreaCurve.computeSlot(area), area));
+        cluster.runMillis(1000);
         var owners = new HashMap<AreaId, Optional<NodeId>>();
         Consumer<AreaId> updateOwner = area -> owners.put(area, cluster.placement.findOwner(area));
         areas.forEach(updateOwner);
         cluster.placement.addListener(() -> {
-            assertThat(cluster.placement.streamChangedSlots().count()).isLessThan(areasBySlot.size() / 4);
-            cluster.placement
-                    .streamChangedSlots()
-                    .forEach(slot -> areasBySlot.getOrDefault(slot, List.of()).forEach(updateOwner));
+            List<AreaId> reportedAreas = cluster.placement.getChangedSlots().stream()
+                    .flatMap(range -> areasBySlot.subMap(range.start(), range.end()).values().stream())
+                    .toList();
+            assertThat(Set.copyOf(reportedAreas)).hasSizeLessThan(areas.size() * 3 / 4);
+            reportedAreas.forEach(updateOwner);
         });
         List<LoadReport.AreaLink> links = LongStream.range(0, 200)
-                .mapToObj(index -> new LoadReport.AreaLink(new AreaId(2 * index), new AreaId(2 * index + 1), 5))
+                .mapToObj(index -> new LoadReport.AreaLink(new AreaId(index), new AreaId(index + 200), 5))
                 .toList();
 
-        IntConsumer reportLoad = editCount -> {
+        Consumer<List<LoadReport.AreaLoad>> reportLoad = loads -> {
             for (int step = 0; step < 60; step++) {
-                cluster.workers
-                        .getFirst()
-                        .session
-                        .reportLoad(new LoadReport(
-                                500, editCount, 0, List.of(new LoadReport.AreaLoad(TOWN.getFirst(), 500)), links));
+                cluster.workers.getFirst().session.reportLoad(new LoadReport(500, 5, 0, loads, links));
                 cluster.runMillis(500);
             }
         };
-        Runnable mergeAreas = () -> reportLoad.accept(5);
-        Runnable overloadWorker = () -> reportLoad.accept(50_000);
-        Runnable restoreShare = () -> reportLoad.accept(5);
+        Runnable mergeAreas = () -> reportLoad.accept(List.of(new LoadReport.AreaLoad(TOWN.getFirst(), 500)));
+        Runnable overloadWorker = () -> reportLoad.accept(areas.stream()
+                .map(area -> new LoadReport.AreaLoad(area, area.mortonCode() > 900 ? 10 : 4))
+                .toList());
         Runnable pauseTownOwner = () -> cluster.simulation
                 .getNode(getTownOwners(cluster.placement).getFirst())
                 .pause();
         Runnable resumeWorkers =
                 () -> cluster.workers.forEach(worker -> cluster.getNode(worker).resume());
 
-        for (Runnable change : List.of(mergeAreas, overloadWorker, restoreShare, pauseTownOwner, resumeWorkers)) {
+        for (Runnable change : List.of(mergeAreas, overloadWorker, pauseTownOwner, resumeWorkers)) {
             var previousOwners = new HashMap<>(owners);
             change.run();
             cluster.runMillis(10_000);

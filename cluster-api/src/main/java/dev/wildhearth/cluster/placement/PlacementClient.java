@@ -11,20 +11,20 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** A {@link PlacementView} that follows the lock service's leader, and keeps its last version while there is none. */
-public final class PlacementClient implements PlacementView {
-    private final LeaderConnection<PlacementProtocol.Subscribe, LeaderMessage<PlacementProtocol.Update>> connection;
+public final class PlacementClient implements GatewayPlacementView {
+    private final LeaderConnection<PlacementProtocol.Request, LeaderMessage<PlacementProtocol.Update>> connection;
     private final Long2ObjectMap<AreaOverride> overrides = new Long2ObjectOpenHashMap<>();
     private final LongSet openSessionIds = new LongOpenHashSet();
     private final List<Runnable> listeners = new ArrayList<>();
-    private final BitSet changedSlots = new BitSet();
+    private final List<SlotRange> changedSlots = new ArrayList<>();
     private List<WorkerSession> sessions = List.of();
-    private SlotTable slots = new SlotTable(List.of());
+    private GatewayPlan gatewayPlan = GatewayPlan.EMPTY;
+    private WorkerTable workers = new WorkerTable(List.of(), List.of());
+    private GatewayTable gateways = new GatewayTable(gatewayPlan, workers);
     private long lastSessionId;
     private long version;
 
@@ -37,8 +37,8 @@ public final class PlacementClient implements PlacementView {
     public Optional<NodeId> findOwner(AreaId areaId) {
         AreaOverride override = overrides.get(areaId.mortonCode());
         return override == null
-                ? slots.findOwner(SlotTable.getSlot(areaId))
-                : slots.findOwner(override.slot(), override.assignedWorker());
+                ? workers.findOwner(AreaCurve.computeSlot(areaId))
+                : workers.findOwner(override.slot(), override.assignedWorker());
     }
 
     @Override
@@ -54,7 +54,7 @@ public final class PlacementClient implements PlacementView {
 
     @Override
     public List<NodeId> getLiveWorkers() {
-        return slots.getLiveWorkers();
+        return workers.getLiveWorkers();
     }
 
     @Override
@@ -63,8 +63,24 @@ public final class PlacementClient implements PlacementView {
     }
 
     @Override
-    public IntStream streamChangedSlots() {
-        return changedSlots.stream();
+    public List<SlotRange> getChangedSlots() {
+        return changedSlots;
+    }
+
+    @Override
+    public int getSlot(AreaId areaId) {
+        AreaOverride override = overrides.get(areaId.mortonCode());
+        return override == null ? AreaCurve.computeSlot(areaId) : override.slot();
+    }
+
+    @Override
+    public GatewayTable getGateways() {
+        return gateways;
+    }
+
+    @Override
+    public void sendReport(PlacementProtocol.GatewayReport report) {
+        connection.send(report);
     }
 
     @Override
@@ -94,28 +110,39 @@ public final class PlacementClient implements PlacementView {
         lastSessionId = update.lastSessionId();
         update.removedOverrides().forEach(areaId -> overrides.remove(areaId.mortonCode()));
         update.overrides().forEach(override -> overrides.put(override.areaId().mortonCode(), override));
-        changedSlots.set(0, SlotTable.SLOT_COUNT, update.isComplete());
-        update.removedOverrides().forEach(areaId -> changedSlots.set(SlotTable.getSlot(areaId)));
-        update.overrides().forEach(override -> changedSlots.set(SlotTable.getSlot(override.areaId())));
-        if (!update.sessions().equals(sessions)) {
-            sessions = update.sessions();
-            slots = slots.withSessions(sessions);
-            markUncomputedSlots();
-            openSessionIds.clear();
-            sessions.forEach(session -> openSessionIds.add(session.sessionId().value()));
+        changedSlots.clear();
+        if (update.sessions().isPresent() || update.workerRegions().isPresent()) {
+            replaceWorkers(
+                    update.sessions().orElse(sessions), update.workerRegions().orElse(workers.getRegions()));
         }
+        if (update.isComplete()) {
+            changedSlots.clear();
+            changedSlots.add(SlotRange.ALL);
+        } else {
+            update.removedOverrides().forEach(this::markChanged);
+            update.overrides().forEach(override -> markChanged(override.areaId()));
+        }
+        gatewayPlan = update.gatewayPlan().orElse(gatewayPlan);
+        gateways = new GatewayTable(gatewayPlan, workers);
         List.copyOf(listeners).forEach(Runnable::run);
     }
 
-    /** A slot that has kept its computed owner has not moved, and neither have its unassigned overrides. */
-    private void markUncomputedSlots() {
-        IntStream.range(0, SlotTable.SLOT_COUNT)
-                .filter(slot -> !slots.hasComputedOwner(slot))
-                .forEach(changedSlots::set);
+    private void replaceWorkers(List<WorkerSession> newSessions, List<Region> regions) {
+        WorkerTable previousWorkers = workers;
+        sessions = newSessions;
+        workers = new WorkerTable(sessions, regions);
+        openSessionIds.clear();
+        sessions.forEach(session -> openSessionIds.add(session.sessionId().value()));
+        changedSlots.addAll(workers.listChangedSlots(previousWorkers));
         for (AreaOverride override : overrides.values()) {
-            if (override.assignedWorker().isPresent() || !slots.hasComputedOwner(override.slot())) {
-                changedSlots.set(SlotTable.getSlot(override.areaId()));
+            if (override.assignedWorker().isPresent() || !workers.keepsOwner(override.slot(), previousWorkers)) {
+                markChanged(override.areaId());
             }
         }
+    }
+
+    private void markChanged(AreaId areaId) {
+        int slot = AreaCurve.computeSlot(areaId);
+        changedSlots.add(new SlotRange(slot, slot + 1));
     }
 }

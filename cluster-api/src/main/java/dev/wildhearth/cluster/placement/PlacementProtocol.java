@@ -1,33 +1,54 @@
 package dev.wildhearth.cluster.placement;
 
 import dev.wildhearth.cluster.lock.LeaderMessage;
+import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
 import java.util.List;
+import java.util.Optional;
 
-/** Streams committed versions of the placement from the lock service's leader. */
+/** Streams committed versions of the placement from the lock service's leader, and gateways' reports to it. */
 public final class PlacementProtocol {
-    public static final Protocol<Subscribe, LeaderMessage<Update>> PROTOCOL = LeaderMessage.createProtocol(
-            "placement", 2, Subscribe.class, Update.class, Role.WORKER, Role.GATEWAY, Role.COMMITLOG, Role.ADMIN);
+    public static final Protocol<Request, LeaderMessage<Update>> PROTOCOL = LeaderMessage.createProtocol(
+            "placement", 3, Request.class, Update.class, Role.WORKER, Role.GATEWAY, Role.COMMITLOG, Role.ADMIN);
 
     private PlacementProtocol() {}
 
+    /** A message to the leader. */
+    public sealed interface Request {}
+
     /** Asks for all changes after {@code knownVersion}, which is 0 for a new subscriber. */
-    public record Subscribe(long knownVersion) {}
+    @Tag(1)
+    public record Subscribe(long knownVersion) implements Request {}
 
     /**
-     * One version of the placement.
+     * The state of a gateway that is serving.
+     *
+     * @param isOverloaded whether it is congested or full
+     * @param fixedPlayerCount its players whose clients follow no redirect
+     * @param movablePlayerCount its other players
+     * @param sampledSlots evenly spaced quantiles of the movable players' slots
+     */
+    @Tag(2)
+    public record GatewayReport(boolean isOverloaded, int fixedPlayerCount, int movablePlayerCount, long[] sampledSlots)
+            implements Request {}
+
+    /**
+     * One version of the placement. An optional part is present if it has changed, or if the update is complete.
      *
      * @param isComplete whether {@code overrides} lists all overrides, instead of those changed since {@code version - 1}
-     * @param lastSessionId every session up to this id that is not in {@code sessions} has ended
+     * @param lastSessionId every session up to this id that is not open has ended
      * @param sessions all open sessions
+     * @param workerRegions by {@link AreaCurve slot}
      */
     public record Update(
             long version,
             boolean isComplete,
             long lastSessionId,
-            List<WorkerSession> sessions,
+            Optional<List<WorkerSession>> sessions,
+            Optional<List<Region>> workerRegions,
+            Optional<GatewayPlan> gatewayPlan,
             List<AreaOverride> overrides,
             List<AreaId> removedOverrides) {}
 }

@@ -5,7 +5,6 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** The latest known assignment of areas to workers. It is a routing hint: any worker may edit any chunk. */
 public interface PlacementView {
@@ -24,9 +23,9 @@ public interface PlacementView {
     /** Returns true only if {@code sessionId} has ended for good. This is committed state, never a guess. */
     boolean hasSessionEnded(SessionId sessionId);
 
-    /** Returns a superset of the {@link SlotTable#getSlot slots} of the areas that the latest change moved. */
-    default IntStream streamChangedSlots() {
-        return IntStream.range(0, SlotTable.SLOT_COUNT);
+    /** Returns a superset of the slots of the areas that the latest change moved. */
+    default List<SlotRange> getChangedSlots() {
+        return List.of(SlotRange.ALL);
     }
 
     /** Registers {@code listener} to run after each change. */

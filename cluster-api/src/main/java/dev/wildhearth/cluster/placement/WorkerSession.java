@@ -6,11 +6,9 @@ import dev.wildhearth.runtime.NodeId;
 /**
  * An open session, as placement sees it.
  *
- * @param share how much of its rendezvous assignment the worker takes, from 0 to {@link #FULL_SHARE}
+ * @param share how much of its regions the worker serves, from 0 to {@link Shares#FULL}
  */
 public record WorkerSession(SessionId sessionId, NodeId worker, int share, boolean isDraining) {
-    public static final int FULL_SHARE = 32;
-
     public WorkerSession withShare(int newShare) {
         return new WorkerSession(sessionId, worker, newShare, isDraining);
     }

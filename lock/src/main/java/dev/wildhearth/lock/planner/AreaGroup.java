@@ -1,6 +1,6 @@
 package dev.wildhearth.lock.planner;
 
-import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
@@ -10,7 +10,9 @@ import java.util.Optional;
 /** Areas that share a worker and fail over together. Only {@link GroupTable} changes the areas and the worker. */
 final class AreaGroup {
     final long id;
-    final int slot;
+    /** Places the group in a region. It is the slot of one of its areas, unless the group is or just was assigned. */
+    int slot;
+
     final List<AreaId> areas = new ArrayList<>(2);
 
     /** Present for a group that was recently hot, so that neither a returning worker nor a share change moves it. */
@@ -23,7 +25,7 @@ final class AreaGroup {
         this.slot = slot;
     }
 
-    Optional<NodeId> findOwner(SlotTable slots) {
-        return slots.findOwner(slot, assignedWorker);
+    Optional<NodeId> findOwner(WorkerTable workerTable) {
+        return workerTable.findOwner(slot, assignedWorker);
     }
 }

@@ -34,6 +34,7 @@ final class GroupSplitter {
                 groups.removeIfRedundant(groups.createGroup(components.get(index)));
                 splitCount++;
             }
+            groups.updateSlot(group);
             groups.removeIfRedundant(group);
         }
     }

@@ -1,7 +1,7 @@
 package dev.wildhearth.lock.planner;
 
+import dev.wildhearth.cluster.placement.AreaCurve;
 import dev.wildhearth.cluster.placement.AreaOverride;
-import dev.wildhearth.cluster.placement.SlotTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
@@ -48,6 +48,8 @@ final class GroupTable {
             lastGroupId = Math.max(lastGroupId, group.id);
         }
         changedAreas.clear();
+        // Groups that release 0.2.0 stored have a hash in place of a slot.
+        groupsById.values().forEach(this::updateSlot);
     }
 
     Optional<AreaGroup> findGroup(AreaId area) {
@@ -82,7 +84,7 @@ final class GroupTable {
 
     /** Moves {@code areas} to a new group in the slot of the first. */
     AreaGroup createGroup(List<AreaId> areas) {
-        var group = new AreaGroup(++lastGroupId, SlotTable.getSlot(areas.getFirst()));
+        var group = new AreaGroup(++lastGroupId, AreaCurve.computeSlot(areas.getFirst()));
         groupsById.put(group.id, group);
         moveAreas(areas, group);
         return group;
@@ -93,6 +95,15 @@ final class GroupTable {
             removeArea(area);
             target.areas.add(area);
             groupsByArea.put(area, target);
+        }
+    }
+
+    /** Gives {@code group} the slot of its first area if it has left its slot. An assigned group keeps its gateways. */
+    void updateSlot(AreaGroup group) {
+        if (group.assignedWorker.isEmpty()
+                && group.areas.stream().noneMatch(area -> AreaCurve.computeSlot(area) == group.slot)) {
+            group.slot = AreaCurve.computeSlot(group.areas.getFirst());
+            changedAreas.addAll(group.areas);
         }
     }
 

@@ -1,8 +1,10 @@
 package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.lock.LoadReport;
+import dev.wildhearth.cluster.placement.AreaCurve;
 import dev.wildhearth.cluster.placement.AreaOverride;
-import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.Region;
+import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.time.Duration;
@@ -30,7 +32,9 @@ public final class PlacementPlanner {
     private final GroupTable groups;
     private final GroupMerger merger;
     private final GroupSplitter splitter;
-    private final WorkerBalancer balancer;
+    private final WorkerShares shares;
+    private final HotGroupBalancer hotGroupBalancer;
+    private final WorkerRegionPlanner regionPlanner;
     private final WorkerConsolidator consolidator;
     private final Duration splitDelay;
     private final long startNanos;
@@ -40,7 +44,7 @@ public final class PlacementPlanner {
     private final Set<AreaId> busyGroupAreas = new LinkedHashSet<>();
 
     /** Starts from the committed {@code overrides}, and undoes none before it has observed their load. */
-    public PlacementPlanner(PlacementSettings settings, List<AreaOverride> overrides, long nowNanos) {
+    public PlacementPlanner(PlacementSettings settings, int sideChunks, List<AreaOverride> overrides, long nowNanos) {
         this.settings = settings;
         startNanos = nowNanos;
         splitDelay = settings.splitDelay();
@@ -48,7 +52,9 @@ public final class PlacementPlanner {
         groups = new GroupTable(overrides, nowNanos);
         merger = new GroupMerger(groups, statistics, settings.maxGroupEditsPerSecond());
         splitter = new GroupSplitter(groups, statistics, settings.maxGroupEditsPerSecond());
-        balancer = new WorkerBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
+        shares = new WorkerShares(statistics, settings.busyWorkerEditsPerSecond());
+        hotGroupBalancer = new HotGroupBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
+        regionPlanner = new WorkerRegionPlanner(groups, sideChunks, nowNanos);
         consolidator = new WorkerConsolidator(statistics, settings);
         hotAreaRate = settings.hotAreaEditsPerSecond();
     }
@@ -62,6 +68,7 @@ public final class PlacementPlanner {
             }
         }
         report.links().forEach(link -> merger.recordLink(link, report.periodMillis(), nowNanos));
+        regionPlanner.recordLoad(report);
         consolidator.recordLoad(worker, report, nowNanos);
         if (!consolidator.isConsolidated()) {
             recordBusyGroups(report);
@@ -74,8 +81,8 @@ public final class PlacementPlanner {
     }
 
     /** Returns the next change, which the caller must propose before any later one. */
-    public PlacementChange planChange(SlotTable slots, long nowNanos) {
-        if (slots.getLiveWorkers().isEmpty()) {
+    public PlacementChange planChange(WorkerTable workerTable, long nowNanos) {
+        if (workerTable.getLiveWorkers().isEmpty()) {
             return PlacementChange.EMPTY;
         }
         statistics.workerRates().removeIdleKeys(nowNanos);
@@ -83,34 +90,41 @@ public final class PlacementPlanner {
         statistics.linkRates().removeIdleKeys(nowNanos);
         hotAreaRate = Math.max(
                 settings.hotAreaEditsPerSecond(),
-                MIN_HOT_AREA_FRACTION * statistics.workerRates().sumRates(slots.getLiveWorkers(), nowNanos));
+                MIN_HOT_AREA_FRACTION * statistics.workerRates().sumRates(workerTable.getLiveWorkers(), nowNanos));
         consolidator.updateHandoverRate(nowNanos);
         merger.mergeGroups(nowNanos);
         if (nowNanos - startNanos >= splitDelay.toNanos()) {
             splitter.splitGroups(nowNanos);
         }
-        assignHotGroups(slots, nowNanos);
+        assignHotGroups(workerTable, nowNanos);
         if (nowNanos - startNanos < WARM_UP_NANOS) {
             return groups.takeChange(List.of());
         }
         clearHotFlags(nowNanos);
-        return groups.takeChange(
-                consolidator.planShares(slots, nowNanos).orElseGet(() -> balancer.balanceWorkers(slots, nowNanos)));
+        return groups.takeChange(consolidator.planShares(workerTable, nowNanos).orElseGet(() -> {
+            hotGroupBalancer.moveHotGroups(workerTable, nowNanos);
+            return shares.raiseShares(workerTable, nowNanos);
+        }));
+    }
+
+    /** Returns the workers' next regions. {@code listedWorkers} are those of the cluster file. */
+    public List<Region> planRegions(WorkerTable workerTable, List<NodeId> listedWorkers, long nowNanos) {
+        return regionPlanner.planRegions(workerTable, listedWorkers, nowNanos);
     }
 
     /** Returns the share with which a new session starts. */
-    public int getInitialShare(SlotTable slots, int listedWorkerCount, long nowNanos) {
-        return balancer.getInitialShare(slots, listedWorkerCount, nowNanos);
+    public int getInitialShare(WorkerTable workerTable, int listedWorkerCount, long nowNanos) {
+        return shares.getInitialShare(workerTable, listedWorkerCount, nowNanos);
     }
 
     public RateTable<AreaId> getAreaRates() {
         return statistics.areaRates();
     }
 
-    public Optional<NodeId> findOwner(AreaId area, SlotTable slots) {
+    public Optional<NodeId> findOwner(AreaId area, WorkerTable workerTable) {
         return groups.findGroup(area)
-                .flatMap(group -> group.findOwner(slots))
-                .or(() -> slots.findOwner(SlotTable.getSlot(area)));
+                .flatMap(group -> group.findOwner(workerTable))
+                .or(() -> workerTable.findOwner(AreaCurve.computeSlot(area)));
     }
 
     private void recordBusyGroups(LoadReport report) {
@@ -125,17 +139,17 @@ public final class PlacementPlanner {
     }
 
     /** Assigns each hot or busy group to its owner, also after a failover, until it is cold for the split delay. */
-    private void assignHotGroups(SlotTable slots, long nowNanos) {
+    private void assignHotGroups(WorkerTable workerTable, long nowNanos) {
         busyGroupAreas.addAll(groups.getHotAreas());
         for (AreaId area : busyGroupAreas) {
             AreaGroup group = groups.getOrCreateGroup(area);
             group.lastHotNanos = nowNanos;
-            groups.assignWorker(group, group.findOwner(slots));
+            groups.assignWorker(group, group.findOwner(workerTable));
         }
         busyGroupAreas.clear();
         for (AreaGroup group : groups.getAssignedGroups()) {
             boolean isCold = nowNanos - group.lastHotNanos > splitDelay.toNanos();
-            groups.assignWorker(group, isCold ? Optional.empty() : group.findOwner(slots));
+            groups.assignWorker(group, isCold ? Optional.empty() : group.findOwner(workerTable));
         }
     }
 

@@ -1,8 +1,9 @@
 package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.lock.LoadReport;
-import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.Shares;
 import dev.wildhearth.cluster.placement.WorkerSession;
+import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,19 +62,19 @@ final class WorkerConsolidator {
     }
 
     /** Returns the changed shares, or nothing if the load is to be balanced. Requires a live worker. */
-    Optional<List<PlacementChange.Share>> planShares(SlotTable slots, long nowNanos) {
-        isConsolidated = shouldConsolidate(slots.getLiveWorkers(), nowNanos);
+    Optional<List<PlacementChange.Share>> planShares(WorkerTable workerTable, long nowNanos) {
+        isConsolidated = shouldConsolidate(workerTable.getLiveWorkers(), nowNanos);
         if (!isConsolidated) {
             return Optional.empty();
         }
         WorkerSession target = Collections.max(
-                slots.getLiveSessions(),
+                workerTable.getLiveSessions(),
                 Comparator.comparingInt(WorkerSession::share)
                         .thenComparingDouble(
                                 session -> -statistics.workerRates().getRate(session.worker(), nowNanos)));
         var shares = new ArrayList<PlacementChange.Share>();
-        for (WorkerSession session : slots.getLiveSessions()) {
-            int share = session.equals(target) ? WorkerSession.FULL_SHARE : 0;
+        for (WorkerSession session : workerTable.getLiveSessions()) {
+            int share = session.equals(target) ? Shares.FULL : 0;
             if (share != session.share()) {
                 shares.add(new PlacementChange.Share(session.sessionId(), share));
             }

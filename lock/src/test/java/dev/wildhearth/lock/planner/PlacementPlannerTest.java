@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,22 +17,20 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class PlacementPlannerTest {
-    private final PlannerFixture fixture = new PlannerFixture(12);
+    private final PlannerFixture fixture = new PlannerFixture(12, 6325);
 
     @Test
     void mergesHomesAndThenLeavesThemInPlace() {
         fixture.addHomes(2500, 512);
-        double initialRate = fixture.getCrossWorkerRate();
         fixture.runSeconds(40);
-        assertThat(fixture.getCrossWorkerRate()).isLessThan(initialRate / 100);
-        Map<AreaId, NodeId> owners =
-                fixture.areaRates.keySet().stream().collect(Collectors.toMap(area -> area, fixture::getOwner));
+        double linkRate =
+                fixture.linkRates.values().stream().mapToDouble(rate -> rate).sum();
+        assertThat(fixture.getCrossWorkerRate()).isLessThan(linkRate / 200);
 
+        Map<AreaId, NodeId> owners = fixture.getOwners();
         fixture.runSeconds(30);
 
-        assertThat(owners.keySet())
-                .filteredOn(area -> !fixture.getOwner(area).equals(owners.get(area)))
-                .hasSizeLessThan(owners.size() / 100);
+        assertThat(fixture.listMovedAreas(owners)).hasSizeLessThan(owners.size() / 100);
     }
 
     @Test
@@ -172,7 +171,9 @@ class PlacementPlannerTest {
     void movesAreasToReturningWorkerGradually() {
         fixture.addHomes(2500, 6325);
         fixture.runSeconds(10);
-        NodeId worker = fixture.addWorker(12);
+        fixture.failWorker(new NodeId(Role.WORKER, 5));
+        fixture.runSeconds(5);
+        NodeId worker = fixture.addWorker(5);
 
         var areaCounts = new ArrayList<Long>();
         for (int second = 0; second < 10; second++) {
@@ -182,7 +183,7 @@ class PlacementPlannerTest {
             fixture.runSeconds(1);
         }
 
-        long fairCount = fixture.areaRates.size() / 13;
+        long fairCount = fixture.areaRates.size() / 12;
         assertThat(areaCounts).startsWith(0L).isSorted();
         assertThat(areaCounts.get(2)).isLessThan(fairCount / 2);
         assertThat(areaCounts.getLast()).isBetween(fairCount * 3 / 4, fairCount * 5 / 4);

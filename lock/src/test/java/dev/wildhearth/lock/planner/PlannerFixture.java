@@ -2,13 +2,16 @@ package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.placement.AreaCurve;
 import dev.wildhearth.cluster.placement.AreaOverride;
-import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.Region;
 import dev.wildhearth.cluster.placement.WorkerSession;
+import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,25 +32,36 @@ final class PlannerFixture {
     /** The fraction of distant chunks that their owners use too. */
     double contendedFraction = 1;
 
-    private final PlacementPlanner planner = new PlacementPlanner(PlacementSettings.DEFAULTS, List.of(), 0);
+    private final PlacementPlanner planner;
     private final RandomGenerator random = new SplittableRandom(1);
-    private final int workerCount;
-    private SlotTable slots = new SlotTable(List.of());
+    final List<NodeId> listedWorkers = new ArrayList<>();
+    List<Region> regions = List.of();
+    private WorkerTable workerTable = new WorkerTable(List.of(), List.of());
     private long nowNanos;
 
-    PlannerFixture(int workerCount) {
-        this.workerCount = workerCount;
+    PlannerFixture(int workerCount, int sideChunks) {
+        planner = new PlacementPlanner(PlacementSettings.DEFAULTS, sideChunks, List.of(), 0);
         IntStream.range(0, workerCount).forEach(this::addWorker);
+        planRegions();
+    }
+
+    /** Ends the session of {@code worker}, without a plan. */
+    void failWorker(NodeId worker) {
+        sessions.values().removeIf(session -> session.worker().equals(worker));
+        updateTable();
     }
 
     NodeId addWorker(int index) {
         var session = new WorkerSession(
                 new SessionId(index + 1L),
                 new NodeId(Role.WORKER, index),
-                planner.getInitialShare(slots, workerCount, nowNanos),
+                planner.getInitialShare(workerTable, listedWorkers.size(), nowNanos),
                 false);
         sessions.put(session.sessionId(), session);
-        slots = new SlotTable(List.copyOf(sessions.values()));
+        if (!listedWorkers.contains(session.worker())) {
+            listedWorkers.add(session.worker());
+        }
+        updateTable();
         return session.worker();
     }
 
@@ -85,21 +99,21 @@ final class PlannerFixture {
             if (planIndex % 2 == 0) {
                 reportLoad();
             }
-            PlacementChange change = planner.planChange(slots, nowNanos);
+            PlacementChange change = planner.planChange(workerTable, nowNanos);
             change.removedOverrides().forEach(overrides::remove);
             change.overrides().forEach(override -> overrides.put(override.areaId(), override));
             change.shares()
                     .forEach(share -> sessions.computeIfPresent(
                             share.sessionId(), (_, session) -> session.withShare(share.share())));
-            slots = new SlotTable(List.copyOf(sessions.values()));
+            planRegions();
         }
     }
 
     NodeId getOwner(AreaId area) {
         AreaOverride override = overrides.get(area);
         return (override == null
-                        ? slots.findOwner(SlotTable.getSlot(area))
-                        : slots.findOwner(override.slot(), override.assignedWorker()))
+                        ? workerTable.findOwner(AreaCurve.computeSlot(area))
+                        : workerTable.findOwner(override.slot(), override.assignedWorker()))
                 .orElseThrow();
     }
 
@@ -118,6 +132,26 @@ final class PlannerFixture {
                 .sum();
     }
 
+    Map<AreaId, NodeId> getOwners() {
+        return areaRates.keySet().stream().collect(Collectors.toMap(area -> area, this::getOwner));
+    }
+
+    /** Returns the areas whose owner is not that in {@code owners}. */
+    List<AreaId> listMovedAreas(Map<AreaId, NodeId> owners) {
+        return owners.keySet().stream()
+                .filter(area -> !getOwner(area).equals(owners.get(area)))
+                .toList();
+    }
+
+    private void planRegions() {
+        regions = planner.planRegions(workerTable, listedWorkers, nowNanos);
+        updateTable();
+    }
+
+    private void updateTable() {
+        workerTable = new WorkerTable(List.copyOf(sessions.values()), regions);
+    }
+
     private void reportLoad() {
         Map<NodeId, List<LoadReport.AreaLoad>> loads = areaRates.entrySet().stream()
                 .map(area -> new LoadReport.AreaLoad(area.getKey(), drawEditCount(area.getValue())))
@@ -131,7 +165,7 @@ final class PlannerFixture {
         Map<NodeId, Double> workerRates = getWorkerRates();
         double totalRate =
                 workerRates.values().stream().mapToDouble(Double::doubleValue).sum();
-        for (NodeId worker : slots.getLiveWorkers()) {
+        for (NodeId worker : workerTable.getLiveWorkers()) {
             List<LoadReport.AreaLoad> workerLoads = loads.getOrDefault(worker, List.of());
             int editCount = workerLoads.stream()
                     .mapToInt(LoadReport.AreaLoad::editCount)

@@ -39,7 +39,7 @@ class WorkerConsolidatorTest {
     }
 
     private static PlannerFixture createFixture(int workerCount, double distantAreasPerEdit) {
-        var fixture = new PlannerFixture(workerCount);
+        var fixture = new PlannerFixture(workerCount, 512);
         fixture.addHomes(500, 512);
         fixture.distantAreasPerEdit = distantAreasPerEdit;
         return fixture;

@@ -1,12 +1,13 @@
 package dev.wildhearth.worker.machine;
 
-import dev.wildhearth.cluster.placement.SlotTable;
+import dev.wildhearth.cluster.placement.AreaCurve;
+import dev.wildhearth.cluster.placement.SlotRange;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.ResourceId;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectSortedMap;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +51,7 @@ final class OwnedMachines {
     }
 
     private final Map<AreaId, Area> areas = new HashMap<>();
-    private final Int2ObjectMap<List<Area>> areasBySlot = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectSortedMap<List<Area>> areasBySlot = new Int2ObjectAVLTreeMap<>();
     private final Set<Area> outdatedAreas = new LinkedHashSet<>();
     private final WorkerContext worker;
     private final MachineIndex index;
@@ -100,15 +101,18 @@ final class OwnedMachines {
     }
 
     private void onPlacementChanged() {
-        worker.placement()
-                .streamChangedSlots()
-                .forEach(slot -> areasBySlot.getOrDefault(slot, List.of()).forEach(this::updateOwnership));
+        for (SlotRange range : worker.placement().getChangedSlots()) {
+            areasBySlot
+                    .subMap(range.start(), range.end())
+                    .values()
+                    .forEach(slotAreas -> slotAreas.forEach(this::updateOwnership));
+        }
     }
 
     private Area createArea(AreaId areaId) {
         var area = new Area(areaId);
         areasBySlot
-                .computeIfAbsent(SlotTable.getSlot(areaId), (int _) -> new ArrayList<>(2))
+                .computeIfAbsent(AreaCurve.computeSlot(areaId), (int _) -> new ArrayList<>(1))
                 .add(area);
         return area;
     }

@@ -1,0 +1,109 @@
+package dev.wildhearth.lock.planner;
+
+import dev.wildhearth.cluster.placement.GatewayPlan;
+import dev.wildhearth.cluster.placement.Shares;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+
+/**
+ * Decides how many of its players each gateway takes. The share of a new or recovered gateway rises slowly. That of a
+ * slow one is 0, and that of an overloaded one falls while at least two thirds of the others have capacity.
+ */
+final class GatewayShares {
+    /** A gateway fills in 32 s. */
+    private static final long RAISE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
+    /** All overloaded gateways together lose one step in this time, because stores serve a view for each moved player. */
+    private static final long LOWER_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
+
+    private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(3).toNanos();
+    /** Each overload that recurs doubles the delay before the share rises again, up to the maximum. */
+    private static final long MIN_RECOVERY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+
+    private static final long MAX_RECOVERY_DELAY_NANOS = Duration.ofMinutes(5).toNanos();
+    /** An overload whose cause is the route to the workers does not empty a gateway. */
+    private static final int MIN_OVERLOADED_SHARE = Shares.FULL / 4;
+
+    private static final class Gateway {
+        int share;
+        boolean isShedding;
+        long nextRaiseNanos;
+        long lastHealthyNanos;
+        long lastLowerNanos;
+        long recoveryDelayNanos = MIN_RECOVERY_DELAY_NANOS / 2;
+
+        Gateway(int share, boolean isShedding, long nowNanos) {
+            this.share = share;
+            this.isShedding = isShedding;
+            lastHealthyNanos = nowNanos;
+        }
+    }
+
+    private final Predicate<NodeId> isSlow;
+    private final NavigableMap<NodeId, Gateway> gateways = new TreeMap<>();
+    private long nextLowerNanos;
+
+    GatewayShares(List<GatewayPlan.Share> shares, Predicate<NodeId> isSlow, long nowNanos) {
+        this.isSlow = isSlow;
+        shares.forEach(
+                share -> gateways.put(share.gateway(), new Gateway(share.share(), share.isShedding(), nowNanos)));
+    }
+
+    /** Records that {@code gatewayId} is serving. If it is new, it gets {@code initialShare}. */
+    void recordState(NodeId gatewayId, boolean isOverloaded, int initialShare, long nowNanos) {
+        Gateway gateway = gateways.computeIfAbsent(gatewayId, _ -> new Gateway(initialShare, false, nowNanos));
+        if (!isOverloaded) {
+            gateway.lastHealthyNanos = nowNanos;
+        }
+    }
+
+    void retainGateways(Predicate<NodeId> isServing) {
+        gateways.keySet().removeIf(isServing.negate());
+    }
+
+    List<GatewayPlan.Share> planShares(long nowNanos) {
+        List<Gateway> overloaded = gateways.values().stream()
+                .filter(gateway -> nowNanos - gateway.lastHealthyNanos >= MIN_OVERLOAD_NANOS)
+                .toList();
+        boolean mayLower = overloaded.size() < gateways.size() && 3 * (overloaded.size() - 1) < gateways.size();
+        if (mayLower && nowNanos >= nextLowerNanos && !overloaded.isEmpty()) {
+            nextLowerNanos = nowNanos + LOWER_INTERVAL_NANOS * overloaded.size();
+            overloaded.forEach(gateway -> lowerShare(gateway, nowNanos));
+        }
+        var shares = new ArrayList<GatewayPlan.Share>();
+        gateways.forEach((gatewayId, gateway) -> {
+            if (isSlow.test(gatewayId)) {
+                gateway.share = 0;
+            } else if (nowNanos >= gateway.nextRaiseNanos && !(mayLower && overloaded.contains(gateway))) {
+                raiseShare(gateway, nowNanos);
+            }
+            shares.add(new GatewayPlan.Share(gatewayId, gateway.share, gateway.isShedding));
+        });
+        return shares;
+    }
+
+    private static void lowerShare(Gateway gateway, long nowNanos) {
+        if (!gateway.isShedding) {
+            gateway.isShedding = true;
+            gateway.recoveryDelayNanos = Math.min(2 * gateway.recoveryDelayNanos, MAX_RECOVERY_DELAY_NANOS);
+        }
+        if (gateway.share > MIN_OVERLOADED_SHARE) {
+            gateway.share--;
+        }
+        gateway.lastLowerNanos = nowNanos;
+        gateway.nextRaiseNanos = nowNanos + gateway.recoveryDelayNanos;
+    }
+
+    private static void raiseShare(Gateway gateway, long nowNanos) {
+        gateway.isShedding = false;
+        gateway.nextRaiseNanos = nowNanos + RAISE_INTERVAL_NANOS;
+        gateway.share = Math.min(gateway.share + 1, Shares.FULL);
+        if (nowNanos - gateway.lastLowerNanos > 2 * MAX_RECOVERY_DELAY_NANOS) {
+            gateway.recoveryDelayNanos = MIN_RECOVERY_DELAY_NANOS / 2;
+        }
+    }
+}

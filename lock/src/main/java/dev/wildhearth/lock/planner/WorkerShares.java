@@ -1,0 +1,50 @@
+package dev.wildhearth.lock.planner;
+
+import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.placement.Shares;
+import dev.wildhearth.cluster.placement.WorkerSession;
+import dev.wildhearth.cluster.placement.WorkerTable;
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Gives a worker that joins a busy cluster its regions gradually, one step of its share per plan. */
+final class WorkerShares {
+    /** A new worker stays at the first step for this long, while it loads and compiles its code. */
+    private static final long WARM_UP_NANOS = Duration.ofSeconds(3).toNanos();
+
+    private final LoadStatistics statistics;
+    private final int busyWorkerEditsPerSecond;
+    private final Map<SessionId, Long> warmUpEndNanos = new HashMap<>();
+
+    WorkerShares(LoadStatistics statistics, int busyWorkerEditsPerSecond) {
+        this.statistics = statistics;
+        this.busyWorkerEditsPerSecond = busyWorkerEditsPerSecond;
+    }
+
+    /** A new session starts gradually only if the cluster is busy and most workers are there to carry its load. */
+    int getInitialShare(WorkerTable workerTable, int listedWorkerCount, long nowNanos) {
+        List<NodeId> workers = workerTable.getLiveWorkers();
+        boolean isThrottled = workers.size() * 2 > listedWorkerCount
+                && statistics.workerRates().sumRates(workers, nowNanos) >= busyWorkerEditsPerSecond;
+        return isThrottled ? 0 : Shares.FULL;
+    }
+
+    /** Returns the changed shares. */
+    List<PlacementChange.Share> raiseShares(WorkerTable workerTable, long nowNanos) {
+        warmUpEndNanos.values().removeIf(endNanos -> endNanos <= nowNanos);
+        var shares = new ArrayList<PlacementChange.Share>();
+        for (WorkerSession session : workerTable.getLiveSessions()) {
+            if (session.share() < Shares.FULL && !warmUpEndNanos.containsKey(session.sessionId())) {
+                if (session.share() == 0) {
+                    warmUpEndNanos.put(session.sessionId(), nowNanos + WARM_UP_NANOS);
+                }
+                shares.add(new PlacementChange.Share(session.sessionId(), session.share() + 1));
+            }
+        }
+        return shares;
+    }
+}
