@@ -76,7 +76,7 @@ final class AuditReplayer implements PartitionTable.Listener {
         waitingPartitions.removeIf(Partition::isClosed);
         for (int count = waitingPartitions.size(); count > 0 && activePartitions.size() < MAX_ACTIVE_REPLAYS; count--) {
             Partition partition = waitingPartitions.remove();
-            if (partition.isAssigned && (partition.isSuperseded || isFlushed(partition))) {
+            if (partition.hasVote() && (partition.isSuperseded || isFlushed(partition))) {
                 partition.isSuperseded = true;
                 activePartitions.add(partition);
                 readPartition(partition, stored -> new Replay(partition, new RowReplay(stored)).requestPage());

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.comparison.WitnessTable;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.RecordFeed;
@@ -51,7 +52,8 @@ public final class ChunkStoreServer implements Server {
                 settings,
                 partitionView,
                 new Storage(node, world, rows),
-                new PartitionTable(world.partitionCount()));
+                new PartitionTable(world.partitionCount()),
+                new WitnessTable(node.loop()));
         cache = new ResourceCache(settings.cacheBytes());
         loader = new ResourceLoader(context, cache);
         checkpointer = new Checkpointer(context, cache);

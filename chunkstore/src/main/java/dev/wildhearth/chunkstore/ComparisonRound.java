@@ -98,7 +98,7 @@ final class ComparisonRound {
         if (job == null && partition.getPosition() >= round.markerPosition()) {
             job = hasher.startJob(partition, round, this::setOwnResult);
         }
-        List<NodeId> peers = context.listAssignedPeers(partition.index);
+        List<NodeId> peers = context.listComparedPeers(partition.index);
         peerResponses.keySet().retainAll(peers);
         client.sendRequests(
                 peers.stream()

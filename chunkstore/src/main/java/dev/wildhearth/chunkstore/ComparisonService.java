@@ -5,9 +5,11 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.chunkstore.comparison.ComparisonClient;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol.Response;
+import dev.wildhearth.chunkstore.comparison.WitnessTable;
 import dev.wildhearth.cluster.log.ComparisonLog;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.CopyProgress;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.CopyState;
+import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -46,8 +48,9 @@ final class ComparisonService implements PartitionTable.Listener {
         SequentialSession.listen(
                 context.node(),
                 ComparisonProtocol.PROTOCOL,
-                (_, request, responder) -> responder.accept(handleRequest(request)));
+                (peer, request, responder) -> responder.accept(handleRequest(peer, request)));
         context.getLoop().scheduleRepeating(CHECK_INTERVAL, this::startRounds);
+        context.getLoop().scheduleRepeating(WitnessTable.OFFER_INTERVAL, this::offerCopies);
     }
 
     /** Asks for a comparison after {@code position} of this store's copy of {@code index}, and returns its progress. */
@@ -120,7 +123,22 @@ final class ComparisonService implements PartitionTable.Listener {
         }
     }
 
-    private Response handleRequest(ComparisonProtocol.Request request) {
+    private void offerCopies() {
+        for (Partition partition : context.partitions().getAll()) {
+            if (partition.isWitness() && partition.isCaughtUp) {
+                shared.client()
+                        .sendRequests(
+                                context.listComparedPeers(partition.index),
+                                new ComparisonProtocol.Offer(partition.index),
+                                _ -> {});
+            }
+        }
+    }
+
+    private Response handleRequest(NodeId peer, ComparisonProtocol.Request request) {
+        if (request instanceof ComparisonProtocol.Offer(int partition)) {
+            context.witnesses().recordOffer(partition, peer);
+        }
         CopyComparer comparer = comparers.get(request.partition());
         if (comparer != null) {
             return comparer.handleRequest(request);

@@ -113,7 +113,7 @@ final class CopyComparer implements ComparisonRound.Listener {
 
     /** Does the work that needs no round, and returns the need for a new one. */
     Need checkCopy() {
-        if (!partition.isCaughtUp || partition.isTruncated || !partition.isAssigned) {
+        if (!partition.isCaughtUp || partition.isTruncated || !partition.hasVote()) {
             return Need.NONE;
         }
         if (partition.history.isStopped() && partition.history.stopReason().get() != StopReason.NO_AGREEMENT) {
@@ -140,7 +140,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     void startRound(Need need) {
         startingNeed = need;
         var probe = new ComparisonProtocol.Probe(partition.index);
-        shared.client().sendRequests(context.listAssignedPeers(partition.index), probe, availability -> {
+        shared.client().sendRequests(context.listComparedPeers(partition.index), probe, availability -> {
             lacksPeers = countResponses(availability, ComparisonProtocol.Available.class) == 0
                     && countResponses(availability, ComparisonProtocol.Unavailable.class) > 0;
             boolean isRunning = round != null && round.isActive() && (need == Need.ROUTINE || !round.round.isRoutine());
@@ -162,7 +162,7 @@ final class CopyComparer implements ComparisonRound.Listener {
             return new ComparisonProtocol.Unavailable();
         }
         return switch (request) {
-            case ComparisonProtocol.Probe _ ->
+            case ComparisonProtocol.Probe _, ComparisonProtocol.Offer _ ->
                 partition.isCaughtUp
                         ? new ComparisonProtocol.Available(getOrigin(), partition.status.branchPosition())
                         : new ComparisonProtocol.Unavailable();
@@ -226,7 +226,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     }
 
     private Response confirmCopy(long afterPosition) {
-        if (!partition.isServed() || !partition.isVerified()) {
+        if (!partition.isCaughtUp || !partition.hasVote() || !partition.isVerified()) {
             return new ComparisonProtocol.Unavailable();
         }
         if (partition.status.comparedPosition() > afterPosition) {

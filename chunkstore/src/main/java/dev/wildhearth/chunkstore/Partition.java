@@ -107,6 +107,16 @@ final class Partition {
         return isCaughtUp && isAssigned && !isClosed && isTrusted();
     }
 
+    /** Returns whether the copy is no longer assigned, but may be needed to decide a dispute or to repair its losers. */
+    boolean isWitness() {
+        return !isAssigned && history.decisionPosition() > 0;
+    }
+
+    /** Returns whether the copy keeps up with the log in order to take part in comparisons. */
+    boolean hasVote() {
+        return isAssigned || isWitness();
+    }
+
     /** Returns whether nothing suggests that the copy's content is wrong. */
     boolean isTrusted() {
         return status.isServable()

@@ -48,7 +48,7 @@ final class PeerConfirmer {
                 ? firstPositions.computeIfAbsent(partition, _ -> logPosition.getAsLong())
                 : ANY_POSITION;
         client.sendRequests(
-                context.getPeers(partition),
+                context.listComparedPeers(partition),
                 new ComparisonProtocol.Confirm(partition, afterPosition),
                 responses ->
                         callback.accept(Collections.frequency(responses.values(), new ComparisonProtocol.Confirmed())

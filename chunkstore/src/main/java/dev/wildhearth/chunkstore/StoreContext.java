@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.comparison.WitnessTable;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
@@ -16,7 +17,8 @@ record StoreContext(
         ChunkStoreSettings settings,
         PartitionView partitionView,
         Storage storage,
-        PartitionTable partitions) {
+        PartitionTable partitions,
+        WitnessTable witnesses) {
     EventLoop getLoop() {
         return node.loop();
     }
@@ -54,10 +56,15 @@ record StoreContext(
                 .toList();
     }
 
-    /** Returns the other stores that serve or join {@code partition}. */
-    List<NodeId> listAssignedPeers(int partition) {
-        return Stream.concat(getPeers(partition).stream(), partitionView.getJoiningStores(partition).stream())
+    /** Returns the other stores that serve or join {@code partition}, and its witnesses. */
+    List<NodeId> listComparedPeers(int partition) {
+        return Stream.of(
+                        getPeers(partition),
+                        partitionView.getJoiningStores(partition),
+                        witnesses.listWitnesses(partition))
+                .flatMap(List::stream)
                 .filter(store -> !store.equals(node.nodeId()))
+                .distinct()
                 .toList();
     }
 }

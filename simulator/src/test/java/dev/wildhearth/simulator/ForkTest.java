@@ -170,9 +170,6 @@ class ForkTest {
     }
 
     private LogStatus fetchStatus() {
-        var status = new CompletableFuture<LogStatus>();
-        operator.getLog().fetchStatus(status::complete);
-        cluster.waitUntil(status::isDone);
-        return status.join();
+        return cluster.fetchLogStatus(operator);
     }
 }

@@ -9,6 +9,7 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementView;
@@ -19,6 +20,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
@@ -144,6 +146,13 @@ final class TestCluster implements AutoCloseable {
 
     EditResult runEdit(PlayerClient client, Action action) {
         return waitForResult(client.getSdk().submitAsync(action));
+    }
+
+    LogStatus fetchLogStatus(ComparisonOperator operator) {
+        var status = new CompletableFuture<LogStatus>();
+        operator.getLog().fetchStatus(status::complete);
+        waitUntil(status::isDone);
+        return status.join();
     }
 
     /** Logs in through the first gateway. */

@@ -37,6 +37,10 @@ public final class ComparisonProtocol {
     @Tag(3)
     public record Confirm(int partition, long afterPosition) implements Request {}
 
+    /** A {@link Probe} that also adds the sender to the peer's {@link WitnessTable}. */
+    @Tag(60)
+    public record Offer(int partition) implements Request {}
+
     /** A message from the peer. */
     public sealed interface Response {}
 
@@ -64,7 +68,7 @@ public final class ComparisonProtocol {
     @Tag(6)
     public record Unavailable() implements Response {}
 
-    /** The peer serves a verified copy, all of which it has read in a comparison after the requested position. */
+    /** The peer has a verified copy, all of which it has read in a comparison after the requested position. */
     @Tag(7)
     public record Confirmed() implements Response {}
 }

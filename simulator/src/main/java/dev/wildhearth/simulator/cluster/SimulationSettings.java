@@ -97,6 +97,20 @@ public record SimulationSettings(
                 gateway);
     }
 
+    public SimulationSettings withCommitLog(CommitLogSettings newCommitLog) {
+        return new SimulationSettings(
+                replicaCount,
+                storeCount,
+                workerCount,
+                world,
+                consensus,
+                lock,
+                newCommitLog,
+                chunkStore,
+                worker,
+                gateway);
+    }
+
     public SimulationSettings withRouting(RoutingMode routing) {
         return new SimulationSettings(
                 replicaCount,
