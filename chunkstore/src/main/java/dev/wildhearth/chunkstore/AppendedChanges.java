@@ -19,11 +19,13 @@ import org.jspecify.annotations.Nullable;
  * affects, those are rewritten instead, so a write costs about three times its deltas at any size of the resource.
  */
 final class AppendedChanges {
-    /** Smaller base rows are always rewritten, which saves each load a read. It is part of the storage format. */
+    /** Smaller base rows are always rewritten. */
     private static final int MIN_BASE_BYTES = 512;
 
     private final int stateBytes;
-    private final int customDataBytes;
+
+    /** At most the size of the stored custom data. It is 0 until that row has been read. */
+    private int customDataBytes;
 
     /** The size of the stored and the unflushed deltas. */
     private long byteCount;
@@ -33,24 +35,17 @@ final class AppendedChanges {
     private boolean isRewriteDue;
     private @Nullable ByteWriter unflushedDeltas;
 
-    private AppendedChanges(int stateBytes, int customDataBytes) {
+    /** Describes base rows of the given sizes, without deltas. */
+    AppendedChanges(int stateBytes, int customDataBytes) {
         this.stateBytes = stateBytes;
         this.customDataBytes = customDataBytes;
     }
 
-    /** Returns whether base rows of these sizes can have a row of changes. */
-    static boolean isLarge(int stateBytes, int customDataBytes) {
-        return stateBytes > 0 && stateBytes + customDataBytes >= MIN_BASE_BYTES;
-    }
-
-    /** Describes base rows of the given sizes, without deltas. */
-    static @Nullable AppendedChanges createIfLarge(int stateBytes, int customDataBytes) {
-        return isLarge(stateBytes, customDataBytes) ? new AppendedChanges(stateBytes, customDataBytes) : null;
-    }
-
-    /** Returns whether the first delta of {@code row} is not applicable to {@code base}, which is too old. */
-    static boolean hasGap(ResourceImage base, byte[] row) {
-        return row.length > 0 && ResourceDelta.CODEC.read(new ByteReader(row)).version() > base.readVersion() + 1;
+    /** Returns null if the base rows of {@code resource} are small, which is unknown while its custom data is omitted. */
+    static @Nullable AppendedChanges createIfLarge(Resource resource, int stateBytes, int customDataBytes) {
+        return stateBytes + customDataBytes >= MIN_BASE_BYTES || !resource.hasCustomData()
+                ? new AppendedChanges(stateBytes, customDataBytes)
+                : null;
     }
 
     /** Returns the resource that {@code base} and its {@code row} of changes describe. */
@@ -59,15 +54,15 @@ final class AppendedChanges {
             return base;
         }
         Resource resource = base.toResource();
-        new AppendedChanges(base.state().length, base.customData().length).applyRow(resource, row);
+        decodeRow(row).forEach(delta -> applyStoredDelta(resource, delta));
         return ResourceImage.of(resource);
     }
 
-    /** Applies the stored {@code row} to the decoded base rows. It skips deltas that a repeated write has doubled. */
-    void applyRow(Resource resource, byte[] row) {
-        byteCount = row.length;
-        hasStoredRow = row.length > 0;
-        for (ResourceDelta delta : decodeRow(row)) {
+    /** Applies the {@code deltas} of the stored row to the decoded base rows. It skips deltas that a repeated write has doubled. */
+    void applyRow(Resource resource, List<ResourceDelta> deltas, int rowBytes) {
+        byteCount = rowBytes;
+        hasStoredRow = rowBytes > 0;
+        for (ResourceDelta delta : deltas) {
             changesCustomData |= applyStoredDelta(resource, delta) && setsCustomData(delta);
         }
     }
@@ -97,6 +92,14 @@ final class AppendedChanges {
     /** Returns whether a rewrite of the base rows must include the custom data. */
     boolean changesCustomData() {
         return changesCustomData;
+    }
+
+    int getCustomDataBytes() {
+        return customDataBytes;
+    }
+
+    void setCustomDataBytes(int rowBytes) {
+        customDataBytes = rowBytes;
     }
 
     boolean hasStoredRow() {

@@ -102,7 +102,7 @@ final class BulkLoader implements PartitionTable.Listener {
         task.pendingReadCount = chunks.size() + 1;
         for (LoadStep.Entry chunk : chunks) {
             task.entries.add(cache.pinEntry(task.partition, chunk.chunkId()));
-            loader.loadState(task.partition, chunk.chunkId(), (_, _) -> onRead.run());
+            loader.loadState(task.partition, chunk.chunkId(), CustomDataDemand.CONTENT, (_, _) -> onRead.run());
         }
         onRead.run();
     }

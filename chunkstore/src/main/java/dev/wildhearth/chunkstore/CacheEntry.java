@@ -24,17 +24,15 @@ final class CacheEntry {
     final Partition partition;
     final ResourceId id;
 
-    /** The state and custom data, once loaded. A chunk's terrain is held apart, and stays encoded. */
+    /** The state, once loaded. A chunk's custom data may be omitted. Its terrain is held apart, and stays encoded. */
     @Nullable
     Resource resource;
 
     byte @Nullable [] terrain;
 
-    /** Is set once the resource is loaded, unless its rows are so small that each flush rewrites them. */
+    /** Is set once the resource is loaded, unless its rows are known to be so small that each flush rewrites them. */
     @Nullable
     AppendedChanges appendedChanges;
-
-    int storedCustomDataBytes;
 
     /** The parts that changed since they were last encoded for a checkpoint. */
     int dirtyParts;
@@ -49,7 +47,11 @@ final class CacheEntry {
     int pinCount;
 
     long accountedBytes;
-    boolean isAwaitedByFeed;
+
+    /** The load that the feed has requested, if any. */
+    @Nullable
+    CustomDataDemand feedDemand;
+
     boolean isReferenced;
 
     /** Whether the entry stays once unpinned. Unedited chunks that were only viewed are left to the page cache. */
@@ -64,8 +66,13 @@ final class CacheEntry {
         return requireNonNull(resource);
     }
 
-    boolean isLoaded(boolean includesTerrain) {
-        return resource != null && (terrain != null || !includesTerrain);
+    boolean isLoaded(boolean includesTerrain, CustomDataDemand demand) {
+        return resource != null && (terrain != null || !includesTerrain) && demand.isMetBy(resource);
+    }
+
+    /** Returns whether the parts that {@code delta} changes are loaded. */
+    boolean isLoadedFor(ResourceDelta delta) {
+        return resource != null && (resource.hasCustomData() || !AppendedChanges.setsCustomData(delta));
     }
 
     /** Applies {@code delta}, whose encoding is a range of {@code bytes}. */

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * later, or just before it changes again, so the feed never waits for a whole checkpoint.
  */
 final class Checkpoint {
-    private static final Comparator<RowChange.Put> ROW_ORDER = (left, right) -> left.table() == right.table()
+    private static final Comparator<RowChange.Update> ROW_ORDER = (left, right) -> left.table() == right.table()
             ? Long.compare(left.key(), right.key())
             : left.table().compareTo(right.table());
 
@@ -41,7 +41,7 @@ final class Checkpoint {
     final @Nullable Consumer<RowStore.Snapshot> snapshotConsumer;
 
     private final List<RowChange> changes = new ArrayList<>();
-    private final List<RowChange.Put> resourceRows = new ArrayList<>();
+    private final List<RowChange.Update> resourceRows = new ArrayList<>();
     private int nextEntryIndex;
     private long encodedBytes;
 
@@ -90,7 +90,7 @@ final class Checkpoint {
                 ? Optional.empty()
                 : entry.appendedChanges.drainDeltas();
         if (deltas.isPresent()) {
-            changes.add(new RowChange.Append(Table.CHANGES, partition.index, entry.id.value(), deltas.get()));
+            resourceRows.add(new RowChange.Append(Table.CHANGES, partition.index, entry.id.value(), deltas.get()));
             encodedBytes += deltas.get().length;
         } else {
             rewriteBaseRows(entry);
@@ -118,15 +118,16 @@ final class Checkpoint {
         AppendedChanges previous = entry.appendedChanges;
         byte[] state = ResourceImage.encodeState(entry.getResource());
         addRow(Table.STATE, entry, state);
+        int customDataBytes = previous == null ? 0 : previous.getCustomDataBytes();
         if ((entry.dirtyParts & CacheEntry.CUSTOM_DATA) != 0 || (previous != null && previous.changesCustomData())) {
             byte[] customData = ResourceImage.encodeCustomData(entry.getResource());
             addRow(Table.CUSTOM_DATA, entry, customData);
-            entry.storedCustomDataBytes = customData.length;
+            customDataBytes = customData.length;
         }
         if (previous != null && previous.hasStoredRow()) {
             addRow(Table.CHANGES, entry, new byte[0]);
         }
-        entry.appendedChanges = AppendedChanges.createIfLarge(state.length, entry.storedCustomDataBytes);
+        entry.appendedChanges = AppendedChanges.createIfLarge(entry.getResource(), state.length, customDataBytes);
     }
 
     private void addRow(Table table, CacheEntry entry, byte[] value) {

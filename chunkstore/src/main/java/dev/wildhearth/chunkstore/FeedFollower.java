@@ -54,7 +54,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         }
 
         boolean isLoaded() {
-            while (loadedStepCount < steps.size() && steps.get(loadedStepCount).entry().resource != null) {
+            while (loadedStepCount < steps.size() && steps.get(loadedStepCount).isLoaded()) {
                 loadedStepCount++;
             }
             return loadedStepCount == steps.size();
@@ -245,12 +245,19 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
             CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId());
             event.steps.add(
                     new RecordApplier.Step(delta, entry, arrival.endOffsets().getInt(index)));
-            if (entry.resource == null && !entry.isAwaitedByFeed) {
-                entry.isAwaitedByFeed = true;
-                loader.loadState(cursor.partition, entry.id, (_, _) -> processEvents(cursor));
+            if (!entry.isLoadedFor(delta)) {
+                requestLoad(cursor, entry, delta);
             }
         }
         enqueueEvent(cursor, event);
+    }
+
+    private void requestLoad(Cursor cursor, CacheEntry entry, ResourceDelta delta) {
+        var demand = AppendedChanges.setsCustomData(delta) ? CustomDataDemand.CONTENT : CustomDataDemand.NONE;
+        if (entry.feedDemand == null || entry.feedDemand.compareTo(demand) < 0) {
+            entry.feedDemand = demand;
+            loader.loadState(cursor.partition, entry.id, demand, (_, _) -> processEvents(cursor));
+        }
     }
 
     private void enqueueEvent(Cursor cursor, Event event) {

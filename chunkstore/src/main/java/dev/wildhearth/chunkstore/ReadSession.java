@@ -23,9 +23,6 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     private static final int MAX_LOADING_CALLS = 32;
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
 
-    /** Custom data up to this size costs less to send than a second read would. */
-    private static final int MAX_UNREQUESTED_CUSTOM_DATA_BYTES = 4 << 10;
-
     /** Only a store that has lagged for long collects this many. It closes the connection, and the worker resends. */
     private static final int MAX_PENDING_CALLS = 1 << 16;
 
@@ -143,7 +140,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         int customDataBytes = entry.getResource().getCustomDataBytes();
         if (!read.needsCustomData()
                 && entry.id.isChunk()
-                && (paddedChunkBytes > 0 || customDataBytes > MAX_UNREQUESTED_CUSTOM_DATA_BYTES)) {
+                && (paddedChunkBytes > 0 || customDataBytes > CustomDataDemand.MAX_SMALL_BYTES)) {
             return new ReadProtocol.Image(
                     entry.encodeImage(includesTerrain(read), false), customDataBytes + paddedChunkBytes, position);
         }

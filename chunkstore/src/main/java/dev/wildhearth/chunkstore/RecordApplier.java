@@ -22,7 +22,11 @@ import org.slf4j.LoggerFactory;
  */
 final class RecordApplier {
     /** A delta, its pinned cache entry, and the end of its encoding in the record. */
-    record Step(ResourceDelta delta, CacheEntry entry, int endOffset) implements AuditTrail.EncodedDelta {}
+    record Step(ResourceDelta delta, CacheEntry entry, int endOffset) implements AuditTrail.EncodedDelta {
+        boolean isLoaded() {
+            return entry.isLoadedFor(delta);
+        }
+    }
 
     /** A record's bytes count once in the audit trail, and once as possible growth of its resources. */
     static final long DIRTY_BYTES_PER_RECORD_BYTE = 2;

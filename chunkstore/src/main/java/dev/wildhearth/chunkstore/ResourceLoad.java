@@ -1,8 +1,11 @@
 package dev.wildhearth.chunkstore;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.Terrain;
@@ -26,15 +29,18 @@ final class ResourceLoad {
     private final boolean needsState;
     private final boolean needsTerrain;
     private final int paddedChunkBytes;
-    private boolean isWritten;
+    private CustomDataDemand customDataDemand;
     private byte[] state = ABSENT;
-    private byte[] customData = ABSENT;
     private byte[] changes = ABSENT;
+    private List<ResourceDelta> appendedDeltas = List.of();
+    private boolean hasGap;
+    private byte[] customData = ABSENT;
+
+    /** The result of {@link Resource#getCustomDataBytes} for {@link #customData}. */
+    private int customDataBytes;
 
     private @Nullable Resource resource;
-
     private @Nullable AppendedChanges appendedChanges;
-
     private byte[] terrain = ABSENT;
     byte[] padding = ABSENT;
 
@@ -45,13 +51,13 @@ final class ResourceLoad {
     boolean hasStoredRow;
     boolean isTerrainComputed;
 
-    ResourceLoad(CacheEntry entry, boolean includesTerrain, int paddedChunkBytes) {
+    ResourceLoad(CacheEntry entry, boolean includesTerrain, CustomDataDemand demand, int paddedChunkBytes) {
         this.paddedChunkBytes = paddedChunkBytes;
         partition = entry.partition.index;
         id = entry.id;
         needsState = entry.resource == null;
         needsTerrain = includesTerrain && entry.terrain == null;
-        isWritten = entry.resource != null && entry.resource.getVersion() > 0;
+        customDataDemand = entry.isLoaded(false, demand) ? CustomDataDemand.NONE : demand;
     }
 
     /**
@@ -77,26 +83,18 @@ final class ResourceLoad {
     /** Makes one database call for each table. */
     private static void runSlice(List<ResourceLoad> loads, RowReader rows, ChunkGenerator generator)
             throws IOException {
-        readTable(rows, Table.STATE, loads, load -> load.needsState, (load, value) -> {
-            load.state = value;
-            load.isWritten = true;
-        });
+        readTable(rows, Table.STATE, loads, load -> load.needsState, (load, value) -> load.state = value);
+        readTable(rows, Table.CHANGES, loads, load -> load.state.length > 0, ResourceLoad::setChanges);
+        // A load that has lost a race can meet the changes that follow a rewrite. Its result is discarded.
+        readTable(rows, Table.STATE, loads, load -> load.hasGap, (load, value) -> load.state = value);
         readTable(
                 rows,
                 Table.CUSTOM_DATA,
                 loads,
-                load -> load.state.length > 0,
+                ResourceLoad::readsCustomData,
                 (load, value) -> load.customData = value);
-        readTable(
-                rows,
-                Table.CHANGES,
-                loads,
-                load -> AppendedChanges.isLarge(load.state.length, load.customData.length),
-                (load, value) -> load.changes = value);
-        // A load that has lost a race can meet the changes that follow a rewrite. Its result is discarded.
-        readTable(rows, Table.STATE, loads, ResourceLoad::hasGap, (load, value) -> load.state = value);
         BiConsumer<ResourceLoad, byte[]> setTerrain = (load, value) -> load.terrain = value;
-        readTable(rows, Table.EDITED_TERRAIN, loads, load -> load.needsTerrain && load.isWritten, setTerrain);
+        readTable(rows, Table.EDITED_TERRAIN, loads, load -> load.needsTerrain && load.mayHaveRows(), setTerrain);
         readTable(rows, Table.GENERATED_TERRAIN, loads, ResourceLoad::lacksTerrain, setTerrain);
         readTable(rows, Table.PADDING, loads, load -> load.paddedChunkBytes > 0, (load, value) -> load.padding = value);
         loads.forEach(load -> load.computeResults(generator));
@@ -107,7 +105,9 @@ final class ResourceLoad {
         if (entry.resource == null) {
             entry.resource = resource;
             entry.appendedChanges = appendedChanges;
-            entry.storedCustomDataBytes = customData.length;
+        } else if (!customDataDemand.isMetBy(entry.resource)) {
+            addCustomData(entry.resource);
+            requireNonNull(entry.appendedChanges).setCustomDataBytes(customData.length);
         }
         if (entry.terrain == null && terrain.length > 0) {
             entry.terrain = terrain;
@@ -123,20 +123,61 @@ final class ResourceLoad {
                 + padding.length;
     }
 
-    private boolean hasGap() {
-        return changes.length > 0 && AppendedChanges.hasGap(new ResourceImage(id, state, ABSENT, ABSENT), changes);
+    private void setChanges(byte[] row) {
+        changes = row;
+        try {
+            appendedDeltas = AppendedChanges.decodeRow(row);
+            hasGap = appendedDeltas.getFirst().version()
+                    > new ResourceImage(id, state, ABSENT, ABSENT).readVersion() + 1;
+        } catch (RuntimeException e) {
+            decodingFailure = e;
+        }
+        if (appendedDeltas.stream().anyMatch(AppendedChanges::setsCustomData)) {
+            customDataDemand = CustomDataDemand.CONTENT;
+        }
+    }
+
+    /** Without a state, any other row is left over from an interrupted bulk load. */
+    private boolean mayHaveRows() {
+        return !needsState || state.length > 0;
+    }
+
+    private boolean readsCustomData() {
+        return customDataDemand != CustomDataDemand.NONE && mayHaveRows();
     }
 
     private void decodeRows() {
         if (terrain.length > 0) {
             Terrain.wrap(terrain).validateSectionLengths();
         }
+        customDataBytes = ResourceImage.computeCustomDataBytes(customData);
         if (needsState) {
-            resource = new ResourceImage(id, state, ABSENT, customData).toResource();
-            appendedChanges = AppendedChanges.createIfLarge(state.length, customData.length);
-            if (appendedChanges != null) {
-                appendedChanges.applyRow(resource, changes);
+            resource = new ResourceImage(id, state, ABSENT, ABSENT).toResource();
+            if (state.length > 0) {
+                decodeStoredParts(resource);
             }
+        }
+    }
+
+    private void decodeStoredParts(Resource target) {
+        target.markCustomDataOmitted(0);
+        if (readsCustomData()) {
+            addCustomData(target);
+        }
+        appendedChanges = changes.length > 0
+                ? new AppendedChanges(state.length, customData.length)
+                : AppendedChanges.createIfLarge(target, state.length, customData.length);
+        if (appendedChanges != null) {
+            appendedChanges.applyRow(target, appendedDeltas, changes.length);
+        }
+    }
+
+    /** Requires that {@code target} does not meet {@link #customDataDemand}. */
+    private void addCustomData(Resource target) {
+        if (customDataDemand == CustomDataDemand.SIZE && customDataBytes > CustomDataDemand.MAX_SMALL_BYTES) {
+            target.markCustomDataOmitted(customDataBytes);
+        } else {
+            target.loadCustomData(customData);
         }
     }
 

@@ -23,7 +23,17 @@ final class ResourceLoader {
         void onLoaded(CacheEntry entry, byte[] padding);
     }
 
-    private record Request(CacheEntry entry, boolean includesTerrain, int paddedChunkBytes, Callback callback) {}
+    private record Request(
+            CacheEntry entry,
+            boolean includesTerrain,
+            CustomDataDemand demand,
+            int paddedChunkBytes,
+            Callback callback) {
+        Request {
+            // Every reader of a player record gets its custom data.
+            demand = entry.id.isChunk() ? demand : CustomDataDemand.CONTENT;
+        }
+    }
 
     private static final int STATE_THREAD_COUNT = 2;
     private static final int MAX_TERRAIN_THREAD_COUNT = 4;
@@ -62,26 +72,28 @@ final class ResourceLoader {
                         "store_computed_terrains_total", "Reads that ran the generator for a chunk that is not stored");
     }
 
-    /** Loads state and custom data. Like the other loads, it calls {@code callback} at once on a cache hit. */
-    void loadState(Partition partition, ResourceId id, Callback callback) {
-        stateQueue.submitRequest(new Request(cache.pinEntry(partition, id), false, 0, callback));
+    /** Loads no terrain. Like the other loads, it calls {@code callback} at once on a cache hit. */
+    void loadState(Partition partition, ResourceId id, CustomDataDemand demand, Callback callback) {
+        stateQueue.submitRequest(new Request(cache.pinEntry(partition, id), false, demand, 0, callback));
     }
 
     void loadForWorker(
-            Partition partition, ResourceId id, boolean includesTerrain, boolean needsPadding, Callback callback) {
+            Partition partition, ResourceId id, boolean includesTerrain, boolean needsCustomData, Callback callback) {
         CacheEntry entry = cache.pinEntry(partition, id);
         entry.isRetained = true;
         // Padding stands for custom data, which a cache miss reads whether or not the worker needs it.
-        int paddedChunkBytes = needsPadding || !entry.isLoaded(includesTerrain)
+        int paddedChunkBytes = needsCustomData || !entry.isLoaded(includesTerrain, CustomDataDemand.NONE)
                 ? partition.generation.plan().getChunkBytes(id)
                 : 0;
         BatchQueue queue = includesTerrain || paddedChunkBytes > 0 ? workerQueue : stateQueue;
-        queue.submitRequest(new Request(entry, includesTerrain, paddedChunkBytes, callback));
+        var demand = needsCustomData ? CustomDataDemand.CONTENT : CustomDataDemand.SIZE;
+        queue.submitRequest(new Request(entry, includesTerrain, demand, paddedChunkBytes, callback));
     }
 
     void loadForViewer(Partition partition, ResourceId id, boolean includesTerrain, Callback callback) {
         BatchQueue queue = id.isChunk() ? viewQueue : stateQueue;
-        queue.submitRequest(new Request(cache.pinEntry(partition, id), includesTerrain, 0, callback));
+        queue.submitRequest(
+                new Request(cache.pinEntry(partition, id), includesTerrain, CustomDataDemand.NONE, 0, callback));
     }
 
     long estimateDistinctChunkCount() {
@@ -123,7 +135,8 @@ final class ResourceLoader {
         }
 
         void submitRequest(Request request) {
-            if (request.entry().isLoaded(request.includesTerrain()) && request.paddedChunkBytes() == 0) {
+            if (request.entry().isLoaded(request.includesTerrain(), request.demand())
+                    && request.paddedChunkBytes() == 0) {
                 completeRequest(request, NO_PADDING);
             } else {
                 requests.add(request);
@@ -138,7 +151,8 @@ final class ResourceLoader {
                 while (batch.size() < batchSize && !requests.isEmpty()) {
                     Request request = requests.remove();
                     batch.add(request);
-                    loads.add(new ResourceLoad(request.entry(), request.includesTerrain(), request.paddedChunkBytes()));
+                    loads.add(new ResourceLoad(
+                            request.entry(), request.includesTerrain(), request.demand(), request.paddedChunkBytes()));
                 }
                 idleThreadCount--;
                 context.storage()

@@ -99,13 +99,17 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
 
     /** Loads the omitted custom data from {@code source}, another copy of this resource. */
     public void copyCustomData(Resource source) {
+        loadCustomData(ResourceImage.encodeCustomData(source));
+    }
+
+    /** Loads the omitted custom data from the result of {@link ResourceImage#encodeCustomData}. */
+    public void loadCustomData(byte[] encoding) {
         if (hasCustomData) {
             throw new IllegalStateException("custom data is already loaded: resourceId=" + id);
         }
-        SortedMap<String, byte[]> valuesByKey = source.getCustomData();
         hasCustomData = true;
         addCustomDataBytes(-customDataBytes);
-        valuesByKey.forEach(this::setCustomData);
+        ResourceImage.decodeCustomData(encoding).forEach(this::apply);
     }
 
     CustomDataTable getCustomDataTable() {
@@ -221,7 +225,7 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
         return ENTRY_OVERHEAD_BYTES + SLOT_BYTES * spec.slotCount();
     }
 
-    private static int computeEntryBytes(String key, int valueLength) {
+    static int computeEntryBytes(String key, int valueLength) {
         return valueLength == 0 ? 0 : ENTRY_OVERHEAD_BYTES + key.length() + valueLength;
     }
 

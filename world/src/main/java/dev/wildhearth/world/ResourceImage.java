@@ -85,6 +85,23 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return resource.getCustomDataTable().encodeEntries();
     }
 
+    /** Returns {@link Resource#getCustomDataBytes} for encoded {@code customData}, without copying its values. */
+    public static int computeCustomDataBytes(byte[] customData) {
+        var reader = new ByteReader(customData);
+        int byteCount = 0;
+        for (int entryCount = reader.hasRemaining() ? reader.readLength() : 0; entryCount > 0; entryCount--) {
+            String key = reader.readString();
+            int valueLength = reader.readLength();
+            reader.skipBytes(valueLength);
+            byteCount += Resource.computeEntryBytes(key, valueLength);
+        }
+        return byteCount;
+    }
+
+    static List<SetCustomData> decodeCustomData(byte[] customData) {
+        return customData.length == 0 ? List.of() : CUSTOM_DATA_CODEC.decode(customData);
+    }
+
     /** Returns the version without decoding the rest of the state. */
     public long readVersion() {
         return state.length == 0 ? 0 : new ByteReader(state).readLong();
@@ -114,9 +131,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         if (state.length > 0) {
             restoreState(resource, STATE_CODEC.decode(state));
         }
-        if (customData.length > 0) {
-            CUSTOM_DATA_CODEC.decode(customData).forEach(resource::apply);
-        }
+        decodeCustomData(customData).forEach(resource::apply);
         if (terrain.length > 0 && resource instanceof Chunk chunk) {
             chunk.setTerrain(Terrain.wrap(terrain));
         }

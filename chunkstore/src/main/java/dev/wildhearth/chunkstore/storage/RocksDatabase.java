@@ -133,8 +133,7 @@ final class RocksDatabase implements AutoCloseable {
             for (RowChange change : changes) {
                 addToBatch(batch, change);
                 switch (change) {
-                    case RowChange.Put put -> extension.addChange(put.table(), put.partition());
-                    case RowChange.Append append -> extension.addChange(append.table(), append.partition());
+                    case RowChange.Update update -> extension.addChange(update.table(), update.partition());
                     case RowChange.DeleteBelow(Table table, int partition, long endKey) -> {
                         extension.addDeletion(table, partition, 0, endKey - 1);
                         auditFiles.recordDeletion(table);

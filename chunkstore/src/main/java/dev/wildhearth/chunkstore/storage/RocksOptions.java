@@ -36,6 +36,7 @@ final class RocksOptions implements AutoCloseable {
     private static final long MIN_WRITE_BUFFER_BYTES = 4 << 20;
     private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
+    private static final double WRITE_BUFFER_FILTER_RATIO = 0.02;
     private static final int CACHE_SHARD_BITS = 3;
     private static final int MAX_OPEN_FILES = 2048;
     private static final int INFO_LOG_BYTES = 4 << 20;
@@ -71,7 +72,11 @@ final class RocksOptions implements AutoCloseable {
                 .setKeepLogFileNum(INFO_LOG_COUNT);
         var filteredFormat = createFormat(cache).setFilterPolicy(registerObject(new BloomFilter(BLOOM_BITS_PER_KEY)));
         var world = createFamily("default", filteredFormat, CompressionType.LZ4_COMPRESSION, writeBufferBytes);
-        world.getOptions().setMergeOperator(registerObject(new StringAppendOperator("")));
+        world.getOptions()
+                .setMergeOperator(registerObject(new StringAppendOperator("")))
+                // Most lookups are for rows that no write buffer holds.
+                .setMemtableWholeKeyFiltering(true)
+                .setMemtablePrefixBloomSizeRatio(WRITE_BUFFER_FILTER_RATIO);
         families = List.of(
                 world,
                 createAuditFamily("audit", cache, writeBufferBytes),
