@@ -7,13 +7,13 @@ import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.ResourceDigest;
-import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.Metrics;
-import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -23,6 +23,9 @@ final class CopyHasher {
     private static final long ROUTINE_BYTES_PER_SECOND = 48 << 20;
 
     private static final int MAX_THREAD_COUNT = 4;
+
+    /** Each page starts new cursors, which read past its end. Only its digests stay in memory. */
+    private static final int PAGE_BYTES = 8 << 20;
 
     /** The hashing of one copy. */
     final class Job {
@@ -136,11 +139,12 @@ final class CopyHasher {
                 machineHash += hasher.hashRow(row.key(), row.value());
             }
         }
-        StoreAdminProtocol.ExportPage page = new PartitionScanner(rows, partition).exportResources(startKey);
-        return new Page(
-                page.images().stream().map(hasher::hashResource).toList(),
-                machineHash,
-                page.images().stream().mapToLong(ResourceImage::getByteCount).sum(),
-                page.nextKey());
+        var digests = new ArrayList<ResourceDigest>();
+        var byteCount = new AtomicLong();
+        Optional<Long> nextKey = new PartitionScanner(rows, partition).visitResources(startKey, PAGE_BYTES, image -> {
+            digests.add(hasher.hashResource(image));
+            byteCount.addAndGet(image.getByteCount());
+        });
+        return new Page(digests, machineHash, byteCount.get(), nextKey);
     }
 }

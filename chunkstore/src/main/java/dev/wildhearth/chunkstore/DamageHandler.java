@@ -76,7 +76,8 @@ final class DamageHandler {
         }
         LOGGER.info("Deleting a damaged copy: partition={}", partition);
         deletingPartitions.set(partition);
-        context.storage().submitCommand(rows -> deleteCopy(rows, partition), () -> {
+        boolean isAssigned = context.isAssigned(partition, context.node().nodeId());
+        context.storage().submitCommand(rows -> deleteCopy(rows, partition, isAssigned), () -> {
             deletingPartitions.clear(partition);
             causes.remove(partition);
             damagedCopyGauge.set(causes.size());
@@ -183,8 +184,12 @@ final class DamageHandler {
     }
 
     /** The header is deleted again with the damage, because a reopen between the steps may have undone a deletion. */
-    private static void deleteCopy(RowStore rows, int partition) throws IOException {
-        Partition.deleteFrom(rows, partition);
+    private static void deleteCopy(RowStore rows, int partition, boolean isAssigned) throws IOException {
+        if (isAssigned) {
+            Partition.deleteAllButContent(rows, partition);
+        } else {
+            Partition.deleteFrom(rows, partition);
+        }
         rows.writeChanges(List.of(
                 new RowChange.DeleteBelow(Table.HEADER, partition, Long.MAX_VALUE),
                 new RowChange.DeleteBelow(Table.DAMAGE, partition, Long.MAX_VALUE)));

@@ -14,6 +14,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /** This store's complete copy of one partition. A copy that is lost or replaced is closed and never reused. */
 final class Partition {
@@ -94,8 +95,19 @@ final class Partition {
 
     /** Deletes a partition's rows. The header goes first, so that a crash leaves no partial copy. */
     static void deleteFrom(RowStore rows, int index) throws IOException {
+        deleteTables(rows, index, _ -> true);
+    }
+
+    /** Like {@link #deleteFrom}, but leaves the content for a {@link TablePatcher}. Without a header, it is never served. */
+    static void deleteAllButContent(RowStore rows, int index) throws IOException {
+        deleteTables(rows, index, table -> !table.isContent());
+    }
+
+    private static void deleteTables(RowStore rows, int index, Predicate<Table> filter) throws IOException {
         for (Table table : EnumSet.complementOf(EnumSet.of(Table.IDENTITY, Table.DAMAGE))) {
-            rows.deleteRows(table, index);
+            if (filter.test(table)) {
+                rows.deleteRows(table, index);
+            }
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,6 +30,7 @@ final class PartitionCopy {
 
     private final int index;
     private final CopyPacer copyPacer;
+    private final BlockingExecutor patchExecutor;
     private final StoreContext context;
     private final PeerClient client;
     private final Consumer<Optional<Partition>> callback;
@@ -44,8 +46,10 @@ final class PartitionCopy {
             int index,
             List<NodeId> sources,
             CopyPacer copyPacer,
+            BlockingExecutor patchExecutor,
             Consumer<Optional<Partition>> callback) {
         this.copyPacer = copyPacer;
+        this.patchExecutor = patchExecutor;
         this.context = context;
         this.client = client;
         this.index = index;
@@ -93,7 +97,10 @@ final class PartitionCopy {
         Transfer(NodeId peer) {
             this.peer = peer;
             writer = new TableWriter(
-                    context.storage(), index, () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
+                    context.storage(),
+                    patchExecutor,
+                    index,
+                    () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
         }
 
         void requestSnapshot() {
@@ -102,7 +109,7 @@ final class PartitionCopy {
                     PeerProtocol.CopyStarted.class,
                     source -> context.storage()
                             .submitCommand(
-                                    rows -> Partition.deleteFrom(rows, index),
+                                    rows -> Partition.deleteAllButContent(rows, index),
                                     guardStep(() -> requestPage(source, 0, 0))));
         }
 
@@ -123,7 +130,7 @@ final class PartitionCopy {
                                 copyPacer.reserveBytes(peer, page.getPayloadBytes()),
                                 () -> requestPage(source, nextTableIndex, nextKey));
                         isWriting = true;
-                        writer.writePage(table, page, guardStep(this::finishWrite));
+                        writer.writePage(table, startKey, page, guardStep(this::finishWrite));
                     }));
         }
 

@@ -1,10 +1,9 @@
 package dev.wildhearth.chunkstore;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
@@ -31,19 +30,25 @@ final class PartitionManager implements PartitionTable.Listener {
     /** Each copy has one page in flight, and a round trip to a busy peer takes tens of milliseconds. */
     private static final int MAX_ACTIVE_COPIES = 16;
 
+    private static final int PATCH_THREAD_COUNT = 2;
+
     private final StoreContext context;
     private final FeedFollower follower;
     private final PeerClient client;
     private final GenerationScheduler generation;
     private final CopyPacer copyPacer;
+    private final BlockingExecutor patchExecutor;
     private final Pacer reconcilePacer;
     private final Metrics.Counter completedCopies;
 
     /** The partitions for which replay has been tried, or cannot succeed. */
     private final BitSet replayedPartitions = new BitSet();
 
-    /** The partitions whose leftover rows are being deleted before a replay. */
+    /** The partitions that are being prepared for a replay. */
     private final BitSet clearingPartitions = new BitSet();
+
+    /** The assigned partitions that are not open, and may have rows without a header. */
+    private final BitSet incompletePartitions = new BitSet();
 
     private final Map<Integer, PartitionCopy> activeCopies = new TreeMap<>();
 
@@ -56,6 +61,7 @@ final class PartitionManager implements PartitionTable.Listener {
         this.client = client;
         this.generation = generation;
         copyPacer = new CopyPacer(context);
+        patchExecutor = context.getLoop().createBlockingExecutor("store-patch", PATCH_THREAD_COUNT);
         completedCopies =
                 context.getMetrics().getCounter("store_partition_copies_total", "Partitions copied from peers");
         reconcilePacer = new Pacer(context.getLoop(), COPY_RETRY_DELAY, this::reconcilePartitions);
@@ -67,6 +73,7 @@ final class PartitionManager implements PartitionTable.Listener {
 
     void openPartition(Partition partition) {
         replayedPartitions.set(partition.index);
+        incompletePartitions.clear(partition.index);
         partition.isAssigned = isAssigned(partition.index);
         context.partitions().addPartition(partition);
         follower.followPartition(partition);
@@ -89,10 +96,7 @@ final class PartitionManager implements PartitionTable.Listener {
 
     @Override
     public void onDamageChanged(int index) {
-        PartitionCopy copy = activeCopies.remove(index);
-        if (copy != null) {
-            copy.cancel();
-        }
+        cancelCopy(index);
         reconcilePacer.requestRun();
     }
 
@@ -117,9 +121,10 @@ final class PartitionManager implements PartitionTable.Listener {
         if (isStopped) {
             return;
         }
-        for (int index : List.copyOf(activeCopies.keySet())) {
-            if (!isAssigned(index)) {
-                requireNonNull(activeCopies.remove(index)).cancel();
+        for (int index : incompletePartitions.stream().toArray()) {
+            if (!isAssigned(index) && !context.partitions().isDamaged(index)) {
+                incompletePartitions.clear(index);
+                cancelCopy(index);
                 context.storage().submitCommand(rows -> deleteIncompleteCopy(rows, index), () -> {});
             }
         }
@@ -133,6 +138,7 @@ final class PartitionManager implements PartitionTable.Listener {
             if (partition != null) {
                 context.partitions().setAssigned(partition, isAssigned(index));
             } else if (isAssigned(index) && !clearingPartitions.get(index) && !activeCopies.containsKey(index)) {
+                incompletePartitions.set(index);
                 // Each report lets the log drop what the peers have flushed, which a copy in progress still needs.
                 follower.reportLost(index);
                 if (context.partitions().isDamaged(index)) {
@@ -151,6 +157,13 @@ final class PartitionManager implements PartitionTable.Listener {
                 .forEach(this::startCopy);
     }
 
+    private void cancelCopy(int index) {
+        PartitionCopy copy = activeCopies.remove(index);
+        if (copy != null) {
+            copy.cancel();
+        }
+    }
+
     private void startCopy(int index) {
         lastCopyIndex = index;
         List<NodeId> sources = client.rankPeers(
@@ -158,7 +171,8 @@ final class PartitionManager implements PartitionTable.Listener {
                 peer -> activeCopies.values().stream()
                         .filter(other -> other.isReadingFrom(peer))
                         .count());
-        var copy = new PartitionCopy(context, client, index, sources, copyPacer, result -> finishCopy(index, result));
+        var copy = new PartitionCopy(
+                context, client, index, sources, copyPacer, patchExecutor, result -> finishCopy(index, result));
         activeCopies.put(index, copy);
         copy.start();
     }
@@ -166,18 +180,28 @@ final class PartitionManager implements PartitionTable.Listener {
     private void startReplay(int index) {
         clearingPartitions.set(index);
         var header = PartitionHeader.createInitial(context.world());
-        context.storage().submitCommand(rows -> Partition.deleteFrom(rows, index), () -> {});
         context.storage()
-                .submitCommand(
-                        rows -> rows.writeChanges(List.of(header.toChange(index), CopyStatus.INITIAL.toChange(index))),
-                        () -> {
+                .submitWrite(
+                        rows -> tryCreateEmptyCopy(rows, index, header),
+                        result -> result.ifPresent(isCreated -> {
                             clearingPartitions.clear(index);
-                            if (!isStopped && !context.partitions().isDamaged(index)) {
-                                var partition = new Partition(index, header, GenerationState.NONE);
-
-                                openPartition(partition);
+                            if (!isCreated) {
+                                replayedPartitions.set(index);
+                                reconcilePacer.requestRun();
+                            } else if (!isStopped && !context.partitions().isDamaged(index)) {
+                                openPartition(new Partition(index, header, GenerationState.NONE));
                             }
-                        });
+                        }));
+    }
+
+    /** Leftover states belong to a copy that a peer's was about to replace, and are worth patching. */
+    private static boolean tryCreateEmptyCopy(RowStore rows, int index, PartitionHeader header) throws IOException {
+        if (!rows.scanRows(Table.STATE, index, 0, 1).isEmpty()) {
+            return false;
+        }
+        Partition.deleteFrom(rows, index);
+        rows.writeChanges(List.of(header.toChange(index), CopyStatus.INITIAL.toChange(index)));
+        return true;
     }
 
     private void finishCopy(int index, Optional<Partition> copy) {

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCursor {
     private static final int MIN_BATCH_BYTES = 1 << 10;
-    private static final int MAX_BATCH_BYTES = 128 << 10;
+    private static final int MAX_BATCH_BYTES = 256 << 10;
     private static final byte[] ABSENT = new byte[0];
 
     private final RowReader rows;
@@ -41,6 +41,11 @@ final class RowCursor {
             isExhausted = batch.isEmpty();
         }
         return batch.peek();
+    }
+
+    @Nullable
+    Row findRowAfter(Row row) throws IOException {
+        return row.key() == Long.MAX_VALUE ? null : findRow(row.key() + 1);
     }
 
     /** Returns the value of {@code key}, or an empty array. Keys ascend as for {@link #findRow}. */

@@ -5,12 +5,15 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.SortedFile;
 import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.runtime.BlockingExecutor;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the pages of one {@link PartitionCopy}, one page at a time, in sorted files that are ingested. */
+/** Stores the pages of one {@link PartitionCopy}, one page at a time: as patches where rows exist, and otherwise in sorted files that are ingested. */
 final class TableWriter {
     /** Bounds the data that one damaged file takes with it, and that one compaction has to rewrite. */
     private static final int FILE_BYTES = 64 << 20;
@@ -19,9 +22,13 @@ final class TableWriter {
     private static final int MIN_FILE_BYTES = 128 << 10;
 
     private final Storage storage;
+    private final BlockingExecutor patchExecutor;
     private final int partition;
     private final Runnable onFailure;
     private final List<RowChange> deferredChanges = new ArrayList<>();
+
+    /** The tables that have no old row in or after the next page. */
+    private final Set<Table> clearTables = EnumSet.noneOf(Table.class);
 
     /** The unfinished file, unless a write owns it. */
     private @Nullable SortedFile openFile;
@@ -30,14 +37,35 @@ final class TableWriter {
     private boolean isClosed;
 
     /** {@code onFailure} runs instead of a page's callback if a file cannot be written. */
-    TableWriter(Storage storage, int partition, Runnable onFailure) {
+    TableWriter(Storage storage, BlockingExecutor patchExecutor, int partition, Runnable onFailure) {
+        this.patchExecutor = patchExecutor;
         this.storage = storage;
         this.partition = partition;
         this.onFailure = onFailure;
     }
 
-    /** Must not be called again before {@code onWritten} has run. */
-    void writePage(Table table, PeerProtocol.Rows page, Runnable onWritten) {
+    /** Stores the page that starts at {@code startKey}. Must not be called again before {@code onWritten} has run. */
+    void writePage(Table table, long startKey, PeerProtocol.Rows page, Runnable onWritten) {
+        if (!table.isContent() || clearTables.contains(table)) {
+            addPage(table, page, onWritten);
+            return;
+        }
+        storage.submitRead(
+                patchExecutor,
+                rows -> new TablePatcher(rows, table, partition).computeChanges(startKey, page),
+                result -> result.filter(_ -> !isClosed).ifPresent(patch -> {
+                    if (patch.isEmpty()) {
+                        clearTables.add(table);
+                        addPage(table, page, onWritten);
+                    } else if (patch.get().isEmpty()) {
+                        onWritten.run();
+                    } else {
+                        storage.submitCommand(rows -> rows.writeChanges(patch.get()), onWritten);
+                    }
+                }));
+    }
+
+    private void addPage(Table table, PeerProtocol.Rows page, Runnable onWritten) {
         if (page.isLast() && openFile == null && page.getPayloadBytes() < MIN_FILE_BYTES) {
             deferredChanges.addAll(listChanges(table, page.rows()));
             onWritten.run();

@@ -2,13 +2,19 @@ package dev.wildhearth.chunkstore;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -53,6 +59,36 @@ class RocksRebuildTest {
     void copiesResourcesAsSortedFiles() {
         assertThat(sumFileBytes(".sst")).isGreaterThan((long) CHUNK_COUNT * VALUE_BYTES);
         assertThat(sumFileBytes(".sst")).isLessThan(CHUNK_COUNT * VALUE_BYTES * 11L / 10);
+        cluster.assertMatchesLog(store);
+    }
+
+    @Test
+    void replacesOnlyDifferingRowsOfDamagedCopies() throws IOException {
+        store.node.crash();
+        var changes = new ArrayList<RowChange>();
+        for (int partition = 0; partition < StoreCluster.WORLD.partitionCount(); partition++) {
+            changes.add(new Damage.Copy(partition, "test").toInsertion());
+            List<Row> rows = store.rows.scanRows(Table.CUSTOM_DATA, partition, 0, Integer.MAX_VALUE);
+            for (Row row : List.of(
+                    new Row(rows.getFirst().key(), new byte[0]),
+                    new Row(rows.get(rows.size() / 2).key(), new byte[1]),
+                    new Row(rows.get(1).key() + 1, new byte[1]),
+                    new Row(Long.MAX_VALUE, new byte[1]))) {
+                changes.add(new RowChange.Put(Table.CUSTOM_DATA, partition, row.key(), row.value()));
+            }
+        }
+        store.rows.writeChanges(changes);
+        long expectedCopyCount = store.getMetric("store_partition_copies_total") + StoreCluster.WORLD.partitionCount();
+
+        store.restartOn(store.rows);
+
+        cluster.waitUntil(() -> store.getMetric("store_partition_copies_total") == expectedCopyCount);
+        for (int partition = 0; partition < StoreCluster.WORLD.partitionCount(); partition++) {
+            assertThat(store.rows.scanRows(Table.CUSTOM_DATA, partition, 0, Integer.MAX_VALUE))
+                    .usingRecursiveComparison()
+                    .isEqualTo(cluster.stores.get(1).rows.scanRows(Table.CUSTOM_DATA, partition, 0, Integer.MAX_VALUE));
+        }
+        assertThat(sumFileBytes(".sst")).isLessThan(CHUNK_COUNT * VALUE_BYTES * 3L / 2);
         cluster.assertMatchesLog(store);
     }
 

@@ -9,7 +9,7 @@ import dev.wildhearth.codec.DecodingException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
-import java.util.stream.IntStream;
+import java.util.BitSet;
 
 /**
  * An immutable cube of 16x16x16 blocks. Its encoding is one Zstandard frame of: the palette size, the palette (both
@@ -35,17 +35,14 @@ final class Section {
     }
 
     static Section ofBlockTypes(int[] blockTypes) {
-        int maxBlockType = 0;
-        for (int blockType : blockTypes) {
-            maxBlockType = Math.max(maxBlockType, blockType);
+        // Block types range up to 65,535, so a table with an element for each would cost more than the blocks.
+        var presentTypes = new BitSet();
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            if (index == 0 || blockTypes[index] != blockTypes[index - 1]) {
+                presentTypes.set(blockTypes[index]);
+            }
         }
-        boolean[] isPresent = new boolean[maxBlockType + 1];
-        for (int blockType : blockTypes) {
-            isPresent[blockType] = true;
-        }
-        int[] palette = IntStream.rangeClosed(0, maxBlockType)
-                .filter(blockType -> isPresent[blockType])
-                .toArray();
+        int[] palette = presentTypes.stream().toArray();
         if (palette.length > MAX_PALETTE_SIZE) {
             var blocks = ByteBuffer.allocate(2 * BLOCK_COUNT).order(ByteOrder.LITTLE_ENDIAN);
             for (int blockType : blockTypes) {
@@ -53,13 +50,11 @@ final class Section {
             }
             return new Section(new int[0], blocks.array());
         }
-        byte[] paletteIndexes = new byte[maxBlockType + 1];
-        for (int index = 0; index < palette.length; index++) {
-            paletteIndexes[palette[index]] = (byte) index;
-        }
         byte[] blocks = new byte[BLOCK_COUNT];
         for (int index = 0; index < BLOCK_COUNT; index++) {
-            blocks[index] = paletteIndexes[blockTypes[index]];
+            blocks[index] = index > 0 && blockTypes[index] == blockTypes[index - 1]
+                    ? blocks[index - 1]
+                    : (byte) Arrays.binarySearch(palette, blockTypes[index]);
         }
         return new Section(palette, blocks);
     }

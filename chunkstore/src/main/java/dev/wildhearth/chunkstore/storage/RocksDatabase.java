@@ -113,7 +113,11 @@ final class RocksDatabase implements AutoCloseable {
             BiPredicate<byte[], byte[]> visitor)
             throws RocksDBException {
         try (var upperBound = new Slice(endKey);
-                var readOptions = new ReadOptions().setSnapshot(snapshot).setIterateUpperBound(upperBound);
+                // Scans of snapshots read whole partitions, and would displace the blocks that clients need.
+                var readOptions = new ReadOptions()
+                        .setSnapshot(snapshot)
+                        .setFillCache(snapshot == null)
+                        .setIterateUpperBound(upperBound);
                 var iterator = database.newIterator(getFamily(family), readOptions)) {
             iterator.seek(startKey);
             while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {

@@ -33,6 +33,11 @@ public enum Table {
         return this == AUDIT || this == MACHINE_AUDIT;
     }
 
+    /** Returns whether rows are keyed by resource id, and describe the resources' content. */
+    public boolean isContent() {
+        return this == STATE || this == CUSTOM_DATA || this == EDITED_TERRAIN || this == MACHINES || this == CHANGES;
+    }
+
     /** Returns whether rows are recomputable, and added by {@link RowStore#ingestFile} only. */
     public boolean isGenerated() {
         return this == GENERATED_TERRAIN || this == PADDING;
