@@ -82,8 +82,17 @@ public final class Actions {
         return createAction(ActionId.ACCEPT_TRADE, payload.build(), null);
     }
 
+    /** Removes the sender's current offer, whichever that is. */
     public static Action cancelTrade(long senderId, long recipientId) {
-        var payload = CancelTrade.newBuilder().setSenderId(senderId).setRecipientId(recipientId);
+        return cancelTrade(senderId, recipientId, 0);
+    }
+
+    /** Unless {@code offerId} is 0, the edit is rejected if another offer has replaced that one. */
+    public static Action cancelTrade(long senderId, long recipientId, long offerId) {
+        var payload = CancelTrade.newBuilder()
+                .setSenderId(senderId)
+                .setRecipientId(recipientId)
+                .setOfferId(offerId);
         return createAction(ActionId.CANCEL_TRADE, payload.build(), null);
     }
 

@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.limit.RequestLimits;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -14,6 +15,7 @@ import java.util.OptionalInt;
  * @param silenceTimeout a ping is sent after half of this without a frame, and must be answered in the other half
  * @param maxQueuedEdits limit on edits that wait for a connection or for space in the window
  * @param maxFrameBytes limit on one message from the gateway, for a transport that has one; 0 for the default
+ * @param maxEditAge an edit expires unless it runs within this time of the view from which it was submitted
  */
 public record ClientSettings(
         int viewRadiusChunks,
@@ -23,7 +25,8 @@ public record ClientSettings(
         Duration loginTimeout,
         Duration silenceTimeout,
         int maxQueuedEdits,
-        int maxFrameBytes) {
+        int maxFrameBytes,
+        Optional<Duration> maxEditAge) {
     public static final ClientSettings DEFAULTS = new ClientSettings(
             6, false, OptionalInt.empty(), Duration.ofSeconds(10), Duration.ofSeconds(5), Duration.ofSeconds(6), 4096);
 
@@ -38,10 +41,35 @@ public record ClientSettings(
                     "timeouts must be positive: editTimeout=%s loginTimeout=%s silenceTimeout=%s"
                             .formatted(editTimeout, loginTimeout, silenceTimeout));
         }
+        if (maxEditAge.isPresent() && !maxEditAge.get().isPositive()) {
+            throw new IllegalArgumentException("maxEditAge must be positive: maxEditAge=" + maxEditAge.get());
+        }
         if (maxFrameBytes != 0 && maxFrameBytes < RequestLimits.MIN_SERVER_FRAME_LIMIT_BYTES) {
             throw new IllegalArgumentException("maxFrameBytes must be 0 or at least %d: maxFrameBytes=%d"
                     .formatted(RequestLimits.MIN_SERVER_FRAME_LIMIT_BYTES, maxFrameBytes));
         }
+    }
+
+    /** Creates settings without a {@code maxEditAge}. */
+    public ClientSettings(
+            int viewRadiusChunks,
+            boolean omitViews,
+            OptionalInt initialGatewayIndex,
+            Duration editTimeout,
+            Duration loginTimeout,
+            Duration silenceTimeout,
+            int maxQueuedEdits,
+            int maxFrameBytes) {
+        this(
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                maxFrameBytes,
+                Optional.empty());
     }
 
     /** Creates settings with the default {@code maxFrameBytes}. */
@@ -64,6 +92,19 @@ public record ClientSettings(
                 0);
     }
 
+    public ClientSettings withMaxEditAge(Duration age) {
+        return new ClientSettings(
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                maxFrameBytes,
+                Optional.of(age));
+    }
+
     public ClientSettings withMaxFrameBytes(int byteCount) {
         return new ClientSettings(
                 viewRadiusChunks,
@@ -73,7 +114,8 @@ public record ClientSettings(
                 loginTimeout,
                 silenceTimeout,
                 maxQueuedEdits,
-                byteCount);
+                byteCount,
+                maxEditAge);
     }
 
     public ClientSettings withViewRadiusChunks(int radiusChunks) {
@@ -85,12 +127,21 @@ public record ClientSettings(
                 loginTimeout,
                 silenceTimeout,
                 maxQueuedEdits,
-                maxFrameBytes);
+                maxFrameBytes,
+                maxEditAge);
     }
 
     public ClientSettings withoutViews() {
         return new ClientSettings(
-                0, true, initialGatewayIndex, editTimeout, loginTimeout, silenceTimeout, maxQueuedEdits, maxFrameBytes);
+                0,
+                true,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                maxFrameBytes,
+                maxEditAge);
     }
 
     public ClientSettings withInitialGatewayIndex(int gatewayIndex) {
@@ -102,7 +153,8 @@ public record ClientSettings(
                 loginTimeout,
                 silenceTimeout,
                 maxQueuedEdits,
-                maxFrameBytes);
+                maxFrameBytes,
+                maxEditAge);
     }
 
     public ClientSettings withEditTimeout(Duration timeout) {
@@ -114,7 +166,8 @@ public record ClientSettings(
                 loginTimeout,
                 silenceTimeout,
                 maxQueuedEdits,
-                maxFrameBytes);
+                maxFrameBytes,
+                maxEditAge);
     }
 
     public ClientSettings withLoginTimeout(Duration timeout) {
@@ -126,7 +179,8 @@ public record ClientSettings(
                 timeout,
                 silenceTimeout,
                 maxQueuedEdits,
-                maxFrameBytes);
+                maxFrameBytes,
+                maxEditAge);
     }
 
     public ClientSettings withSilenceTimeout(Duration timeout) {
@@ -138,6 +192,7 @@ public record ClientSettings(
                 loginTimeout,
                 timeout,
                 maxQueuedEdits,
-                maxFrameBytes);
+                maxFrameBytes,
+                maxEditAge);
     }
 }

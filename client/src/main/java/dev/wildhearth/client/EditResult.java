@@ -15,7 +15,7 @@ public record EditResult(Status status, long sequenceNumber, String reason, int 
         SAVED,
         /** Refused by a game rule or a limit, and never applied. */
         REJECTED,
-        /** Still waiting for leases at the server's deadline, and never applied. */
+        /** Older than {@code maxEditAge}, or still waiting for leases at the server's deadline, and never applied. */
         EXPIRED,
         /** Never left this client, and never applied. */
         NOT_SENT,

@@ -28,6 +28,9 @@ final class EditWindow {
 
         long sequenceNumber;
 
+        /** The server's time after which the edit must not run, or 0. It is constant once the edit was sent. */
+        long deadlineUnixMillis;
+
         PendingEdit(
                 Action action,
                 PlayerPath.@Nullable Waypoint origin,
@@ -54,6 +57,9 @@ final class EditWindow {
     /** Up to this sequence number, the gateway has each edit's outcome or position, so a resend needs no move. */
     private long lastPositionedNumber;
 
+    /** The deadline of an edit that is submitted now, or 0 for none. */
+    private long currentDeadlineUnixMillis;
+
     EditWindow(ListenerList listener) {
         this.listener = listener;
     }
@@ -71,7 +77,17 @@ final class EditWindow {
 
     void enqueueEdit(
             Action action, PlayerPath.@Nullable Waypoint origin, long deadlineNanos, Consumer<EditResult> callback) {
-        queuedEdits.add(new PendingEdit(action, origin, deadlineNanos, callback));
+        var pending = new PendingEdit(action, origin, deadlineNanos, callback);
+        pending.deadlineUnixMillis = currentDeadlineUnixMillis;
+        queuedEdits.add(pending);
+    }
+
+    /** Sets the deadline of later edits. The first call also sets that of the edits which waited for the login. */
+    void setEditDeadline(long deadlineUnixMillis) {
+        if (currentDeadlineUnixMillis == 0) {
+            queuedEdits.forEach(pending -> pending.deadlineUnixMillis = deadlineUnixMillis);
+        }
+        currentDeadlineUnixMillis = deadlineUnixMillis;
     }
 
     /** Returns where the oldest unresolved edit was made, or {@code current} if there is no such edit. */
@@ -128,7 +144,7 @@ final class EditWindow {
         }
         inFlightEdits.add(pending);
         lastPositionedNumber = Math.max(lastPositionedNumber, pending.sequenceNumber);
-        Edit edit = pending.action.toEdit(pending.sequenceNumber);
+        Edit edit = pending.action.toEdit(pending.sequenceNumber, pending.deadlineUnixMillis);
         if (!isResend) {
             listener.onEditSent(edit);
         }

@@ -15,6 +15,9 @@ final class RequestPacer {
     /** Covers the frame that overdraws each half, and pings. */
     private static final int MARGIN_REQUESTS = 128;
 
+    /** An upper bound on the fields of a container request, and on those of a frame's move and flags. */
+    private static final int FIELDS_PER_ENTRY = 8;
+
     private final @Nullable TokenBucket bucket;
     private final double maxUnconfirmedCount;
     private long unconfirmedCount;
@@ -48,10 +51,13 @@ final class RequestPacer {
     }
 
     void recordFrame(ClientFrame frame) {
-        // Counting the move and each container as an edit gives an upper bound on the cost of the fields.
-        int entryCount = 1 + frame.getEditsCount() + frame.getOpenContainersCount() + frame.getCloseContainersCount();
+        int entryCount = 1 + frame.getOpenContainersCount() + frame.getCloseContainersCount();
+        int fieldCount = FIELDS_PER_ENTRY * entryCount;
+        for (int index = 0; index < frame.getEditsCount(); index++) {
+            fieldCount += RequestLimits.countMaxFields(frame.getEdits(index));
+        }
         int requestCount = RequestLimits.computeRequestCount(
-                frame.getSerializedSize(), 0, entryCount, frame.getOpenContainersCount());
+                frame.getSerializedSize(), fieldCount, frame.getEditsCount(), frame.getOpenContainersCount());
         unconfirmedCount += requestCount;
         if (bucket != null) {
             bucket.consume(requestCount);

@@ -7,6 +7,7 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.RateLimit;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.protocol.limit.TokenBucket;
 import java.time.Duration;
 import java.util.Objects;
@@ -23,6 +24,9 @@ final class RequestSender {
 
     /** A frame takes no further edit once its payloads reach this size. */
     private static final int FRAME_PAYLOAD_BYTES = 16 << 10;
+
+    /** Likewise for their fields. The rest of a frame's 4,096 is for one more edit, a move and the containers. */
+    private static final int FRAME_EDIT_FIELDS = 1280;
 
     /** The edits of this much time are left unused, because the network can shorten the time between two frames. */
     private static final double JITTER_SECONDS = 0.1;
@@ -131,10 +135,15 @@ final class RequestSender {
             containers.takeRequests(frame);
         }
         int payloadBytes = 0;
-        while (payloadBytes < FRAME_PAYLOAD_BYTES && connector.isLoggedIn() && tryReserveEdit()) {
+        int fieldCount = 0;
+        while (payloadBytes < FRAME_PAYLOAD_BYTES
+                && fieldCount < FRAME_EDIT_FIELDS
+                && connector.isLoggedIn()
+                && tryReserveEdit()) {
             Edit edit = window.takeNextEdit();
             frame.addEdits(edit);
             payloadBytes += edit.getPayload().size();
+            fieldCount += RequestLimits.countMaxFields(edit);
         }
         ClientFrame message = frame.build();
         if (message.getSerializedSize() == 0 || !connector.isLoggedIn()) {

@@ -3,6 +3,7 @@ package dev.wildhearth.client;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Features;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
@@ -12,6 +13,7 @@ import dev.wildhearth.protocol.limit.RequestLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Consumer;
@@ -168,9 +170,9 @@ public final class WildhearthClient {
         if (connector.isClosed()) {
             return Optional.of(EditResult.createNotSent(CLOSED_REASON));
         }
-        if (action.payload().size() > RequestLimits.MAX_PAYLOAD_BYTES) {
-            return Optional.of(EditResult.createNotSent("payload is too large: sizeBytes=%d limit=%d"
-                    .formatted(action.payload().size(), RequestLimits.MAX_PAYLOAD_BYTES)));
+        Optional<String> exceededLimit = RequestLimits.findExceededLimit(action.payload(), action.expectedBlocks());
+        if (exceededLimit.isPresent()) {
+            return exceededLimit.map(EditResult::createNotSent);
         }
         if (window.getQueuedCount() >= settings.maxQueuedEdits()) {
             return Optional.of(EditResult.createNotSent("queue is full: maxQueuedEdits=" + settings.maxQueuedEdits()));
@@ -212,6 +214,15 @@ public final class WildhearthClient {
 
     private void resetResendDeadline() {
         resendDeadlineNanos = scheduler.getMonotonicNanos() + RESEND_TIMEOUT_NANOS;
+    }
+
+    /** Omits the features that would add data which this client does not use. */
+    private Set<Feature> selectFeatures() {
+        Set<Feature> features = Features.getSupported();
+        if (settings.maxEditAge().isEmpty()) {
+            features.remove(Feature.VIEW_STAMPS);
+        }
+        return features;
     }
 
     private void handleWelcome(Welcome welcome) {
@@ -268,7 +279,7 @@ public final class WildhearthClient {
                 clientId++;
             }
             hello.setProtocolVersion(PROTOCOL_VERSION)
-                    .addAllFeatures(Features.getSupported())
+                    .addAllFeatures(selectFeatures())
                     .setToken(token)
                     .setMaxFrameBytes(settings.maxFrameBytes())
                     .setClientId(clientId)
@@ -281,6 +292,10 @@ public final class WildhearthClient {
         public void onFrameReceived(ReceivedFrame receivedFrame) {
             resumeState.applyFrame(receivedFrame);
             ServerFrame frame = receivedFrame.getOtherFields();
+            if (frame.getStampUnixMillis() != 0 && settings.maxEditAge().isPresent()) {
+                window.setEditDeadline(
+                        frame.getStampUnixMillis() + settings.maxEditAge().get().toMillis());
+            }
             if (frame.hasWelcome()) {
                 handleWelcome(frame.getWelcome());
             }

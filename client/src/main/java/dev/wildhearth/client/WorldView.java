@@ -11,6 +11,7 @@ import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Slot;
+import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetBlock;
@@ -34,7 +35,7 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** An optional listener that keeps everything the player can see. Read it on the client's {@link Scheduler}. */
-public final class WorldView implements ClientListener {
+public final class WorldView implements ClientListener, VisibleWorld {
     private static final String TRADE_KEY_PREFIX = "client/trade/";
 
     private static final class ChunkView {
@@ -67,8 +68,16 @@ public final class WorldView implements ClientListener {
     private final List<Items> inventory = new ArrayList<>();
     private final SortedMap<String, ByteString> playerData = new TreeMap<>();
     private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
+    private int worldSideBlocks;
 
-    /** Returns a block's type, if it is inside the world and its chunk is loaded. */
+    @Override
+    public boolean isInsideWorld(Position position) {
+        return Integer.compareUnsigned(position.getX(), worldSideBlocks) < 0
+                && Integer.compareUnsigned(position.getY(), BlockPosition.WORLD_HEIGHT) < 0
+                && Integer.compareUnsigned(position.getZ(), worldSideBlocks) < 0;
+    }
+
+    @Override
     public OptionalInt getBlock(Position position) {
         ChunkView chunk = findChunk(
                 Math.floorDiv(position.getX(), BlockPosition.CHUNK_SIDE),
@@ -89,19 +98,12 @@ public final class WorldView implements ClientListener {
         return chunks.size();
     }
 
-    /** Returns a copy of the inventory's slots. An empty slot has count 0. */
+    @Override
     public List<Items> getInventory() {
         return List.copyOf(inventory);
     }
 
-    public long countInventoryItems(int itemType) {
-        return inventory.stream()
-                .filter(items -> items.getType() == itemType)
-                .mapToLong(Items::getCount)
-                .sum();
-    }
-
-    /** Returns a copy of a container's slots, if it is open and its contents have arrived. */
+    @Override
     public Optional<List<Items>> getContainer(Position position) {
         return Optional.ofNullable(containers.get(position)).map(List::copyOf);
     }
@@ -111,7 +113,7 @@ public final class WorldView implements ClientListener {
         return Collections.unmodifiableSortedMap(playerData);
     }
 
-    /** Returns the offers that other players have made to this one. */
+    @Override
     public List<TradeOffer> getTradeOffers() {
         var offers = new ArrayList<TradeOffer>();
         playerData
@@ -152,6 +154,11 @@ public final class WorldView implements ClientListener {
         frame.getNearbyPlayers()
                 .getMovedPlayersList()
                 .forEach(player -> nearbyPlayers.put(player.getPlayerId(), player.getPosition()));
+    }
+
+    @Override
+    public void onConnected(Welcome welcome, int gatewayIndex) {
+        worldSideBlocks = welcome.getWorldSideChunks() * BlockPosition.CHUNK_SIDE;
     }
 
     @Override

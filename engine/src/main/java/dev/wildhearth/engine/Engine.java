@@ -8,6 +8,7 @@ import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -49,22 +50,45 @@ public final class Engine {
         return world;
     }
 
+    /** Prepares an action that expects no blocks. */
+    public PreparedEdit prepareAction(
+            Actor actor, long sequenceNumber, int actionId, byte[] payload, boolean isIsolated) {
+        return prepareAction(actor, sequenceNumber, actionId, payload, List.of(), isIsolated);
+    }
+
     /**
      * Decodes and authorizes an action. If either fails, the edit needs only the player record, and is rejected.
      *
+     * @param expectedBlocks the edit is rejected before its rule is applied, unless the world has these
      * @param isIsolated whether the edit may have blocked another worker; see {@link IsolatableRule}
      */
     public PreparedEdit prepareAction(
-            Actor actor, long sequenceNumber, int actionId, byte[] payload, boolean isIsolated) {
+            Actor actor,
+            long sequenceNumber,
+            int actionId,
+            byte[] payload,
+            List<ExpectedBlock> expectedBlocks,
+            boolean isIsolated) {
         return prepareEdit(
                 ResourceId.ofPlayer(actor.playerId()),
                 actor.hasPermission(Actor.ADMIN_PERMISSION) ? QuotaLedger.NO_PAYER : actor.playerId(),
-                resources -> bindRule(
-                        selectForm(rules.getAction(actionId), isIsolated),
-                        payload,
-                        () -> actor,
-                        resources,
-                        workingSet -> new ActionContext(workingSet, actor, sequenceNumber)));
+                resources -> {
+                    Consumer<WorkingSet> rule = bindRule(
+                            selectForm(rules.getAction(actionId), isIsolated),
+                            payload,
+                            () -> actor,
+                            resources,
+                            workingSet -> new ActionContext(workingSet, actor, sequenceNumber));
+                    if (expectedBlocks.isEmpty()) {
+                        return rule;
+                    }
+                    var expectation = new ExpectedBlocks(expectedBlocks);
+                    expectation.declareResources(() -> actor, resources);
+                    return workingSet -> {
+                        expectation.requireMatch(new ActionContext(workingSet, actor, sequenceNumber));
+                        rule.accept(workingSet);
+                    };
+                });
     }
 
     public PreparedEdit prepareMachineStep(BlockPosition position, Machine machine, long tick, boolean isIsolated) {

@@ -60,6 +60,10 @@ public final class ResourceSet implements ResourceDeclaration {
         return ownResourceId;
     }
 
+    boolean contains(ResourceId resourceId) {
+        return Arrays.binarySearch(sortKeys, 0, size, resourceId.getSortKey()) >= 0;
+    }
+
     ResourceSet withOnlyOwnResource() {
         return new ResourceSet(world, ownResourceId);
     }

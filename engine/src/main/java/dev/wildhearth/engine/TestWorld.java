@@ -8,6 +8,7 @@ import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.TerrainGenerator;
@@ -64,9 +65,14 @@ public final class TestWorld {
 
     /** Runs a player's edit. */
     public Outcome runAction(Actor actor, int actionId, byte[] payload) {
+        return runAction(actor, actionId, payload, List.of());
+    }
+
+    /** Runs a player's edit, which is rejected unless the world has {@code expectedBlocks}. */
+    public Outcome runAction(Actor actor, int actionId, byte[] payload, List<ExpectedBlock> expectedBlocks) {
         createPlayer(actor.playerId());
         long sequenceNumber = ++lastSequenceNumber;
-        return executeEdit(() -> engine.prepareAction(actor, sequenceNumber, actionId, payload, false));
+        return executeEdit(() -> engine.prepareAction(actor, sequenceNumber, actionId, payload, expectedBlocks, false));
     }
 
     /** Runs {@code body} as a transaction, to arrange a test. A rejection fails the test. */

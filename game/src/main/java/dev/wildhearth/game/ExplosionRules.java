@@ -15,40 +15,35 @@ import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.TriggerExplosion;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.Blast;
+import dev.wildhearth.world.Blast.Offset;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Explosions remove blocks, but never destroy the contents of a container. */
 final class ExplosionRules {
     private static final String EXPLODE_PERMISSION = "explode";
-    private static final int BLAST_RADIUS = 3;
-    /** Keeps a chain reaction within the resource limit. Explosives beyond it stay intact. */
-    private static final int MAX_CHAIN_LENGTH = 256;
-
     private static final int MAX_CRATER_RADIUS = 24;
 
     /** Nearest first. */
-    private static final List<Offset> OFFSETS = listOffsets();
+    private static final List<Offset> CRATER_OFFSETS = Offset.listNearestFirst(MAX_CRATER_RADIUS).stream()
+            .filter(offset -> Math.max(Math.abs(offset.x()), Math.abs(offset.z())) < BlockPosition.CHUNK_SIDE)
+            .toList();
 
-    private record Offset(int x, int y, int z) {
-
-        int computeSquaredLength() {
-            return x * x + y * y + z * z;
+    private record TransactionBlocks(Transaction transaction) implements Blast.Blocks {
+        @Override
+        public boolean isInsideWorld(int x, int y, int z) {
+            return transaction.isInsideWorld(x, y, z);
         }
 
-        @Nullable
-        BlockPosition addTo(BlockPosition center, Transaction transaction) {
-            return transaction.isInsideWorld(center.x() + x, center.y() + y, center.z() + z)
-                    ? new BlockPosition(center.x() + x, center.y() + y, center.z() + z)
-                    : null;
+        @Override
+        public int getBlock(BlockPosition position) {
+            return transaction.getBlock(position);
         }
     }
 
@@ -73,33 +68,19 @@ final class ExplosionRules {
         if (transaction.getBlock(origin) != Materials.EXPLOSIVE) {
             throw new RejectionException("no explosive: position=" + origin);
         }
-        transaction.setBlock(origin, NaturalBlocks.AIR);
-        var chain = new ArrayList<>(List.of(origin));
-        for (int index = 0; index < chain.size(); index++) {
-            detonateExplosive(transaction, chain.get(index), chain);
+        Blast blast = Blast.traceChain(origin, new TransactionBlocks(transaction));
+        if (action.hasBlastChecksum() && action.getBlastChecksum() != blast.computeChecksum()) {
+            throw new RejectionException("blocks in the blast have changed: position=" + origin);
         }
-    }
-
-    private static void detonateExplosive(
-            ActionTransaction transaction, BlockPosition center, List<BlockPosition> chain) {
-        for (Offset offset : OFFSETS) {
-            if (offset.computeSquaredLength() > BLAST_RADIUS * BLAST_RADIUS) {
-                return;
-            }
-            BlockPosition position = offset.addTo(center, transaction);
-            if (position == null) {
-                continue;
-            }
-            int blockType = transaction.getBlock(position);
-            boolean isDestroyed = blockType == Materials.EXPLOSIVE
-                    ? chain.size() < MAX_CHAIN_LENGTH && chain.add(position)
-                    : Materials.isBuildable(blockType)
-                            && transaction.findMachine(position).isEmpty()
-                            && salvageContainer(transaction, position);
-            if (isDestroyed) {
+        blast.explosives().forEach(position -> transaction.setBlock(position, NaturalBlocks.AIR));
+        blast.blockTypes().forEach((position, blockType) -> {
+            if (blockType != Materials.EXPLOSIVE
+                    && Materials.isBuildable(blockType)
+                    && transaction.findMachine(position).isEmpty()
+                    && salvageContainer(transaction, position)) {
                 transaction.setBlock(position, NaturalBlocks.AIR);
             }
-        }
+        });
     }
 
     /** Moves what fits from an accessible container to the actor, and returns whether no container remains. */
@@ -141,14 +122,14 @@ final class ExplosionRules {
 
     private static void createCrater(Transaction transaction, BlockPosition center, int blockCount) {
         ResourceId chunkId = center.getChunkId();
-        Iterator<Offset> offsets = OFFSETS.iterator();
+        Iterator<Offset> offsets = CRATER_OFFSETS.iterator();
         int changedCount = 0;
         while (changedCount != blockCount) {
             if (!offsets.hasNext()) {
                 throw new RejectionException(
                         "too few blocks in range: blocksPerCenter=" + blockCount + " center=" + center);
             }
-            BlockPosition position = offsets.next().addTo(center, transaction);
+            BlockPosition position = addOffset(center, offsets.next(), transaction);
             if (position != null && position.getChunkId().equals(chunkId) && toggleBlock(transaction, position)) {
                 changedCount++;
             }
@@ -170,15 +151,10 @@ final class ExplosionRules {
         return false;
     }
 
-    private static List<Offset> listOffsets() {
-        int side = 2 * MAX_CRATER_RADIUS + 1;
-        return IntStream.range(0, side * side * side)
-                .mapToObj(index -> new Offset(
-                        index % side - MAX_CRATER_RADIUS,
-                        index / (side * side) - MAX_CRATER_RADIUS,
-                        index / side % side - MAX_CRATER_RADIUS))
-                .filter(offset -> Math.max(Math.abs(offset.x), Math.abs(offset.z)) < BlockPosition.CHUNK_SIDE)
-                .sorted(Comparator.comparingInt(Offset::computeSquaredLength))
-                .toList();
+    private static @Nullable BlockPosition addOffset(BlockPosition center, Offset offset, Transaction transaction) {
+        int x = center.x() + offset.x();
+        int y = center.y() + offset.y();
+        int z = center.z() + offset.z();
+        return transaction.isInsideWorld(x, y, z) ? new BlockPosition(x, y, z) : null;
     }
 }

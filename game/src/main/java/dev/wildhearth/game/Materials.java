@@ -1,5 +1,6 @@
 package dev.wildhearth.game;
 
+import dev.wildhearth.world.Blast;
 import dev.wildhearth.world.NaturalBlocks;
 
 /** The block and item types that the built-in rules add to {@link NaturalBlocks}. */
@@ -13,7 +14,7 @@ public final class Materials {
     /** A chest without an owner. */
     public static final int SHARED_CHEST = 10_003;
 
-    public static final int EXPLOSIVE = 10_004;
+    public static final int EXPLOSIVE = Blast.EXPLOSIVE_TYPE;
     public static final int CONVEYOR = 10_005;
     /** Only an administrator installs and breaks it, and it cannot be blown up. */
     public static final int REINFORCED_CHEST = 10_006;

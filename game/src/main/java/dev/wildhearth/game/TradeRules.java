@@ -112,7 +112,12 @@ final class TradeRules {
     }
 
     private static void cancelTrade(CancelTrade action, ActionTransaction transaction) {
-        getOffers(transaction, action.getRecipientId()).removeValue(KEY_PREFIX + action.getSenderId());
+        CustomData offers = getOffers(transaction, action.getRecipientId());
+        String key = KEY_PREFIX + action.getSenderId();
+        if (action.getOfferId() != 0 && readOffer(offers, key).getOfferId() != action.getOfferId()) {
+            throw new RejectionException("offer was replaced: offerId=" + action.getOfferId());
+        }
+        offers.removeValue(key);
     }
 
     private static CustomData getOffers(ActionTransaction transaction, long recipientId) {

@@ -23,6 +23,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -98,9 +99,9 @@ abstract class RuleFixture {
                 AcceptTrade.newBuilder().setSenderId(1).setOfferId(offerId));
     }
 
-    Outcome runAction(Actor actor, ActionId actionId, Message.Builder payload) {
+    Outcome runAction(Actor actor, ActionId actionId, Message.Builder payload, ExpectedBlock... expectedBlocks) {
         lastSequenceNumber++;
-        return world.runAction(actor, actionId.getNumber(), payload.build().toByteArray());
+        return world.runAction(actor, actionId.getNumber(), payload.build().toByteArray(), List.of(expectedBlocks));
     }
 
     int getBlock(int x) {

@@ -10,19 +10,25 @@ import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of a player who has logged in. */
 final class ActivePlayer {
+    private static final Duration STAMP_INTERVAL = Duration.ofMillis(250);
+
     private final GatewayServices services;
     private final FrameSender sender;
     private final @Nullable PlayerLimits limits;
@@ -31,6 +37,7 @@ final class ActivePlayer {
     private final @Nullable Viewer viewer;
     private final PlayerPresence presence;
     private final PositionSaver positionSaver;
+    private final EventLoop.@Nullable Timer stampTimer;
 
     /** Edits since the last call of {@link #takeEditCount}. */
     private int editCount;
@@ -86,6 +93,7 @@ final class ActivePlayer {
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
         sender.attachViews(viewer, presence);
+        stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
     }
 
     long getPlayerId() {
@@ -144,8 +152,18 @@ final class ActivePlayer {
         if (viewer != null) {
             viewer.close();
         }
+        if (stampTimer != null) {
+            stampTimer.cancel();
+        }
         services.presence().removePlayer(presence);
         positionSaver.savePosition(onLoggedOut);
+    }
+
+    private EventLoop.Timer startStamps() {
+        Runnable sendStamp = () ->
+                sender.startDelayedReply().setStampUnixMillis(services.loop().getWallClockMillis());
+        sendStamp.run();
+        return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
     }
 
     private void handleMove(Position target) {

@@ -18,7 +18,9 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -104,9 +106,10 @@ final class EditWindow {
                     "edit is outside the window: sequence_number=%d last_sequence_number=%d max_outstanding_edits=%d"
                             .formatted(sequenceNumber, lastCompleted, SIZE));
         }
-        if (edit.getPayload().size() > RequestLimits.MAX_PAYLOAD_BYTES) {
-            throw RefusalException.createLimitExceeded("payload is too large: size_bytes=%d limit=%d"
-                    .formatted(edit.getPayload().size(), RequestLimits.MAX_PAYLOAD_BYTES));
+        Optional<String> exceededLimit =
+                RequestLimits.findExceededLimit(edit.getPayload(), edit.getExpectedBlocksList());
+        if (exceededLimit.isPresent()) {
+            throw RefusalException.createLimitExceeded(exceededLimit.get());
         }
     }
 
@@ -161,6 +164,7 @@ final class EditWindow {
         private final long sequenceNumber;
         private final int actionId;
         private final byte[] payload;
+        private final Preconditions preconditions;
         private final Actor actor;
         private final long arrivalNanos;
 
@@ -169,6 +173,7 @@ final class EditWindow {
             this.sequenceNumber = edit.getSequenceNumber();
             this.actionId = edit.getActionId();
             this.payload = edit.getPayload().toByteArray();
+            this.preconditions = EditPreconditions.convertPreconditions(edit);
             this.actor = actor;
             this.arrivalNanos = arrivalNanos;
         }
@@ -182,6 +187,7 @@ final class EditWindow {
                     sequenceNumber,
                     actionId,
                     payload,
+                    preconditions,
                     routingChunk,
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed);

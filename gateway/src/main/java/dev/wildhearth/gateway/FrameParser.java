@@ -6,6 +6,8 @@ import com.google.protobuf.Parser;
 import com.google.protobuf.WireFormat;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.ExpectedBlock;
+import dev.wildhearth.protocol.ExpectedContents;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import java.io.IOException;
@@ -32,6 +34,8 @@ final class FrameParser {
         FRAME,
         HELLO,
         EDIT,
+        EXPECTED_BLOCK,
+        EXPECTED_CONTENTS,
         FLAT
     }
 
@@ -114,7 +118,19 @@ final class FrameParser {
                 fieldNumber == Hello.KNOWN_CHUNKS_FIELD_NUMBER || fieldNumber == Hello.POSITION_FIELD_NUMBER
                         ? MessageType.FLAT
                         : null;
-            case EDIT -> fieldNumber == Edit.ANCHOR_FIELD_NUMBER ? MessageType.FLAT : null;
+            case EDIT ->
+                switch (fieldNumber) {
+                    case Edit.ANCHOR_FIELD_NUMBER -> MessageType.FLAT;
+                    case Edit.EXPECTED_BLOCKS_FIELD_NUMBER -> MessageType.EXPECTED_BLOCK;
+                    default -> null;
+                };
+            case EXPECTED_BLOCK ->
+                switch (fieldNumber) {
+                    case ExpectedBlock.POSITION_FIELD_NUMBER -> MessageType.FLAT;
+                    case ExpectedBlock.CONTENTS_FIELD_NUMBER -> MessageType.EXPECTED_CONTENTS;
+                    default -> null;
+                };
+            case EXPECTED_CONTENTS -> fieldNumber == ExpectedContents.ITEMS_FIELD_NUMBER ? MessageType.FLAT : null;
             case FLAT -> null;
         };
     }

@@ -26,6 +26,7 @@ final class FrameSender {
     private final PlayerConnection connection;
     private final LinkPacer link;
     private ServerFrame.@Nullable Builder replies;
+    private boolean hasUrgentReplies;
     private long replyPosition;
     private @Nullable Viewer viewer;
     private @Nullable PlayerPresence presence;
@@ -93,9 +94,20 @@ final class FrameSender {
 
     /** Returns the fields of the next frame, which is sent at once. */
     ServerFrame.Builder startReply() {
+        requestImmediateFlush();
+        hasUrgentReplies = true;
+        return getReplies();
+    }
+
+    /** Returns the fields of the next frame, which is sent within the flush delay. They precede its views. */
+    ServerFrame.Builder startDelayedReply() {
+        requestDelayedFlush();
+        return getReplies();
+    }
+
+    private ServerFrame.Builder getReplies() {
         if (replies == null) {
             replies = ServerFrame.newBuilder();
-            requestImmediateFlush();
         }
         return replies;
     }
@@ -125,7 +137,7 @@ final class FrameSender {
         }
         FrameBuilder frame = services.frameBuilder();
         long queuedBytes = connection.getQueuedBytes();
-        boolean hasReplies = replies != null;
+        boolean hasReplies = hasUrgentReplies;
         writeReplies(frame);
         if (viewer == null) {
             sendFrame(frame, hasReplies);
@@ -169,6 +181,7 @@ final class FrameSender {
             frame.append(replies.build());
             frame.includePosition(replyPosition);
             replies = null;
+            hasUrgentReplies = false;
         }
     }
 

@@ -149,6 +149,7 @@ final class BrokenAssemblies {
                         edit.sequenceNumber() + 1,
                         edit.actionId(),
                         edit.payload(),
+                        edit.preconditions(),
                         edit.anchorChunk(),
                         edit.isRedirected(),
                         edit.wasUnanswered())

@@ -167,6 +167,10 @@ final class TestCluster implements AutoCloseable {
                 .withViewRadiusChunks(1)
                 .withInitialGatewayIndex(gatewayIndex)
                 .withEditTimeout(LIVENESS_TIMEOUT);
+        return startClient(playerId, settings);
+    }
+
+    PlayerClient startClient(long playerId, ClientSettings settings) {
         clients.add(new PlayerClient(servers, evidence.getHistory(), playerId, settings));
         return clients.getLast();
     }
@@ -206,7 +210,8 @@ final class TestCluster implements AutoCloseable {
         return new Action(
                 action.actionId(),
                 action.payload(),
-                findOwnedPosition(getWorkerId(workerIndex)).orElseThrow());
+                findOwnedPosition(getWorkerId(workerIndex)).orElseThrow(),
+                action.expectedBlocks());
     }
 
     /** Submits {@code action}, and runs for long enough that it completes unless it must wait. */

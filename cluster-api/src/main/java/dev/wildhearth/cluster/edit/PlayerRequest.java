@@ -3,6 +3,8 @@ package dev.wildhearth.cluster.edit;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 
 /** A request on one player's record. Any of them may be resent, to any worker. */
@@ -50,6 +52,7 @@ public sealed interface PlayerRequest {
             long sequenceNumber,
             int actionId,
             byte[] payload,
+            Preconditions preconditions,
             ResourceId anchorChunk,
             boolean isRedirected,
             boolean wasUnanswered)

@@ -5,6 +5,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.DecodingException;
+import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import org.jspecify.annotations.Nullable;
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** Abbreviates an edit that follows one with the same actor and epoch. The decoded edits then share that actor. */
 final class RequestsCodec implements Codec<EditProtocol.Requests> {
     private static final Codec<PlayerRequest> REQUEST_CODEC = Codecs.derive(PlayerRequest.class);
+    private static final Codec<Preconditions> PRECONDITIONS_CODEC = Codecs.derive(Preconditions.class);
 
     @Override
     public void write(ByteWriter writer, EditProtocol.Requests message) {
@@ -50,6 +52,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
         writer.writeLong(edit.sequenceNumber());
         writer.writeInt(edit.actionId());
         writer.writeBytes(edit.payload());
+        PRECONDITIONS_CODEC.write(writer, edit.preconditions());
         writer.writeLong(edit.anchorChunk().value());
         writer.writeBoolean(edit.isRedirected());
         writer.writeBoolean(edit.wasUnanswered());
@@ -66,6 +69,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 reader.readLong(),
                 reader.readInt(),
                 reader.readBytes(),
+                PRECONDITIONS_CODEC.read(reader),
                 new ResourceId(reader.readLong()),
                 reader.readBoolean(),
                 reader.readBoolean());

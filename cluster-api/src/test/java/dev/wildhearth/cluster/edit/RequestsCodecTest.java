@@ -7,8 +7,10 @@ import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class RequestsCodecTest {
@@ -47,6 +49,10 @@ class RequestsCodecTest {
                 number,
                 20 + number,
                 new byte[number],
+                new Preconditions(
+                        List.of(new Preconditions.ExpectedBlock(
+                                -1, 2, 3, number, Optional.of(List.of(new Preconditions.ExpectedItems(4, 5, 6))))),
+                        number),
                 ResourceId.ofChunk(number, 7),
                 number == 2,
                 number % 2 == 1);

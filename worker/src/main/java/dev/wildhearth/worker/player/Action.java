@@ -48,6 +48,11 @@ final class Action {
         return recordOnly != null ? recordOnly : getEdit().getResources();
     }
 
+    boolean isPastDeadline() {
+        long deadlineUnixMillis = request.preconditions().deadlineUnixMillis();
+        return deadlineUnixMillis != 0 && Long.compareUnsigned(loop.getWallClockMillis(), deadlineUnixMillis) > 0;
+    }
+
     boolean isRuleSkipped() {
         return recordOnly != null;
     }
@@ -125,6 +130,7 @@ final class Action {
                             request.sequenceNumber(),
                             request.actionId(),
                             request.payload(),
+                            request.preconditions().blocks(),
                             request.wasUnanswered());
             cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
         }

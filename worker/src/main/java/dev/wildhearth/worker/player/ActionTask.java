@@ -139,6 +139,12 @@ final class ActionTask extends PlayerTask {
             // The outcome was uncommitted and has been discarded, so the rule must run after all.
             action.restoreRule();
             return false;
+        } else if (action.isPastDeadline()) {
+            commitOutcome(
+                    player,
+                    new ArrayList<>(),
+                    Refusals.PAST_DEADLINE,
+                    getWorker().loop().getMonotonicNanos());
         } else {
             return tryRunRule(player);
         }

@@ -1,0 +1,48 @@
+package dev.wildhearth.client;
+
+import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.game.TradeOffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Consumer;
+
+/** What a player sees. An empty slot has count 0. */
+public interface VisibleWorld {
+    /** Returns whether the world has a block at {@code position}. It is false before the first login. */
+    boolean isInsideWorld(Position position);
+
+    /** Returns a block's type, if it is inside the world and its chunk is loaded. */
+    OptionalInt getBlock(Position position);
+
+    /** Returns a copy of the inventory's slots. */
+    List<Items> getInventory();
+
+    /** Returns a copy of a container's slots, if it is open and its contents have arrived. */
+    Optional<List<Items>> getContainer(Position position);
+
+    /** Returns the offers that other players have made to this one. */
+    List<TradeOffer> getTradeOffers();
+
+    default long countInventoryItems(int itemType) {
+        return getInventory().stream()
+                .filter(items -> items.getType() == itemType)
+                .mapToLong(Items::getCount)
+                .sum();
+    }
+
+    /** Submits an edit that the player has made from this view, with the {@linkplain #addExpectations expectations}. */
+    default void submit(WildhearthClient client, Action action, Consumer<EditResult> callback) {
+        client.submit(addExpectations(action), callback);
+    }
+
+    /**
+     * Returns a form of a built-in {@code action} that is rejected if what it destroys, replaces or uses is no longer
+     * what this view shows. A plug-in's action names its blocks in {@code positions}. Nothing is expected of a block
+     * that is not loaded.
+     */
+    default Action addExpectations(Action action, Position... positions) {
+        return new Expectations(this).addTo(action, List.of(positions));
+    }
+}
