@@ -8,6 +8,11 @@ import dev.wildhearth.protocol.Welcome;
 
 /** The events of one client, delivered on its {@link Scheduler}. A callback may call the client. */
 public interface ClientListener {
+    /** Returns whether the client is to request {@code Feature.PREDICTION}, whose data other listeners do not need. */
+    default boolean needsPrediction() {
+        return false;
+    }
+
     /** Reports the login, and each reconnection. */
     default void onConnected(Welcome welcome, int gatewayIndex) {}
 
@@ -18,6 +23,12 @@ public interface ClientListener {
     default void onFrameReceived(ReceivedFrame frame) {
         onFrame(frame.toMessage(), frame.getSizeBytes());
     }
+
+    /** Reports that {@code action} is queued. Edits leave the queue in order, each as sent or as dropped. */
+    default void onEditSubmitted(Action action) {}
+
+    /** Reports that the oldest queued edit will never be sent. */
+    default void onEditDropped(Action action) {}
 
     /** Reports that {@code edit} has its sequence number and is about to be sent for the first time. */
     default void onEditSent(Edit edit) {}

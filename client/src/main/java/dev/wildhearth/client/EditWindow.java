@@ -80,6 +80,7 @@ final class EditWindow {
         var pending = new PendingEdit(action, origin, deadlineNanos, callback);
         pending.deadlineUnixMillis = currentDeadlineUnixMillis;
         queuedEdits.add(pending);
+        listener.onEditSubmitted(action);
     }
 
     /** Sets the deadline of later edits. The first call also sets that of the edits which waited for the login. */
@@ -184,6 +185,7 @@ final class EditWindow {
         abandonedEdits.removeIf(isAbandoned.negate());
         while (!queuedEdits.isEmpty() && isAbandoned.test(queuedEdits.getFirst())) {
             abandonedEdits.add(queuedEdits.remove());
+            listener.onEditDropped(abandonedEdits.getLast().action);
         }
         for (PendingEdit pending : abandonedEdits) {
             Status status = pending.sequenceNumber == 0 ? Status.NOT_SENT : Status.UNKNOWN;

@@ -4,6 +4,7 @@ import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.Welcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -25,6 +26,27 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
     @Override
     public void onFrameReceived(ReceivedFrame frame) {
         notifyListeners(listener -> listener.onFrameReceived(frame));
+    }
+
+    @Override
+    public boolean needsPrediction() {
+        var requesters = new ArrayList<ClientListener>();
+        notifyListeners(listener -> {
+            if (listener.needsPrediction()) {
+                requesters.add(listener);
+            }
+        });
+        return !requesters.isEmpty();
+    }
+
+    @Override
+    public void onEditSubmitted(Action action) {
+        notifyListeners(listener -> listener.onEditSubmitted(action));
+    }
+
+    @Override
+    public void onEditDropped(Action action) {
+        notifyListeners(listener -> listener.onEditDropped(action));
     }
 
     @Override

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.RateLimit;
 import dev.wildhearth.protocol.Welcome;
@@ -49,6 +50,9 @@ final class RequestSender {
 
     private int consecutiveRetryCount;
 
+    /** The last move number that was sent on this connection. It exceeds all numbers if the connection uses none. */
+    private long sentMoveNumber;
+
     RequestSender(
             Scheduler scheduler,
             RandomGenerator random,
@@ -64,7 +68,12 @@ final class RequestSender {
         this.containers = containers;
     }
 
+    static long getMoveNumber(PlayerPath.Waypoint waypoint) {
+        return waypoint.index() + 1;
+    }
+
     void startConnection(Welcome welcome) {
+        sentMoveNumber = welcome.getFeaturesList().contains(Feature.PREDICTION) ? 0 : Long.MAX_VALUE;
         RateLimit limit = welcome.getEditLimit();
         editAllowance = welcome.hasEditLimit()
                 ? TokenBucket.fromMessage(limit, JITTER_SECONDS * limit.getPerSecond(), scheduler.getMonotonicNanos())
@@ -115,8 +124,10 @@ final class RequestSender {
     }
 
     private boolean hasUnsentRequests() {
-        boolean isAtCurrent = path.isGatewayAt(requireNonNull(path.getCurrent()));
+        PlayerPath.Waypoint current = requireNonNull(path.getCurrent());
+        boolean isAtCurrent = path.isGatewayAt(current);
         return window.hasSendableEdit()
+                || (getMoveNumber(current) > sentMoveNumber && window.findNextOrigin() == null)
                 || (isAtCurrent ? containers.hasUnsentRequests() : window.findNextOrigin() == null);
     }
 
@@ -130,6 +141,10 @@ final class RequestSender {
             if (move != null) {
                 frame.setMove(move);
             }
+        }
+        if (path.isGatewayAt(target) && getMoveNumber(target) > sentMoveNumber) {
+            sentMoveNumber = getMoveNumber(target);
+            frame.setMoveNumber(sentMoveNumber);
         }
         if (path.isGatewayAt(current)) {
             containers.takeRequests(frame);

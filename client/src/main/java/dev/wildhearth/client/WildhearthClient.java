@@ -160,6 +160,12 @@ public final class WildhearthClient {
         return Optional.ofNullable(path.getCurrent()).map(PlayerPath.Waypoint::position);
     }
 
+    /** Returns the number of the move to {@link #getPosition}. {@link PredictedView#getLastMoveReply} refers to it. */
+    public long getMoveNumber() {
+        PlayerPath.Waypoint current = path.getCurrent();
+        return current == null ? 0 : RequestSender.getMoveNumber(current);
+    }
+
     /** Returns the number of edits without a final outcome, including those already reported as unknown. */
     public int getPendingEditCount() {
         return window.getQueuedCount() + window.getOutstandingCount();
@@ -221,6 +227,9 @@ public final class WildhearthClient {
         Set<Feature> features = Features.getSupported();
         if (settings.maxEditAge().isEmpty()) {
             features.remove(Feature.VIEW_STAMPS);
+        }
+        if (!listener.needsPrediction()) {
+            features.remove(Feature.PREDICTION);
         }
         return features;
     }

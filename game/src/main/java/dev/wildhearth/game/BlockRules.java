@@ -40,11 +40,11 @@ final class BlockRules {
     private static void placeBlock(PlaceBlock action, ActionTransaction transaction) {
         BlockPosition position = toBlockPosition(action.getPosition());
         int blockType = action.getBlockType();
-        if (!Materials.isBuildable(blockType)) {
+        if (!NaturalBlocks.isBuildable(blockType)) {
             throw new RejectionException("block cannot be placed: blockType=" + blockType);
         }
         // A plug-in's machine or container needs no block, and a conveyor or a later removal would take it over.
-        if (!Materials.isReplaceable(transaction.getBlock(position))
+        if (!NaturalBlocks.isReplaceable(transaction.getBlock(position))
                 || transaction.findMachine(position).isPresent()
                 || transaction.findContainer(position).isPresent()) {
             throw new RejectionException("position is occupied: position=" + position);
@@ -69,7 +69,7 @@ final class BlockRules {
         boolean hasContainer = transaction.findContainer(position).isPresent();
         boolean hasMachine = transaction.findMachine(position).isPresent();
         boolean isEmpty = blockType == NaturalBlocks.AIR && !hasContainer && !hasMachine;
-        if (isAdmin ? isEmpty : !Materials.isBuildable(blockType)) {
+        if (isAdmin ? isEmpty : !NaturalBlocks.isBuildable(blockType)) {
             throw new RejectionException("block cannot be broken: position=" + position + " blockType=" + blockType);
         }
         var items = new ArrayList<ItemStack>();
@@ -86,7 +86,7 @@ final class BlockRules {
             transaction.removeMachine(position);
         }
         transaction.setBlock(position, NaturalBlocks.AIR);
-        if (Materials.isBuildable(blockType)) {
+        if (NaturalBlocks.isBuildable(blockType)) {
             items.add(ItemStack.of(blockType, 1));
             transaction.declareCreated(items.getLast());
         }

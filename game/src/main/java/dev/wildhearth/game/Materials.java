@@ -26,15 +26,4 @@ public final class Materials {
     public static final int AMULET = 20_001;
 
     private Materials() {}
-
-    /** Returns whether players can place, break and blow up blocks of {@code type}. */
-    static boolean isBuildable(int type) {
-        return (type > NaturalBlocks.AIR && type < NaturalBlocks.FIRST_SPECIAL_TYPE)
-                || (type >= CHEST && type <= CONVEYOR);
-    }
-
-    /** Returns whether a placed block can replace a block of {@code type}. */
-    static boolean isReplaceable(int type) {
-        return type == NaturalBlocks.AIR || type == NaturalBlocks.WATER;
-    }
 }

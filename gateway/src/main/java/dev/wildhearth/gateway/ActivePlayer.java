@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.routing.RequestQueue;
+import dev.wildhearth.gateway.view.EffectReporter;
 import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.gateway.view.WireValues;
@@ -12,6 +13,7 @@ import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Hello;
+import dev.wildhearth.protocol.MoveReply;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
@@ -19,7 +21,6 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
-import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -56,7 +57,6 @@ final class ActivePlayer {
         long epoch = playerRecord.getEpoch();
         movement = login.movement();
         limits = login.limits();
-        edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, onRefused);
         Actor actor = movement.getActor();
         positionSaver = new PositionSaver(movement, requests, epoch);
 
@@ -76,6 +76,12 @@ final class ActivePlayer {
         if (limits != null) {
             limits.addLimits(firstFrame.getWelcomeBuilder(), services.loop().getMonotonicNanos());
         }
+        EffectReporter effectReporter = sender.getFeatures().contains(Feature.PREDICTION)
+                ? services.views()
+                        .startEffectReports(
+                                login.player(),
+                                effect -> sender.startDelayedReply().addEarlyEffects(effect))
+                : null;
         if (hello.getOmitViews()) {
             viewer = null;
         } else {
@@ -84,12 +90,16 @@ final class ActivePlayer {
                     login.player(),
                     actor,
                     radius,
-                    login.minViewPosition(),
+                    // A predicting client is promised that its view includes every edit up to the login.
+                    effectReporter == null ? login.minViewPosition() : login.position(),
+                    effectReporter,
                     new ViewAllowance(limits == null ? null : limits.getViewBucket(), actor, services.loop()),
                     sender::requestDelayedFlush,
                     sender::requestLoadFlush);
             viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
         }
+        var effects = new EditEffects(services.views(), viewer, effectReporter);
+        edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, effects, onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
         sender.attachViews(viewer, presence);
@@ -125,6 +135,13 @@ final class ActivePlayer {
         }
         if (frame.hasMove()) {
             handleMove(frame.getMove());
+        }
+        if (frame.getMoveNumber() != 0 && sender.getFeatures().contains(Feature.PREDICTION)) {
+            sender.startDelayedReply()
+                    .setMoveReply(MoveReply.newBuilder()
+                            .setMoveNumber(frame.getMoveNumber())
+                            .setPosition(
+                                    WireValues.toPosition(movement.getActor().position())));
         }
         for (Position position : frame.getCloseContainersList()) {
             BlockPosition container = services.findPosition(position);

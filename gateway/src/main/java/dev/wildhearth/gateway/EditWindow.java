@@ -34,6 +34,7 @@ final class EditWindow {
     private final GatewayServices services;
     private final RequestQueue requests;
     private final FrameSender sender;
+    private final EditEffects effects;
     private final Consumer<RefusalException> onSuperseded;
     private final long epoch;
     private final long clientId;
@@ -58,10 +59,12 @@ final class EditWindow {
             @Nullable PlayerLimits limits,
             RequestQueue requests,
             FrameSender sender,
+            EditEffects effects,
             Consumer<RefusalException> onSuperseded) {
         this.services = services;
         this.requests = requests;
         this.sender = sender;
+        this.effects = effects;
         this.onSuperseded = onSuperseded;
         epoch = player.getEpoch();
         clientId = player.getClientId();
@@ -119,6 +122,7 @@ final class EditWindow {
             Actor actor = retriedEdits.takeActor(edit, currentActor, nowNanos);
             BlockPosition anchor = edit.hasAnchor() ? services.clampPosition(edit.getAnchor()) : actor.position();
             lastAdmitted++;
+            effects.recordAdmission(sequenceNumber);
             requests.addRequest(new EditRequest(edit, actor, anchor.getChunkId(), nowNanos));
             return actor.position();
         }
@@ -190,7 +194,8 @@ final class EditWindow {
                     preconditions,
                     routingChunk,
                     wasRedirected,
-                    wasUnanswered() || sequenceNumber <= lastResumed);
+                    wasUnanswered() || sequenceNumber <= lastResumed,
+                    effects.hasView());
         }
 
         @Override
@@ -217,6 +222,7 @@ final class EditWindow {
                     createReply(sequenceNumber, completed.outcome()).setLockWaitMicros(completed.lockWaitMicros());
             long elapsedNanos = services.loop().getMonotonicNanos() - arrivalNanos;
             completed.trace().ifPresent(trace -> reply.setTrace(convertTrace(trace, elapsedNanos)));
+            effects.applyReply(completed, reply);
             sender.startReply(completed.position()).addEditReplies(reply);
             services.metrics().countEdit(reply.getOutcome());
             services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);

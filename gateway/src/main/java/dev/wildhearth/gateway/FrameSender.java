@@ -56,6 +56,9 @@ final class FrameSender {
     void applyHello(Hello hello) {
         splitter = FrameSplitter.forRequestedLimit(hello.getMaxFrameBytes());
         features = Features.selectSupported(hello.getFeaturesList());
+        if (hello.getOmitViews()) {
+            features.remove(Feature.PREDICTION);
+        }
     }
 
     /** Returns the optional features that this connection uses. */

@@ -7,6 +7,7 @@ import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.commitlog.CommitLogServer;
 import dev.wildhearth.commitlog.CommitLogSettings;
@@ -112,6 +113,19 @@ final class BrokenAssemblies {
         };
     }
 
+    /** A gateway takes a reply's delta although its copy of the blocks lacks an earlier one. */
+    static ServerAssembly breakDeltaContiguity(NodeContext node, WorldSettings world) {
+        return replaceOffers(
+                node,
+                world,
+                (source, offer, position) -> source.offerDelta(new CommittedDelta(offer.delta(), 0), position));
+    }
+
+    /** A gateway forgets how far a reply's delta has taken its copy ahead of the stores. */
+    static ServerAssembly breakDeltaPosition(NodeContext node, WorldSettings world) {
+        return replaceOffers(node, world, (source, offer, _) -> source.offerDelta(offer, 0));
+    }
+
     /** A store serves a copy from before the upgrade without comparing it. */
     static ServerAssembly breakUpgradeComparison(NodeContext node, WorldSettings worldSettings) {
         return new ServerAssembly(node, worldSettings) {
@@ -139,6 +153,26 @@ final class BrokenAssemblies {
                 });
     }
 
+    private interface OfferReplacement {
+        void offerDelta(ViewSource source, CommittedDelta offer, long position);
+    }
+
+    private static ServerAssembly replaceOffers(
+            NodeContext node, WorldSettings worldSettings, OfferReplacement replacement) {
+        return new ServerAssembly(node, worldSettings) {
+            @Override
+            protected ViewSource createViewSource(ViewSource.Listener listener) {
+                ViewSource source = super.createViewSource(listener);
+                return Proxies.replaceVoidMethod(
+                        ViewSource.class,
+                        source,
+                        "offerDelta",
+                        arguments ->
+                                replacement.offerDelta(source, (CommittedDelta) arguments[0], (long) arguments[1]));
+            }
+        };
+    }
+
     private static PlayerRequest renumberResend(PlayerRequest request, Set<List<Long>> sentEdits) {
         return request instanceof PlayerRequest.Edit edit
                         && !sentEdits.add(List.of(edit.playerId(), edit.sequenceNumber()))
@@ -152,7 +186,8 @@ final class BrokenAssemblies {
                         edit.preconditions(),
                         edit.anchorChunk(),
                         edit.isRedirected(),
-                        edit.wasUnanswered())
+                        edit.wasUnanswered(),
+                        edit.needsDeltas())
                 : request;
     }
 

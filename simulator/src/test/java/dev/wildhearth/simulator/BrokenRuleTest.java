@@ -158,6 +158,42 @@ class BrokenRuleTest {
     }
 
     @Test
+    void detectsReplyDeltaThatSkipsAChange() {
+        assertViolation(BrokenAssemblies::breakDeltaContiguity, Invariant.NO_UNSAVED_VIEWS, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            PlayerClient neighbor = cluster.startClient(2, 1);
+            cluster.saveEdit(neighbor, Town.changeAllChunks());
+            cluster.saveEdit(player, Town.changeAllChunks());
+            cluster.runMillis(200);
+
+            Fault lag = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.CHUNKSTORE), cluster.servers.getNodeIds(Role.GATEWAY));
+            cluster.saveEdit(neighbor, Actions.triggerExplosion(Town.listCorners(252), 1));
+            cluster.saveEdit(player, Town.changeAllChunks());
+            lag.reversal().run();
+        });
+    }
+
+    @Test
+    void detectsSnapshotThatIsOlderThanAReplyDelta() {
+        assertViolation(BrokenAssemblies::breakDeltaPosition, Invariant.MONOTONIC_VIEWS, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            PlayerClient neighbor = cluster.logIn(2);
+            cluster.saveEdit(player, cluster.routeToWorker(0, Town.changeAllChunks()));
+            cluster.runMillis(200);
+
+            Fault lag = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.COMMITLOG), cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            cluster.saveEdit(player, cluster.routeToWorker(0, Town.changeAllChunks()));
+            cluster.runMillis(100);
+            // The first container request in a chunk makes the gateway fetch that chunk again.
+            neighbor.getSdk().openContainer(CHEST);
+            cluster.runMillis(200);
+            lag.reversal().run();
+        });
+    }
+
+    @Test
     void detectsMigratedCopyThatIsServedWithoutComparison() {
         assertViolation(BrokenAssemblies::breakUpgradeComparison, Invariant.SINGLE_HISTORY, cluster -> {
             cluster.saveEdit(cluster.logIn(1), Town.installChest(CHEST, 1, 0));

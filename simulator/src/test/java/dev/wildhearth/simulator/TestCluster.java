@@ -7,6 +7,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogStatus;
@@ -170,8 +171,8 @@ final class TestCluster implements AutoCloseable {
         return startClient(playerId, settings);
     }
 
-    PlayerClient startClient(long playerId, ClientSettings settings) {
-        clients.add(new PlayerClient(servers, evidence.getHistory(), playerId, settings));
+    PlayerClient startClient(long playerId, ClientSettings settings, ClientListener... listeners) {
+        clients.add(new PlayerClient(servers, evidence.getHistory(), playerId, settings, listeners));
         return clients.getLast();
     }
 

@@ -25,5 +25,18 @@ public final class NaturalBlocks {
     public static final int BEDROCK = FIRST_SPECIAL_TYPE;
     public static final int WATER = FIRST_SPECIAL_TYPE + 1;
 
+    /** The special types after water, up to this one, are those that players craft and build with. */
+    private static final int LAST_BUILDABLE_TYPE = FIRST_SPECIAL_TYPE + 5;
+
     private NaturalBlocks() {}
+
+    /** Returns whether players can place, break and blow up blocks of {@code type}. */
+    public static boolean isBuildable(int type) {
+        return (type > AIR && type < FIRST_SPECIAL_TYPE) || (type > WATER && type <= LAST_BUILDABLE_TYPE);
+    }
+
+    /** Returns whether a placed block can replace a block of {@code type}. */
+    public static boolean isReplaceable(int type) {
+        return type == AIR || type == WATER;
+    }
 }

@@ -1,8 +1,10 @@
 package dev.wildhearth.cluster.edit;
 
+import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceId;
+import java.util.List;
 import java.util.Optional;
 
 /** The answer to a {@link PlayerRequest}. It reveals only committed state. */
@@ -33,6 +35,7 @@ public sealed interface PlayerReply {
      * The edit's outcome is committed at or before {@code position}.
      *
      * @param extraCost the leases, bytes and rule time that the edit used, as a number of further plain edits
+     * @param deltas all of the edit's, or none if they were not requested, are large, or an earlier run saved them
      */
     @Tag(5)
     record Completed(
@@ -41,10 +44,11 @@ public sealed interface PlayerReply {
             long position,
             int lockWaitMicros,
             int extraCost,
-            Optional<WorkerTrace> trace)
+            Optional<WorkerTrace> trace,
+            List<CommittedDelta> deltas)
             implements PlayerReply {
         public Completed(long requestId, Outcome outcome, long position, int lockWaitMicros, int extraCost) {
-            this(requestId, outcome, position, lockWaitMicros, extraCost, Optional.empty());
+            this(requestId, outcome, position, lockWaitMicros, extraCost, Optional.empty(), List.of());
         }
     }
 

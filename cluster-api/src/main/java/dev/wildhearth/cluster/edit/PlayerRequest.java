@@ -3,7 +3,6 @@ package dev.wildhearth.cluster.edit;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
-import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 
@@ -43,6 +42,7 @@ public sealed interface PlayerRequest {
      * @param anchorChunk the chunk by which the gateway routed the edit
      * @param isRedirected whether a worker chose {@code anchorChunk}, in which case none redirects the edit again
      * @param wasUnanswered whether a worker may have received the edit and then stopped, perhaps because of its rule
+     * @param needsDeltas whether the player has a view, which the reply is to update
      */
     @Tag(3)
     record Edit(
@@ -55,7 +55,8 @@ public sealed interface PlayerRequest {
             Preconditions preconditions,
             ResourceId anchorChunk,
             boolean isRedirected,
-            boolean wasUnanswered)
+            boolean wasUnanswered,
+            boolean needsDeltas)
             implements PlayerRequest {
         @Override
         public long playerId() {

@@ -56,6 +56,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
         writer.writeLong(edit.anchorChunk().value());
         writer.writeBoolean(edit.isRedirected());
         writer.writeBoolean(edit.wasUnanswered());
+        writer.writeBoolean(edit.needsDeltas());
     }
 
     private static PlayerRequest readAbbreviatedEdit(ByteReader reader, @Nullable PlayerRequest previous) {
@@ -71,6 +72,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 reader.readBytes(),
                 PRECONDITIONS_CODEC.read(reader),
                 new ResourceId(reader.readLong()),
+                reader.readBoolean(),
                 reader.readBoolean(),
                 reader.readBoolean());
     }

@@ -55,6 +55,7 @@ class RequestsCodecTest {
                         number),
                 ResourceId.ofChunk(number, 7),
                 number == 2,
-                number % 2 == 1);
+                number % 2 == 1,
+                number == 1);
     }
 }

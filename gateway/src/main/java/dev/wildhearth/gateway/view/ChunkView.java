@@ -8,6 +8,7 @@ import dev.wildhearth.world.ResourceId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +28,7 @@ final class ChunkView {
 
     private final ViewService service;
     private final ChunkCache cache;
-    private final long minPosition;
+    private final Predicate<ChunkEntry> mayShow;
     private final ViewAllowance allowance;
     private final List<ChunkSquare.Offset> loadOrder;
     private final ChangeReader<ChunkEntry> reader;
@@ -39,14 +40,21 @@ final class ChunkView {
 
     private final BitSet synchronizedCells = new BitSet();
     private ChunkSquare view;
+    private long minPosition;
 
     ChunkView(
-            ViewService service, ChunkSquare view, long minPosition, ViewAllowance allowance, Runnable flushRequester) {
+            ViewService service,
+            ChunkSquare view,
+            long minPosition,
+            Predicate<ChunkEntry> mayShow,
+            ViewAllowance allowance,
+            Runnable flushRequester) {
         this.allowance = allowance;
         this.service = service;
         this.cache = service.getChunkCache();
         this.view = view;
         this.minPosition = minPosition;
+        this.mayShow = mayShow;
         loadOrder = service.getLoadOrder(view.radius());
         side = 2 * (view.radius() + MARGIN_CHUNKS) + 1;
         entries = new ChunkEntry[side * side];
@@ -129,6 +137,13 @@ final class ChunkView {
         }
     }
 
+    void reloadChunks(long newMinPosition) {
+        minPosition = Math.max(minPosition, newMinPosition);
+        for (int cell = 0; cell < entries.length; cell++) {
+            stopDeltas(cell);
+        }
+    }
+
     void close() {
         for (int cell = 0; cell < entries.length; cell++) {
             stopDeltas(cell);
@@ -141,7 +156,9 @@ final class ChunkView {
         int chunkX = entry.chunkId.getChunkX();
         int chunkZ = entry.chunkId.getChunkZ();
         int cell = getCell(chunkX, chunkZ);
-        if ((clientVersions[cell] < 0 && !budget.hasRemaining()) || !cache.hasReached(entry, minPosition)) {
+        if ((clientVersions[cell] < 0 && !budget.hasRemaining())
+                || !cache.hasReached(entry, minPosition)
+                || !mayShow.test(entry)) {
             return false;
         }
         if (clientVersions[cell] == entry.getBlockVersion()) {

@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /** The containers that one connection has opened. Reach and ownership are checked before any contents are sent. */
 final class ContainerView {
@@ -20,6 +21,7 @@ final class ContainerView {
     private static final int SNAPSHOT_BYTES_PER_FLUSH = 32 << 10;
 
     private final ChunkCache cache;
+    private final Predicate<ChunkEntry> mayShow;
     private final ViewAllowance allowance;
     private final ChangeReader<BlockPosition> reader;
 
@@ -37,8 +39,9 @@ final class ContainerView {
 
     private final Map<BlockPosition, ChangeLog<BlockPosition>> logs = new HashMap<>();
 
-    ContainerView(ChunkCache cache, ViewAllowance allowance, Runnable flushRequester) {
+    ContainerView(ChunkCache cache, Predicate<ChunkEntry> mayShow, ViewAllowance allowance, Runnable flushRequester) {
         this.cache = cache;
+        this.mayShow = mayShow;
         this.allowance = allowance;
         reader = new ChangeReader<>(ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER, flushRequester, position -> {
             logs.remove(position);
@@ -58,6 +61,10 @@ final class ContainerView {
         pendingPositions.add(position);
         minLogPositions.put(position, minLogPosition);
         return true;
+    }
+
+    void reloadContainers(long minLogPosition) {
+        entries.keySet().forEach(position -> tryOpenContainer(position, minLogPosition));
     }
 
     void closeContainer(BlockPosition position) {
@@ -124,6 +131,9 @@ final class ContainerView {
             cache.fetchContainers(entry, allowance);
             return;
         }
+        if (!mayShow.test(entry)) {
+            return;
+        }
         frame.includePosition(entry.getPosition());
         Container container = contents.getChunk().getContainer(position.getBlockIndex());
         if (container == null) {
@@ -134,6 +144,7 @@ final class ContainerView {
             ContainerUpdate.Builder snapshot = createUpdate(position)
                     .setVersion(contents.getChunk().getVersion())
                     .setIsSnapshot(true)
+                    .setStackLimit(container.getSpec().stackLimit())
                     .setSlotCount(container.getSpec().slotCount())
                     .addAllSlots(WireValues.toOccupiedSlots(container));
             ServerFrame fields =

@@ -21,6 +21,10 @@ public final class PlayerEntry {
     /** Immutable, because a listener may unsubscribe while it runs. */
     List<Runnable> listeners = List.of();
 
+    /** That of the latest connection, if it predicts its edits. */
+    @Nullable
+    EffectReporter effectReporter;
+
     private @Nullable PlayerRecord playerRecord;
     private long position;
 
@@ -58,8 +62,10 @@ public final class PlayerEntry {
     /** Appends the snapshot, and returns its size in bytes. */
     int writeSnapshot(FrameBuilder frame) {
         PlayerRecord player = requireNonNull(playerRecord);
-        PlayerUpdate.Builder snapshot =
-                createHeader().setIsSnapshot(true).addAllSlots(WireValues.toOccupiedSlots(player.getInventory()));
+        PlayerUpdate.Builder snapshot = createHeader()
+                .setIsSnapshot(true)
+                .setStackLimit(player.getInventory().getSpec().stackLimit())
+                .addAllSlots(WireValues.toOccupiedSlots(player.getInventory()));
         player.getCustomData().forEach((key, value) -> addClientData(snapshot, key, value));
         ServerFrame fields = ServerFrame.newBuilder().addPlayerUpdates(snapshot).build();
         frame.append(fields);
@@ -86,6 +92,7 @@ public final class PlayerEntry {
         PlayerRecord player = requireNonNull(playerRecord);
         return PlayerUpdate.newBuilder()
                 .setVersion(player.getVersion())
+                .setLastSequenceNumber(player.getLastSequenceNumber())
                 .setSlotCount(player.getInventory().getSpec().slotCount());
     }
 

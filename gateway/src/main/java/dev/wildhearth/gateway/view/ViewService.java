@@ -1,6 +1,8 @@
 package dev.wildhearth.gateway.view;
 
+import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
@@ -12,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -65,6 +68,19 @@ public final class ViewService {
         }
     }
 
+    /** Applies those of an edit's {@code deltas} that continue this gateway's copies, without waiting for the stores. */
+    public void offerDeltas(List<CommittedDelta> deltas, long position) {
+        for (CommittedDelta delta : deltas) {
+            source.offerDelta(delta, position);
+        }
+    }
+
+    /** Starts reporting the effects of {@code player}'s edits, until the {@link Viewer} that gets the result is closed. */
+    public EffectReporter startEffectReports(PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
+        player.effectReporter = new EffectReporter(source, player, earlyEffectSink);
+        return player.effectReporter;
+    }
+
     ChunkCache getChunkCache() {
         return chunkCache;
     }
@@ -105,8 +121,16 @@ public final class ViewService {
         public void onDelta(ResourceDelta delta, long position) {
             if (delta.resourceId().isChunk()) {
                 chunkCache.applyDelta(delta, position);
+                reportEffect(delta);
             } else {
                 playersById.get(delta.resourceId().getPlayerId()).applyDelta(delta, position);
+            }
+        }
+
+        private void reportEffect(ResourceDelta delta) {
+            PlayerEntry sender = playersById.get(delta.cause().playerId());
+            if (sender != null && sender.effectReporter != null) {
+                sender.effectReporter.reportDelta(delta);
             }
         }
 

@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway.view;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.gateway.link.LinkPacer;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ServerFrame;
@@ -7,6 +9,9 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The committed state that one connection sees: chunks, open containers and the player's own record. A flush calls
@@ -19,6 +24,7 @@ public final class Viewer {
     private final ContainerView containers;
     private final PlayerEntry player;
     private final ChangeReader<PlayerEntry> playerReader;
+    private final @Nullable EffectReporter effects;
     private final SnapshotBudget budget;
     private final ViewAllowance allowance;
     private final LoadScheduler loadScheduler;
@@ -26,6 +32,9 @@ public final class Viewer {
     private final Runnable loadFlushRequester;
     private boolean isLoadScheduled;
     private boolean needsPlayerSnapshot = true;
+
+    /** The player's snapshot waits until it includes this edit. */
+    private long minSequenceNumber;
     /** These two let most flushes skip the views that have nothing to do, and so their cache misses. */
     private boolean needsChunks = true;
 
@@ -37,6 +46,7 @@ public final class Viewer {
      * Creates a viewer that has sent nothing yet.
      *
      * @param minPosition the log position before which no state is shown
+     * @param effects null unless the client predicts its edits
      * @param flushRequester schedules a flush after the flush delay
      * @param loadFlushRequester schedules a flush without that delay
      */
@@ -46,6 +56,7 @@ public final class Viewer {
             Actor actor,
             int radiusChunks,
             long minPosition,
+            @Nullable EffectReporter effects,
             ViewAllowance allowance,
             Runnable flushRequester,
             Runnable loadFlushRequester) {
@@ -55,13 +66,16 @@ public final class Viewer {
         this.allowance = allowance;
         this.actor = actor;
         this.flushRequester = flushRequester;
+        this.effects = effects;
+        Predicate<ChunkEntry> mayShow = effects == null ? _ -> true : effects::mayShow;
         chunks = new ChunkView(
                 service,
                 service.createSquare(actor.position().getChunkId(), radiusChunks),
                 minPosition,
+                mayShow,
                 allowance,
                 flushRequester);
-        containers = new ContainerView(service.getChunkCache(), allowance, flushRequester);
+        containers = new ContainerView(service.getChunkCache(), mayShow, allowance, flushRequester);
         playerReader = new ChangeReader<>(
                 ServerFrame.PLAYER_UPDATES_FIELD_NUMBER, flushRequester, _ -> needsPlayerSnapshot = true);
         budget = service.createBudget();
@@ -93,6 +107,18 @@ public final class Viewer {
         return containers.tryOpenContainer(position, minLogPosition);
     }
 
+    /** Confirms or replaces every part of the view again, once it includes the given edit. */
+    public void reloadView(long minLogPosition, long sequenceNumber) {
+        chunks.reloadChunks(minLogPosition);
+        containers.reloadContainers(minLogPosition);
+        needsChunks = true;
+        minSequenceNumber = sequenceNumber;
+        if (!needsPlayerSnapshot) {
+            playerReader.unsubscribe(player.log);
+            needsPlayerSnapshot = true;
+        }
+    }
+
     public void closeContainer(BlockPosition position) {
         containers.closeContainer(position);
     }
@@ -119,7 +145,10 @@ public final class Viewer {
             hasOpenContainers = !containers.isEmpty();
         }
         playerReader.drainChanges(frame, isCongested);
-        if (needsPlayerSnapshot && !isCongested && allowance.hasRemaining()) {
+        if (needsPlayerSnapshot
+                && !isCongested
+                && allowance.hasRemaining()
+                && requireNonNull(player.findRecord()).getLastSequenceNumber() >= minSequenceNumber) {
             needsPlayerSnapshot = false;
             allowance.chargeBytes(player.writeSnapshot(frame));
             playerReader.subscribe(player.log);
@@ -160,6 +189,9 @@ public final class Viewer {
     public void close() {
         chunks.close();
         containers.close();
+        if (Objects.equals(player.effectReporter, effects)) {
+            player.effectReporter = null;
+        }
         playerReader.unsubscribe(player.log);
     }
 

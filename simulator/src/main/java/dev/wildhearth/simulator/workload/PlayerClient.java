@@ -16,6 +16,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** One SDK instance of a player, on its own machine, with its view and its recorded history. */
 public final class PlayerClient {
@@ -28,7 +29,12 @@ public final class PlayerClient {
     private boolean isClosed;
 
     /** Starts logging in. */
-    public PlayerClient(SimulatedCluster cluster, HistoryRecorder history, long playerId, ClientSettings settings) {
+    public PlayerClient(
+            SimulatedCluster cluster,
+            HistoryRecorder history,
+            long playerId,
+            ClientSettings settings,
+            ClientListener... furtherListeners) {
         this.cluster = cluster;
         this.playerId = playerId;
         NodeContext context = cluster.startClientHost();
@@ -41,9 +47,8 @@ public final class PlayerClient {
                 context.random(),
                 () -> PlayerTransport.createToken(playerId),
                 settings,
-                recorder,
-                view,
-                new TraceListener());
+                Stream.concat(Stream.of(recorder, view, new TraceListener()), Stream.of(furtherListeners))
+                        .toArray(ClientListener[]::new));
         sdk.start();
     }
 

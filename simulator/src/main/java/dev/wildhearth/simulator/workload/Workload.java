@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.PredictedView;
 import dev.wildhearth.evidence.HistoryRecorder;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.simulator.cluster.Choices;
@@ -12,6 +13,7 @@ import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -36,6 +38,7 @@ public final class Workload {
     /** A player has several after a double login, until the gateways close the superseded ones. */
     private final List<PlayerClient> clients = new ArrayList<>();
 
+    private final Map<PlayerClient, PredictedView> predictedViews = new LinkedHashMap<>();
     private boolean isStopped;
 
     public Workload(SimulatedCluster cluster, HistoryRecorder history) {
@@ -110,6 +113,12 @@ public final class Workload {
         cluster.getSimulation().runFor(CONVERGENCE_TIME);
         clients.removeIf(PlayerClient::isClosed);
         clients.forEach(PlayerClient::recordFinalView);
+        predictedViews.forEach((client, view) -> {
+            if (view.getPredictedEditCount() > 0) {
+                throw new AssertionError("predictions never end: client=%s editCount=%d"
+                        .formatted(client, view.getPredictedEditCount()));
+            }
+        });
     }
 
     private void runStep() {
@@ -124,7 +133,9 @@ public final class Workload {
             client.getSdk().moveTo(Town.WORKING_POSITION);
         }
         for (int count = choices.drawEvent(0.1) ? 5 : 1; count > 0; count--) {
-            submitAction(client, generator.drawAction(choices.drawElement(ActionGenerator.WEIGHTED_ACTION_IDS)));
+            Action action = generator.drawAction(choices.drawElement(ActionGenerator.WEIGHTED_ACTION_IDS));
+            PredictedView view = predictedViews.get(client);
+            submitAction(client, view == null ? action : view.addExpectations(action));
         }
         if (choices.drawEvent(0.15)) {
             client.getSdk().openContainer(generator.drawContainer());
@@ -172,11 +183,16 @@ public final class Workload {
     }
 
     private void startClient(long playerId) {
-        var client = new PlayerClient(
-                cluster,
-                history,
-                playerId,
-                ClientSettings.DEFAULTS.withViewRadiusChunks(choices.drawEvent(0.7) ? 1 : 0));
+        var settings = ClientSettings.DEFAULTS.withViewRadiusChunks(choices.drawEvent(0.7) ? 1 : 0);
+        PlayerClient client;
+        // A prediction in a chunk outside the view lasts until the player returns, so only a full view predicts.
+        if (playerId % 3 == 0 && settings.viewRadiusChunks() == 1) {
+            var view = new PredictedView();
+            client = new PlayerClient(cluster, history, playerId, settings, view);
+            predictedViews.put(client, view);
+        } else {
+            client = new PlayerClient(cluster, history, playerId, settings);
+        }
         choices.drawSubset(Town.CHESTS).forEach(client.getSdk()::openContainer);
         clients.add(client);
     }

@@ -7,6 +7,7 @@ import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
@@ -54,10 +55,13 @@ final class BatchBuilder {
         for (ResourceChange change : changes) {
             Resource resource = change.resource();
             Lease lease = requireNonNull(leases.findLease(resource.getId()));
+            long previousBlockVersion = resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0;
             resource.advanceVersion(change.mutations());
             var delta = new ResourceDelta(
                     resource.getId(), resource.getVersion(), lease.getToken(), cause, change.mutations());
-            batch.recordWrite(lease, deltas.addDelta(lease.getPartition(), delta));
+            int byteCount = deltas.addDelta(lease.getPartition(), delta);
+            batch.recordWrite(lease, byteCount);
+            edit.recordDelta(delta, previousBlockVersion, byteCount);
         }
         batch.addEdit(edit);
         batch.probeNumber = Math.max(batch.probeNumber, edit.getProbeNumber());

@@ -1,7 +1,9 @@
 package dev.wildhearth.worker.commit;
 
+import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.lease.Lease;
+import dev.wildhearth.world.ResourceDelta;
 
 /** An edit that has run, from then until its batch is answered. */
 public interface BatchedEdit {
@@ -18,6 +20,9 @@ public interface BatchedEdit {
 
     /** The edit is the first to use what has been loaded for {@code lease} since the last charge. */
     void chargeLoads(Lease lease);
+
+    /** The batch has a delta of the edit, whose encoding has {@code byteCount} bytes. See {@link CommittedDelta}. */
+    default void recordDelta(ResourceDelta delta, long previousBlockVersion, int byteCount) {}
 
     void onCommitted(Commit commit);
 

@@ -3,6 +3,7 @@ package dev.wildhearth.worker.player;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.edit.WorkerTrace;
+import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
@@ -12,6 +13,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
 final class ActionTask extends PlayerTask {
+    /** Larger deltas would delay the replies behind them, and reach the gateway through the stores. */
+    private static final int MAX_REPLY_DELTA_BYTES = 8 << 10;
+
     final Action action;
 
     private final AdmissionPolicy admission;
@@ -27,6 +32,8 @@ final class ActionTask extends PlayerTask {
     private @Nullable Outcome refusal;
     private long executionNanos;
     private int extraCost;
+    private final List<CommittedDelta> deltas = new ArrayList<>();
+    private int deltaBytes;
 
     ActionTask(
             Context context,
@@ -84,6 +91,16 @@ final class ActionTask extends PlayerTask {
         int byteCount = lease.takeUnchargedBytes();
         if (byteCount != 0) {
             action.cost.addLoad(lease.getResourceId().equals(ResourceId.ofPlayer(getPlayerId())), byteCount);
+        }
+    }
+
+    @Override
+    public void recordDelta(ResourceDelta delta, long previousBlockVersion, int byteCount) {
+        deltaBytes += byteCount;
+        if (action.request.needsDeltas() && deltaBytes <= MAX_REPLY_DELTA_BYTES) {
+            deltas.add(new CommittedDelta(delta, previousBlockVersion));
+        } else {
+            deltas.clear();
         }
     }
 
@@ -197,7 +214,8 @@ final class ActionTask extends PlayerTask {
                     commit.position(),
                     lockWaitMicros,
                     extraCost,
-                    isTraced ? Optional.of(createTrace(commit)) : Optional.empty());
+                    isTraced ? Optional.of(createTrace(commit)) : Optional.empty(),
+                    deltas);
         });
         extraCost = accounting.chargeCost(action, nowNanos);
     }

@@ -1,0 +1,41 @@
+package dev.wildhearth.gateway;
+
+import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.gateway.view.EffectReporter;
+import dev.wildhearth.gateway.view.ViewService;
+import dev.wildhearth.gateway.view.Viewer;
+import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.world.Outcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the effects of one connection's edits into the views, so that they leave in the frame of the reply.
+ *
+ * @param viewer null if the connection omits views
+ * @param reporter null unless the client predicts its edits
+ */
+record EditEffects(
+        ViewService views,
+        @Nullable Viewer viewer,
+        @Nullable EffectReporter reporter) {
+    boolean hasView() {
+        return viewer != null;
+    }
+
+    void recordAdmission(long sequenceNumber) {
+        if (reporter != null) {
+            reporter.recordAdmission(sequenceNumber);
+        }
+    }
+
+    void applyReply(PlayerReply.Completed completed, EditReply.Builder reply) {
+        if (viewer != null && reporter != null) {
+            reporter.completeReply(reply, completed.deltas());
+            if (completed.deltas().isEmpty() && completed.outcome().status() == Outcome.Status.SAVED) {
+                reply.setReloadsView(true);
+                viewer.reloadView(completed.position(), reply.getSequenceNumber());
+            }
+        }
+        views.offerDeltas(completed.deltas(), completed.position());
+    }
+}

@@ -1,0 +1,119 @@
+package dev.wildhearth.gateway.view;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.store.CommittedDelta;
+import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.protocol.ChunkEffect;
+import dev.wildhearth.protocol.EarlyEffect;
+import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Tells a predicting client which versions include its edits, before it is shown any of those versions. A reply lists
+ * its edit's effects. A delta that a store delivers before the reply is announced by itself. A store's snapshot does not
+ * say whose edits it includes, so it is withheld until all of this player's edits up to its position are answered.
+ */
+public final class EffectReporter {
+    private final ViewSource source;
+    private final PlayerEntry player;
+    private final Consumer<EarlyEffect> earlyEffectSink;
+
+    private long lastAdmitted;
+    private long lastAnswered;
+
+    /** Every edit of the player up to this log position is answered. */
+    private long answeredPosition;
+
+    /**
+     * The next value of {@code answeredPosition}, which holds once {@code candidateNumber} is answered. It is fixed
+     * until then, so that a player who keeps editing does not postpone a snapshot.
+     */
+    private long candidatePosition;
+
+    private long candidateNumber;
+
+    EffectReporter(ViewSource source, PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
+        this.source = source;
+        this.player = player;
+        this.earlyEffectSink = earlyEffectSink;
+        lastAnswered = requireNonNull(player.findRecord()).getLastSequenceNumber();
+        lastAdmitted = lastAnswered;
+    }
+
+    public void recordAdmission(long sequenceNumber) {
+        lastAdmitted = sequenceNumber;
+    }
+
+    /** Adds the effects of {@code deltas}, which are all of an edit's, to its {@code reply}. */
+    public void completeReply(EditReply.Builder reply, List<CommittedDelta> deltas) {
+        lastAnswered = reply.getSequenceNumber();
+        for (CommittedDelta committed : deltas) {
+            ResourceDelta delta = committed.delta();
+            if (delta.resourceId().isChunk()) {
+                reply.addChangedChunks(describeDelta(delta));
+            } else if (delta.resourceId().equals(player.resourceId)) {
+                reply.setChangesInventory(delta.mutations().stream().anyMatch(Mutation.SetSlot.class::isInstance));
+            }
+        }
+    }
+
+    /** {@code delta} is of a chunk, and one of the player's edits has caused it. */
+    void reportDelta(ResourceDelta delta) {
+        long sequenceNumber = delta.cause().sequenceNumber();
+        if (sequenceNumber > lastAnswered && sequenceNumber <= lastAdmitted) {
+            earlyEffectSink.accept(EarlyEffect.newBuilder()
+                    .setSequenceNumber(sequenceNumber)
+                    .setChunk(describeDelta(delta))
+                    .build());
+        }
+    }
+
+    /** Returns whether the client has been told of each of its edits that {@code entry} includes. */
+    boolean mayShow(ChunkEntry entry) {
+        if (lastAnswered == lastAdmitted) {
+            return true;
+        }
+        if (entry.getSnapshotPosition() > answeredPosition && tryAdoptCandidate()) {
+            candidatePosition = source.getWatermark(player.resourceId);
+            candidateNumber = requireNonNull(player.findRecord()).getLastSequenceNumber();
+            tryAdoptCandidate();
+        }
+        return entry.getSnapshotPosition() <= answeredPosition;
+    }
+
+    private boolean tryAdoptCandidate() {
+        if (candidateNumber > lastAnswered) {
+            return false;
+        }
+        answeredPosition = Math.max(answeredPosition, candidatePosition);
+        return true;
+    }
+
+    private static ChunkEffect describeDelta(ResourceDelta delta) {
+        ChunkEffect.Builder effect = ChunkEffect.newBuilder()
+                .setChunkX(delta.resourceId().getChunkX())
+                .setChunkZ(delta.resourceId().getChunkZ())
+                .setVersion(delta.version());
+        for (Mutation mutation : delta.mutations()) {
+            switch (mutation) {
+                case Mutation.SetBlock _ -> effect.setChangesBlocks(true);
+                case Mutation.SetSlot slot -> addContainer(effect, slot.containerKey());
+                case Mutation.SetContainer container -> addContainer(effect, container.containerKey());
+                default -> {}
+            }
+        }
+        return effect.build();
+    }
+
+    private static void addContainer(ChunkEffect.Builder effect, int blockIndex) {
+        if (IntStream.range(0, effect.getContainerIndexesCount())
+                .noneMatch(index -> effect.getContainerIndexes(index) == blockIndex)) {
+            effect.addContainerIndexes(blockIndex);
+        }
+    }
+}
