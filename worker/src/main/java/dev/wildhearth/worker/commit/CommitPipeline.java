@@ -121,7 +121,8 @@ public final class CommitPipeline {
 
     /** Adds an edit that has just run. */
     public void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
-        if (tryAdmitToDirectBatch(edit)) {
+        // A machine step is numbered by its index in the open batch.
+        if (cause.playerId() != 0 && tryAdmitToDirectBatch(edit)) {
             directBatch.addEdit(edit, changes, cause);
             if (directBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
                 submitBatches();
