@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -40,9 +41,11 @@ final class FakeWorker {
         node.start().network().listen(EditProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
             @Override
             public void onMessage(EditProtocol.Requests message) {
-                connection.send(new EditProtocol.Replies(message.requests().stream()
-                        .map(FakeWorker.this::runRequest)
-                        .toList()));
+                connection.send(new EditProtocol.Replies(
+                        message.requests().stream()
+                                .map(FakeWorker.this::runRequest)
+                                .toList(),
+                        BatchAdvice.NONE));
             }
 
             @Override

@@ -20,6 +20,7 @@ import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -35,6 +36,30 @@ class WorkerAvailabilityTest {
 
     /** The transport's keepalive timeout plus one session term. */
     private static final Duration MAX_TAKEOVER_TIME = Duration.ofSeconds(8);
+
+    @Test
+    void workerThatWaitsOnlyForFencesReportsProblem() {
+        var heldAnswers = new ArrayList<Runnable>();
+        try (var cluster = new TestCluster(
+                SimulationSettings.DEFAULTS.withWorkerCount(1),
+                (node, world) -> new FenceInterceptingAssembly(
+                        node,
+                        world,
+                        (worker, resourceId, token, position) ->
+                                heldAnswers.add(() -> worker.onFenced(resourceId, token, position))))) {
+            cluster.startClient(1, 0);
+
+            cluster.runMillis(5000);
+            assertThat(cluster.getWorker(0).getProblems())
+                    .singleElement()
+                    .asString()
+                    .contains("wait for the commit log");
+
+            cluster.getWorker(0).getMachine().getContext().loop().execute(() -> heldAnswers.forEach(Runnable::run));
+            cluster.runMillis(100);
+            assertThat(cluster.getWorker(0).getProblems()).isEmpty();
+        }
+    }
 
     @Test
     void playersLeaveGatewayThatReachesNoWorker() {

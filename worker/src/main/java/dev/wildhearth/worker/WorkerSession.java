@@ -12,12 +12,13 @@ import dev.wildhearth.worker.routing.LoadTracker;
 import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.RuleRunner;
+import dev.wildhearth.worker.scheduling.SliceListener;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 
 /** All state that depends on one lock-service session. When that expires, the worker drops this object whole. */
-final class WorkerSession {
+final class WorkerSession implements SliceListener {
     final EditScheduler scheduler;
     final SessionLeases leases;
     final CommitPipeline pipeline;
@@ -33,7 +34,7 @@ final class WorkerSession {
 
     WorkerSession(WorkerContext worker, SessionId sessionId) {
         this.worker = worker;
-        scheduler = new EditScheduler(worker, this::isPaused, largeEdits);
+        scheduler = new EditScheduler(worker, this, largeEdits);
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(worker, leases);
         rules = new RuleRunner(worker.engine(), worker.loop(), leases, load, sessionId);
@@ -77,7 +78,13 @@ final class WorkerSession {
         players.abortRequests();
     }
 
-    private boolean isPaused() {
+    @Override
+    public void onSliceEnded(boolean isDrained) {
+        pipeline.onSliceEnded(isDrained);
+    }
+
+    @Override
+    public boolean isPaused() {
         return pipeline.isFull()
                 || !rules.hasUniqueItemIds()
                 || !leases.getCache().tryMakeRoom();

@@ -21,12 +21,12 @@ public final class EditProtocol {
     }
 
     /** Replies to many players. */
-    public record Replies(List<PlayerReply> replies) {
+    public record Replies(List<PlayerReply> replies, BatchAdvice advice) {
         /** The answer to a ping from a worker that can commit. */
-        public static final Replies READY = new Replies(List.of());
+        public static final Replies READY = new Replies(List.of(), BatchAdvice.NONE);
 
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
-        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)));
+        public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchAdvice.NONE);
     }
 
     private EditProtocol() {}

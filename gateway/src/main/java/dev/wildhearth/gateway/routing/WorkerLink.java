@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.routing;
 
+import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
@@ -9,11 +10,16 @@ import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The connection to one live worker, the next batch for it, and the evidence on whether it completes requests. */
 final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private static final int MAX_BATCH_REQUESTS = 1024;
+
+    /** A larger batch has amortized its messages, and a worker should start on it. */
+    private static final int MAX_DELAYED_REQUESTS = 64;
+
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     private static final int PING_DELAY_CHECKS = 4;
 
@@ -25,10 +31,13 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     private final RequestRouter router;
     private final NodeId workerId;
+    private final SlotTimer slotTimer;
+    private BatchAdvice advice = BatchAdvice.NONE;
     private List<PlayerRequest> batch = new ArrayList<>();
     private @Nullable Connection<EditProtocol.Requests> connection;
     private boolean isLive = true;
 
+    private boolean isFlushRequested;
     private boolean isReconnectDelayed;
     private int unansweredCount;
     private boolean hasSentSinceCheck;
@@ -40,6 +49,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     WorkerLink(RequestRouter router, NodeId workerId) {
         this.router = router;
         this.workerId = workerId;
+        slotTimer = new SlotTimer(router.getContext().loop(), this::sendBatch);
     }
 
     boolean isLive() {
@@ -51,7 +61,10 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void send(PlayerRequest request) {
-        if (batch.isEmpty()) {
+        if (advice.mayDelay(request) && batch.size() < MAX_DELAYED_REQUESTS) {
+            slotTimer.requestRun(TimeUnit.MICROSECONDS.toNanos(advice.intervalMicros()));
+        } else if (!isFlushRequested) {
+            isFlushRequested = true;
             router.requestFlush(this);
         }
         batch.add(request);
@@ -59,7 +72,13 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         hasSentSinceCheck = true;
     }
 
+    /** Follows {@link RequestRouter#requestFlush}. */
     void flushBatch() {
+        isFlushRequested = false;
+        sendBatch();
+    }
+
+    private void sendBatch() {
         if (batch.isEmpty() || isReconnectDelayed) {
             return;
         }
@@ -92,6 +111,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         }
 
         batch.clear();
+        advice = BatchAdvice.NONE;
         hasAnswered = false;
         unansweredCount = 0;
     }
@@ -109,6 +129,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             return;
         }
         hasAnswered = true;
+        advice = message.advice();
         // A worker that answers a ping while it holds requests waits for resources, as its substitute would.
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
@@ -124,7 +145,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         isReconnectDelayed = true;
         router.getContext().loop().schedule(RECONNECT_DELAY, () -> {
             isReconnectDelayed = false;
-            flushBatch();
+            sendBatch();
         });
         router.resetLink(this);
     }

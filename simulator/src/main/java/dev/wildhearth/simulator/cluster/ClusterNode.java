@@ -7,6 +7,7 @@ import dev.wildhearth.simulation.SimulatedNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +47,10 @@ public final class ClusterNode {
 
     public boolean isServing() {
         return server != null && !machine.isPaused() && server.getState() == Server.State.SERVING;
+    }
+
+    public List<String> getProblems() {
+        return server == null ? List.of() : server.getProblems();
     }
 
     public boolean isLeader() {

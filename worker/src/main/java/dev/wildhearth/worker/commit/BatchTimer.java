@@ -1,10 +1,9 @@
 package dev.wildhearth.worker.commit;
 
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.Variants;
 import dev.wildhearth.worker.context.WorkerContext;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /** Decides when the open batch closes, and limits the extra batches that shorten lease handovers. */
 final class BatchTimer {
@@ -27,12 +26,22 @@ final class BatchTimer {
 
     BatchTimer(WorkerContext worker, Runnable onDue) {
         this.worker = worker;
-        pacer = new Pacer(worker.loop(), worker.settings().batchInterval(), onDue).withName("worker_batch");
+        pacer = new Pacer(worker.loop(), worker.settings().batchInterval(), onDue);
     }
 
     /** Closes after the batch interval. */
     void requestClose() {
         pacer.requestRun();
+    }
+
+    /**
+     * Closes for a message of the main gateway, which keeps the interval itself. The timer then runs late, so that it
+     * does not close a batch just before that gateway's next message.
+     */
+    void requestCloseForGateway() {
+        Duration halfInterval = Duration.ofNanos(getInterval().toNanos() / 2);
+        pacer.setMinInterval(getInterval().plus(halfInterval));
+        pacer.requestEarlyRun(halfInterval);
     }
 
     /** Closes after the shortest interval that the number of workers allows. */
@@ -61,7 +70,15 @@ final class BatchTimer {
 
     /** Adapts the batch interval to the number of live workers. */
     void updateInterval() {
-        pacer.setMinInterval(Collections.max(List.of(worker.settings().batchInterval(), computeMinInterval())));
+        pacer.setMinInterval(getInterval());
+    }
+
+    Duration getInterval() {
+        long nanos = Math.max(
+                worker.settings().batchInterval().toNanos(),
+                computeMinInterval().toNanos());
+        return Duration.ofNanos(
+                Variants.CURRENT.selectNanos("worker_batch", worker.loop().getWallClockMillis(), nanos));
     }
 
     private Duration computeMinInterval() {

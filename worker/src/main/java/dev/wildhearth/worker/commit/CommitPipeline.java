@@ -46,6 +46,9 @@ public final class CommitPipeline {
     private long lastBatchNumber;
     private long uncommittedBytes;
 
+    /** The main gateway's requests are in the run queue, and the open batch closes once they have run. */
+    private boolean closesAfterBacklog;
+
     /** The highest probe number that a waiting edit needs. */
     private long requestedProbeNumber;
 
@@ -72,15 +75,18 @@ public final class CommitPipeline {
         return getOldestBatchAgeNanos(nowNanos) > STALL_TIMEOUT_NANOS;
     }
 
-    /** Returns what has kept the oldest batch uncommitted for longer than a failover takes. */
+    /** Returns what has kept a batch or a fence uncommitted for longer than a failover takes. */
     public Optional<String> findProblem(long nowNanos) {
-        long ageNanos = getOldestBatchAgeNanos(nowNanos);
+        long fenceWaitNanos = leases.getFenceWaitNanos(nowNanos);
+        long ageNanos = Math.max(fenceWaitNanos, getOldestBatchAgeNanos(nowNanos));
         if (ageNanos <= PROBLEM_TIMEOUT_NANOS) {
             return Optional.empty();
         }
         return Optional.of("edits wait for %s: waiting_s=%d"
                 .formatted(
-                        submittedBatches.isEmpty() ? "a majority of lock replicas" : "the commit log",
+                        submittedBatches.isEmpty() && fenceWaitNanos < ageNanos
+                                ? "a majority of lock replicas"
+                                : "the commit log",
                         TimeUnit.NANOSECONDS.toSeconds(ageNanos)));
     }
 
@@ -134,9 +140,30 @@ public final class CommitPipeline {
             closeOpenBatch();
         } else if (edit.isDelayed() && mayCloseEarly()) {
             timer.requestEarlyClose();
-        } else {
+        } else if (!closesAfterBacklog) {
             timer.requestClose();
         }
+    }
+
+    public Duration getBatchInterval() {
+        return timer.getInterval();
+    }
+
+    /** Closes the open batch when the run queue is next empty, instead of waiting for the timer. */
+    public void closeAfterBacklog() {
+        closesAfterBacklog = true;
+    }
+
+    /** The run queue yields to the event loop. {@code isDrained} is whether nothing in it can run. */
+    public void onSliceEnded(boolean isDrained) {
+        if (closesAfterBacklog && !openBatch.isEmpty()) {
+            if (isDrained) {
+                timer.requestCloseForGateway();
+            } else {
+                timer.requestClose();
+            }
+        }
+        closesAfterBacklog &= !isDrained;
     }
 
     public void onProbeConfirmed(long probeNumber) {

@@ -24,6 +24,11 @@ final class ResourceLoader {
     /** The size of all {@link Lease#deferredImage}s. */
     private long deferredBytes;
 
+    private int unansweredFenceCount;
+
+    /** When a fence was last answered, or was sent while none was unanswered. */
+    private long fenceProgressNanos;
+
     ResourceLoader(WorkerContext worker, Consumer<Lease> onLoaded, Consumer<Lease> onSuperseded) {
         this.worker = worker;
         this.onLoaded = onLoaded;
@@ -31,6 +36,9 @@ final class ResourceLoader {
     }
 
     void startLoading(Lease lease, @Nullable CarriedImage carried) {
+        if (unansweredFenceCount++ == 0) {
+            fenceProgressNanos = worker.loop().getMonotonicNanos();
+        }
         if (carried == null) {
             worker.commitStream().fenceResource(lease.resourceId, lease.getToken());
             readMissingParts(lease);
@@ -40,6 +48,16 @@ final class ResourceLoader {
             lease.resource = carried.image().toResource();
             onLoaded.accept(lease);
         }
+    }
+
+    /** Counts an answer to a fence, whether or not its lease is still held. */
+    void recordFenceAnswer() {
+        unansweredFenceCount--;
+        fenceProgressNanos = worker.loop().getMonotonicNanos();
+    }
+
+    long getFenceWaitNanos(long nowNanos) {
+        return unansweredFenceCount > 0 ? nowNanos - fenceProgressNanos : 0;
     }
 
     void requestParts(Lease lease, boolean needsTerrain, boolean needsCustomData) {

@@ -123,6 +123,7 @@ public final class SessionLeases {
     }
 
     public void onFenced(ResourceId resourceId, FencingToken token, long minReadPosition) {
+        loader.recordFenceAnswer();
         Lease lease = findGrant(resourceId, token);
         if (lease != null) {
             loader.onFenced(lease, minReadPosition);
@@ -130,10 +131,16 @@ public final class SessionLeases {
     }
 
     public void onFenceRefused(ResourceId resourceId, FencingToken token) {
+        loader.recordFenceAnswer();
         Lease lease = findGrant(resourceId, token);
         if (lease != null) {
             invalidateLease(lease);
         }
+    }
+
+    /** Returns for how long fences have waited without an answer to any of them. */
+    public long getFenceWaitNanos(long nowNanos) {
+        return loader.getFenceWaitNanos(nowNanos);
     }
 
     public void removePin(Lease lease) {

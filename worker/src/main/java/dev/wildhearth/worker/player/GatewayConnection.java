@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.player;
 
+import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.runtime.Connection;
@@ -14,6 +15,7 @@ public final class GatewayConnection {
     private final Connection<EditProtocol.Replies> connection;
     private final Pacer replyPacer;
     private List<PlayerReply> replies = new ArrayList<>();
+    private BatchAdvice advice = BatchAdvice.NONE;
     private boolean isClosed;
 
     public GatewayConnection(EventLoop loop, Connection<EditProtocol.Replies> connection) {
@@ -38,8 +40,13 @@ public final class GatewayConnection {
         replyPacer.requestRun();
     }
 
+    /** Takes effect with the next reply. */
+    void setAdvice(BatchAdvice newAdvice) {
+        advice = newAdvice;
+    }
+
     private void flushReplies() {
-        connection.send(new EditProtocol.Replies(replies));
+        connection.send(new EditProtocol.Replies(replies, advice));
         replies = new ArrayList<>();
     }
 }

@@ -28,11 +28,17 @@ final class PlayerQueues implements PlayerTask.Backlog {
     private final EditScheduler scheduler;
     private final RequestPrefetcher prefetcher;
     private final AdmissionPolicy admission;
+    private final BatchAdvisor advisor;
     private int queuedCount;
 
     PlayerQueues(
-            WorkerContext worker, EditScheduler scheduler, RequestPrefetcher prefetcher, AdmissionPolicy admission) {
+            WorkerContext worker,
+            EditScheduler scheduler,
+            RequestPrefetcher prefetcher,
+            AdmissionPolicy admission,
+            BatchAdvisor advisor) {
         this.admission = admission;
+        this.advisor = advisor;
         this.worker = worker;
         this.scheduler = scheduler;
         this.prefetcher = prefetcher;
@@ -86,6 +92,9 @@ final class PlayerQueues implements PlayerTask.Backlog {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
         PlayerTask predecessor = queue.removeFirst();
         queuedCount--;
+        if (predecessor instanceof ActionTask finished) {
+            advisor.recordAction(finished.action.request.actionId(), finished.hasWaited());
+        }
         while (queue.peekFirst() instanceof ActionTask next && next.isOrphaned()) {
             queue.removeFirst();
             queuedCount--;

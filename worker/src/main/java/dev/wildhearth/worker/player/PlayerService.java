@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.player;
 
+import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -15,7 +16,9 @@ import java.util.List;
 public final class PlayerService {
     private static final int REQUESTS_PER_PREFETCH = 24;
 
+    private final BatchAdvisor advisor = new BatchAdvisor();
     private final WorkerContext worker;
+    private final CommitPipeline pipeline;
     private final RuleRunner rules;
     private final EditRouter router;
     private final PlayerBudgets budgets;
@@ -34,17 +37,24 @@ public final class PlayerService {
             ChunkLookahead lookahead,
             LargeEditLimiter largeEdits) {
         this.worker = worker;
+        this.pipeline = pipeline;
         this.rules = rules;
         this.router = router;
         budgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
         admission = new AdmissionPolicy(worker, router, largeEdits, budgets);
         accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
         prefetcher = new RequestPrefetcher(scheduler.getLeases());
-        queues = new PlayerQueues(worker, scheduler, prefetcher, admission);
+        queues = new PlayerQueues(worker, scheduler, prefetcher, admission, advisor);
         taskContext = new PlayerTask.Context(worker, queues, scheduler.getLeases(), pipeline);
     }
 
     public void admitRequests(List<PlayerRequest> requests, GatewayConnection gateway) {
+        if (advisor.recordMessage(gateway, requests.size())) {
+            gateway.setAdvice(advisor.createAdvice(pipeline.getBatchInterval()));
+            pipeline.closeAfterBacklog();
+        } else {
+            gateway.setAdvice(BatchAdvice.NONE);
+        }
         long nowNanos = worker.loop().getMonotonicNanos();
         var tasks = new ArrayList<PlayerTask>();
         var firstTasks = new ArrayList<PlayerTask>();

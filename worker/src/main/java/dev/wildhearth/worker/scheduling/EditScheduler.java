@@ -12,7 +12,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedSet;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,10 +30,10 @@ public final class EditScheduler implements SessionLeases.Listener {
     private final RunQueue runQueue;
     private final MemoryLimiter memory;
 
-    public EditScheduler(WorkerContext worker, BooleanSupplier isPaused, LargeEditLimiter largeEdits) {
+    public EditScheduler(WorkerContext worker, SliceListener sliceListener, LargeEditLimiter largeEdits) {
         this.worker = worker;
         leases = new SessionLeases(worker, this);
-        runQueue = new RunQueue(worker.loop(), isPaused, largeEdits, this::advanceEdit);
+        runQueue = new RunQueue(worker.loop(), sliceListener, largeEdits, this::advanceEdit);
         memory = new MemoryLimiter(
                 leases, waitingEdits, worker.settings().limits().editBytes(), this::preemptEdit);
     }

@@ -8,7 +8,6 @@ import java.util.ArrayDeque;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,7 +27,7 @@ final class RunQueue {
     private final Map<PendingEdit.Priority, ArrayDeque<PendingEdit>> queuesByPriority =
             new EnumMap<>(PendingEdit.Priority.class);
     private final EventLoop loop;
-    private final BooleanSupplier isPaused;
+    private final SliceListener listener;
     private final LargeEditLimiter largeEdits;
     private final Consumer<PendingEdit> runner;
     private boolean isSliceScheduled;
@@ -37,10 +36,10 @@ final class RunQueue {
     /** The current player's consecutive edits, including the running one. */
     private int consecutiveCount;
 
-    RunQueue(EventLoop loop, BooleanSupplier isPaused, LargeEditLimiter largeEdits, Consumer<PendingEdit> runner) {
+    RunQueue(EventLoop loop, SliceListener listener, LargeEditLimiter largeEdits, Consumer<PendingEdit> runner) {
         this.largeEdits = largeEdits;
         this.loop = loop;
-        this.isPaused = isPaused;
+        this.listener = listener;
         this.runner = runner;
         for (PendingEdit.Priority priority : PendingEdit.Priority.values()) {
             queuesByPriority.put(priority, new ArrayDeque<>());
@@ -120,9 +119,10 @@ final class RunQueue {
                         ? Math.floorMod(sliceCount / SLICES_PER_BOOST, PRIORITIES.size())
                         : 0);
         for (int count = 1; count <= EDITS_PER_SLICE; count++) {
-            PendingEdit.Priority priority = isPaused.getAsBoolean() ? null : selectPriority(preferred);
+            PendingEdit.Priority priority = listener.isPaused() ? null : selectPriority(preferred);
             if (priority == null) {
                 isSliceScheduled = false;
+                listener.onSliceEnded(true);
                 return;
             }
             PendingEdit edit = getQueue(priority).remove();
@@ -133,6 +133,7 @@ final class RunQueue {
                 break;
             }
         }
+        listener.onSliceEnded(false);
         loop.schedule(Duration.ZERO, this::runSlice);
     }
 }

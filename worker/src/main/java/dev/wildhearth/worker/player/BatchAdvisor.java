@@ -1,0 +1,58 @@
+package dev.wildhearth.worker.player;
+
+import dev.wildhearth.cluster.edit.BatchAdvice;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/** Finds the main gateway, which sends over two thirds of the requests, and the actions that usually wait for a lease. */
+final class BatchAdvisor {
+    /** Bounds the requests that it takes to forget a main gateway. */
+    private static final int MAX_SCORE = 256;
+
+    private static final int MIN_MAIN_SCORE = MAX_SCORE / 2;
+    private static final int OTHER_GATEWAY_WEIGHT = 2;
+
+    /** A few large messages of one gateway must not hide the other gateways. */
+    private static final int MAX_COUNTED_REQUESTS = 16;
+
+    private static final int MAX_WAIT_SCORE = 16;
+
+    /** By action: a saturating count of the edits that waited, less those that did not. */
+    private final int[] waitScores = new int[Long.SIZE];
+
+    private long urgentActionBits;
+
+    // A weighted Boyer-Moore majority vote.
+    private @Nullable GatewayConnection candidate;
+    private int score;
+
+    /** Counts a message, and returns whether its sender is the main gateway. */
+    boolean recordMessage(GatewayConnection gateway, int requestCount) {
+        int weight = Math.min(requestCount, MAX_COUNTED_REQUESTS);
+        if (gateway.equals(candidate)) {
+            score = Math.min(MAX_SCORE, score + weight);
+            return score >= MIN_MAIN_SCORE;
+        }
+        score -= OTHER_GATEWAY_WEIGHT * weight;
+        if (score < 0) {
+            candidate = gateway;
+            score = 0;
+        }
+        return false;
+    }
+
+    void recordAction(int actionId, boolean hasWaited) {
+        int index = BatchAdvice.getBitIndex(actionId);
+        waitScores[index] = Math.clamp(waitScores[index] + (hasWaited ? 1L : -1L), 0, MAX_WAIT_SCORE);
+        if (waitScores[index] > MAX_WAIT_SCORE / 2) {
+            urgentActionBits |= 1L << index;
+        } else {
+            urgentActionBits &= ~(1L << index);
+        }
+    }
+
+    /** Returns the advice for the main gateway. */
+    BatchAdvice createAdvice(Duration batchInterval) {
+        return new BatchAdvice(Math.clamp(batchInterval.toNanos() / 1000, 0, Integer.MAX_VALUE), urgentActionBits);
+    }
+}
