@@ -1,4 +1,4 @@
-import { create, toBinary, type DescMessage, type MessageInitShape } from "@bufbuild/protobuf";
+import { create, toBinary, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
 import {
   ActionId,
   BreakBlockSchema,
@@ -6,16 +6,91 @@ import {
   GrantItemsSchema,
   PlaceBlockSchema,
 } from "../../generated/wildhearth/game_pb";
-import type { Action } from "./edit-window";
+import type { Action, ExpectedBlock } from "./edit-window";
+import type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction";
+import type { Position } from "./world-view";
 
-function defineAction<Schema extends DescMessage>(actionId: ActionId, schema: Schema) {
-  return (fields: MessageInitShape<Schema>): Action => ({
-    actionId,
-    payload: toBinary(schema, create(schema, fields)),
-  });
+/** What an action means in the view from which it is submitted. */
+export interface Intent {
+  expectedBlocks?: ExpectedBlock[];
+  prediction?: Prediction;
 }
 
-export const placeBlock = defineAction(ActionId.PLACE_BLOCK, PlaceBlockSchema);
-export const breakBlock = defineAction(ActionId.BREAK_BLOCK, BreakBlockSchema);
-export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItemsSchema);
+export interface ViewAction extends Action {
+  /** `view` already includes the predictions of all earlier edits. */
+  describeIntent?: (view: VisibleWorld) => Intent;
+}
+
+const AIR = 0;
+const FIRST_SPECIAL_TYPE = 10_000;
+const WATER = 10_001;
+const LAST_BUILDABLE_TYPE = 10_005;
+const MAX_EXPECTED_STACKS = 64;
+
+function defineAction<Schema extends DescMessage>(
+  actionId: ActionId,
+  schema: Schema,
+  describeIntent?: (action: MessageShape<Schema>, view: VisibleWorld) => Intent,
+) {
+  return (fields: MessageInitShape<Schema>): ViewAction => {
+    const action = create(schema, fields);
+    return {
+      actionId,
+      payload: toBinary(schema, action),
+      describeIntent: (view) => describeIntent?.(action, view) ?? {},
+    };
+  };
+}
+
+function isBuildable(type: number): boolean {
+  return (type > AIR && type < FIRST_SPECIAL_TYPE) || (type > WATER && type <= LAST_BUILDABLE_TYPE);
+}
+
+/** Nothing is expected of a block that is not loaded. */
+function expectBlock(view: VisibleWorld, position: Position, contents?: ItemCount[]): ExpectedBlock[] {
+  const blockType = view.getBlock(position);
+  const hasContents = contents && contents.length <= MAX_EXPECTED_STACKS;
+  return blockType === undefined
+    ? []
+    : [{ position, blockType, contents: hasContents ? { items: contents } : undefined }];
+}
+
+function listChanges(container: Position | undefined, ...stacks: (ItemCount | undefined)[]): ItemChange[] {
+  return stacks.flatMap((items) => (items?.count ? [{ container, items }] : []));
+}
+
+export const placeBlock = defineAction(ActionId.PLACE_BLOCK, PlaceBlockSchema, ({ position, blockType }, view) => {
+  if (!position) return {};
+  const isPossible = isBuildable(blockType) && [AIR, WATER].includes(view.getBlock(position) ?? AIR);
+  const removals = listChanges(undefined, { type: blockType, count: 1 });
+  return {
+    expectedBlocks: expectBlock(view, position),
+    prediction: isPossible ? { blocks: [{ position, blockType }], removals } : {},
+  };
+});
+
+export const breakBlock = defineAction(ActionId.BREAK_BLOCK, BreakBlockSchema, ({ position }, view) => {
+  if (!position) return {};
+  const type = view.getBlock(position) ?? AIR;
+  const contents = view.getContainer(position)?.filter((items) => items !== undefined);
+  const prediction = {
+    blocks: [{ position, blockType: AIR }],
+    removals: listChanges(position, ...(contents ?? [])),
+    additions: listChanges(undefined, ...(contents ?? []), { type, count: 1 }),
+  };
+  return { expectedBlocks: expectBlock(view, position, contents), prediction: isBuildable(type) ? prediction : {} };
+});
+
+export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItemsSchema, (action, view) => {
+  const { container, deposit, withdrawal } = action;
+  if (!container) return {};
+  return {
+    expectedBlocks: expectBlock(view, container),
+    prediction: {
+      removals: [...listChanges(undefined, deposit), ...listChanges(container, withdrawal)],
+      additions: [...listChanges(container, deposit), ...listChanges(undefined, withdrawal)],
+    },
+  };
+});
+
 export const grantItems = defineAction(ActionId.GRANT_ITEMS, GrantItemsSchema);

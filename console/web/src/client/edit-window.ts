@@ -1,10 +1,15 @@
-import { Outcome, type EditReply } from "../../generated/wildhearth/player_pb";
+import type { MessageInitShape } from "@bufbuild/protobuf";
+import { Outcome, type EditReply, type ExpectedBlockSchema } from "../../generated/wildhearth/player_pb";
 import { isSamePosition } from "./speed-limit";
 import type { Position } from "./world-view";
+
+export type ExpectedBlock = MessageInitShape<typeof ExpectedBlockSchema>;
 
 export interface Action {
   actionId: number;
   payload: Uint8Array;
+  /** The edit is rejected unless the world has these. */
+  expectedBlocks?: ExpectedBlock[];
 }
 
 export interface EditResult {
@@ -19,12 +24,17 @@ interface PendingEdit {
   origin?: Position;
   /** Assigned at the first transmission, and constant afterwards. */
   sequenceNumber?: bigint;
+  /** The server's time after which the edit must not run. It is constant once the edit was sent. */
+  deadlineUnixMillis?: bigint;
   isSent: boolean;
+  onNumbered?: (sequenceNumber: bigint) => void;
   resolve: (result: EditResult) => void;
 }
 
 const MAX_PENDING_EDITS = 1024;
 const MAX_PAYLOAD_BYTES = 8192;
+const MAX_EXPECTED_BLOCKS = 32;
+const MAX_EXPECTED_STACKS = 64;
 const FINAL_STATUSES = new Map<Outcome, EditResult["status"]>([
   [Outcome.SAVED, "saved"],
   [Outcome.REJECTED, "rejected"],
@@ -38,13 +48,32 @@ export class EditWindow {
   private maxOutstandingEdits = 0n;
   /** Up to this sequence number, the gateway has each edit's outcome or position, so a resend needs no move. */
   private lastPositionedNumber = 0n;
+  /** The deadline of an edit that is submitted now. */
+  private deadlineUnixMillis?: bigint;
 
-  addEdit(action: Action, origin?: Position): Promise<EditResult> {
+  /** Sets the deadline of later edits, and of those that waited for the login. */
+  setDeadline(deadlineUnixMillis: bigint): void {
+    this.deadlineUnixMillis = deadlineUnixMillis;
+    for (const edit of this.pendingEdits) {
+      if (edit.sequenceNumber === undefined) edit.deadlineUnixMillis ??= deadlineUnixMillis;
+    }
+  }
+
+  addEdit(action: Action, origin?: Position, onNumbered?: PendingEdit["onNumbered"]): Promise<EditResult> {
+    const blocks = action.expectedBlocks ?? [];
+    const stackCount = blocks.reduce((count, block) => count + (block.contents?.items?.length ?? 0), 0);
+    if (blocks.length > MAX_EXPECTED_BLOCKS || stackCount > MAX_EXPECTED_STACKS) {
+      const reason = `limit exceeded: expectedBlocks=${blocks.length} expectedStacks=${stackCount}`;
+      return Promise.resolve({ status: "rejected", reason });
+    }
     if (this.pendingEdits.length >= MAX_PENDING_EDITS || action.payload.length > MAX_PAYLOAD_BYTES) {
       const reason = `limit exceeded: pendingEdits=${this.pendingEdits.length} payloadBytes=${action.payload.length}`;
       return Promise.resolve({ status: "rejected", reason });
     }
-    return new Promise((resolve) => this.pendingEdits.push({ action, origin, isSent: false, resolve }));
+    const { deadlineUnixMillis } = this;
+    return new Promise((resolve) =>
+      this.pendingEdits.push({ action, origin, deadlineUnixMillis, isSent: false, onNumbered, resolve }),
+    );
   }
 
   startConnection(lastAnsweredNumber: bigint, maxOutstandingEdits: number): void {
@@ -69,16 +98,19 @@ export class EditWindow {
   }
 
   /** Returns the unsent edits that fit in the window and that the gateway can judge now, and marks them as sent. */
-  takeSendableEdits(gatewayPosition: Position): (Action & { sequenceNumber: bigint })[] {
+  takeSendableEdits(gatewayPosition: Position): (Action & { sequenceNumber: bigint; deadlineUnixMillis?: bigint })[] {
     const windowEnd = (this.pendingEdits[0]?.sequenceNumber ?? this.lastSequenceNumber + 1n) + this.maxOutstandingEdits;
     const edits = [];
     for (const edit of this.pendingEdits.filter((edit) => !edit.isSent)) {
       if ((edit.sequenceNumber ?? this.lastSequenceNumber + 1n) >= windowEnd) break;
       if (edit.origin && this.needsPosition(edit) && !isSamePosition(edit.origin, gatewayPosition)) break;
-      edit.sequenceNumber ??= ++this.lastSequenceNumber;
+      if (edit.sequenceNumber === undefined) {
+        edit.sequenceNumber = ++this.lastSequenceNumber;
+        edit.onNumbered?.(edit.sequenceNumber);
+      }
       if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
       edit.isSent = true;
-      edits.push({ ...edit.action, sequenceNumber: edit.sequenceNumber });
+      edits.push({ ...edit.action, sequenceNumber: edit.sequenceNumber, deadlineUnixMillis: edit.deadlineUnixMillis });
     }
     return edits;
   }

@@ -5,11 +5,13 @@ import {
   Outcome,
   ServerFrameSchema,
   type Disconnect,
-  type Feature,
+  Feature,
   type ServerFrame,
   type Welcome,
 } from "../../generated/wildhearth/player_pb";
-import { EditWindow, type Action, type EditResult } from "./edit-window";
+import type { ViewAction } from "./actions";
+import { EditWindow, type EditResult } from "./edit-window";
+import { PredictedView } from "./predicted-view";
 import { isSamePosition, SpeedLimit } from "./speed-limit";
 import type { Connection, ConnectionHandler } from "./transport";
 import { WorldView, type Position } from "./world-view";
@@ -20,12 +22,14 @@ export interface ClientOptions {
   /** Called before every login, so tokens may be short-lived. */
   fetchToken: () => Promise<string>;
   viewRadiusChunks: number;
+  /** If set, an edit expires unless it runs within this time of the view from which it was submitted. */
+  maxEditAgeMillis?: number;
   /** Called after the client's state or view has changed. */
   onChange: () => void;
 }
 
 const PROTOCOL_VERSION = 1;
-const FEATURES: Feature[] = [];
+const FEATURES: Feature[] = [Feature.PRECONDITIONS, Feature.PREDICTION];
 const TICK_MILLIS = 1000;
 const MAX_SILENT_TICKS = 5;
 const MIN_BACKOFF_MILLIS = 100;
@@ -34,6 +38,10 @@ const MAX_BACKOFF_MILLIS = 3000;
 /** A client of docs/protocol.md. It reconnects until it is closed, and each submitted edit runs at most once. */
 export class PlayerClient {
   readonly view = new WorldView();
+  /** What to show: `view` with the player's edits that it does not include yet. */
+  readonly predictedView = new PredictedView(this.view);
+  /** The number of the move to `position`. `predictedView.lastMoveReply` refers to it. */
+  moveNumber = 0n;
   state: "connecting" | "connected" | "closed" = "connecting";
   closeReason = "";
   playerId?: bigint;
@@ -52,6 +60,7 @@ export class PlayerClient {
   /** Behind `position` while earlier edits wait, because each is sent from the position at which it was made. */
   private gatewayPosition?: Position;
   private speedLimit?: SpeedLimit;
+  private sentMoveNumber = 0n;
   /** Containers to open once the gateway has reached `position`. */
   private unsentOpens: Position[] = [];
 
@@ -59,8 +68,19 @@ export class PlayerClient {
     this.startLogin();
   }
 
-  submitEdit(action: Action): Promise<EditResult> {
-    const result = this.edits.addEdit(action, this.position);
+  /** A built-in action is predicted at once, and rejected if the blocks that it acts on are no longer as shown. */
+  submitEdit(action: ViewAction): Promise<EditResult> {
+    const intent = action.describeIntent?.(this.predictedView);
+    const predicted = this.predictedView.addEdit(intent?.prediction ?? {});
+    const expectedBlocks = action.expectedBlocks ?? intent?.expectedBlocks;
+    const result = this.edits.addEdit({ ...action, expectedBlocks }, this.position, (number) =>
+      predicted.markSent(number),
+    );
+    void result.then(({ status }) => {
+      if (status === "saved") return;
+      this.predictedView.removeEdit(predicted);
+      this.options.onChange();
+    });
     if (this.state === "closed") this.edits.abandonEdits(this.closeReason);
     this.sendRequests();
     return result;
@@ -68,6 +88,7 @@ export class PlayerClient {
 
   moveTo(position: Position): void {
     this.position = position;
+    this.moveNumber++;
     this.sendRequests();
   }
 
@@ -124,7 +145,7 @@ export class PlayerClient {
     this.sendFrame({
       hello: {
         protocolVersion: PROTOCOL_VERSION,
-        features: FEATURES,
+        features: this.options.maxEditAgeMillis ? [...FEATURES, Feature.VIEW_STAMPS] : FEATURES,
         token,
         clientId: this.clientId,
         resume,
@@ -140,6 +161,9 @@ export class PlayerClient {
     this.silentTickCount = 0;
     if (frame.welcome) this.applyWelcome(frame.welcome);
     this.view.applyFrame(frame);
+    this.predictedView.applyFrame(frame);
+    if (frame.stampUnixMillis && this.options.maxEditAgeMillis)
+      this.edits.setDeadline(frame.stampUnixMillis + BigInt(Math.round(this.options.maxEditAgeMillis)));
     for (const reply of frame.editReplies) {
       this.needsResend ||= reply.outcome === Outcome.RETRY;
       this.edits.applyReply(reply);
@@ -156,6 +180,7 @@ export class PlayerClient {
     this.backoffMillis = MIN_BACKOFF_MILLIS;
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
     this.gatewayPosition = welcome.position;
+    this.sentMoveNumber = 0n;
     this.speedLimit = welcome.speedLimit && new SpeedLimit(welcome.speedLimit);
     this.unsentOpens = this.view.listContainers().map((container) => container.position);
     this.position ??= welcome.position;
@@ -198,11 +223,16 @@ export class PlayerClient {
         this.sendFrame({ openContainers: this.unsentOpens.splice(0) });
       }
       const target = this.edits.findNextOrigin() ?? this.position;
-      if (isSamePosition(this.gatewayPosition, target)) return;
-      const move = this.speedLimit?.takeStep(this.gatewayPosition, target) ?? target;
-      if (isSamePosition(this.gatewayPosition, move)) return;
-      this.gatewayPosition = move;
-      this.sendFrame({ move });
+      const step = isSamePosition(this.gatewayPosition, target)
+        ? target
+        : (this.speedLimit?.takeStep(this.gatewayPosition, target) ?? target);
+      const move = isSamePosition(this.gatewayPosition, step) ? undefined : step;
+      const hasNewNumber =
+        target === this.position && isSamePosition(step, target) && this.moveNumber > this.sentMoveNumber;
+      if (!move && !hasNewNumber) return;
+      if (hasNewNumber) this.sentMoveNumber = this.moveNumber;
+      this.gatewayPosition = step;
+      this.sendFrame({ move, moveNumber: hasNewNumber ? this.moveNumber : undefined });
     }
   }
 

@@ -50,6 +50,10 @@ export class WorldView {
     return [...this.containers.values()];
   }
 
+  findContainer(position: Position): Container | undefined {
+    return this.containers.get(toPositionKey(position));
+  }
+
   addContainer(position: Position): void {
     this.containers.set(toPositionKey(position), { position, slots: [], closeReason: "" });
   }
@@ -90,10 +94,10 @@ function applySlots(previous: Slots, update: ContainerUpdate | PlayerUpdate): Sl
   return slots;
 }
 
-function toChunkKey(chunk: { chunkX: number; chunkZ: number }): string {
+export function toChunkKey(chunk: { chunkX: number; chunkZ: number }): string {
   return `${chunk.chunkX},${chunk.chunkZ}`;
 }
 
-function toPositionKey({ x, y, z }: Position): string {
+export function toPositionKey({ x, y, z }: Position): string {
   return `${x},${y},${z}`;
 }

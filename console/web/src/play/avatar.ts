@@ -23,7 +23,7 @@ export function isWithinReach(position: Point, target: Point): boolean {
 }
 
 export function findColumn(client: PlayerClient, { x, z }: Point): Column | undefined {
-  const chunk = client.view.findChunk(Math.floor(x / CHUNK_SIDE), Math.floor(z / CHUNK_SIDE));
+  const chunk = client.predictedView.findChunk(Math.floor(x / CHUNK_SIDE), Math.floor(z / CHUNK_SIDE));
   return chunk && findTopBlock(chunk.blocks, x, z);
 }
 

@@ -1,7 +1,6 @@
 import type { Items } from "../../generated/wildhearth/player_pb";
 import { fetchJson, getRelayUrl, type Point } from "../api";
-import { breakBlock, exchangeItems, grantItems, placeBlock } from "../client/actions";
-import type { Action } from "../client/edit-window";
+import { breakBlock, exchangeItems, grantItems, placeBlock, type ViewAction } from "../client/actions";
 import { PlayerClient } from "../client/player-client";
 import { connectWebSocket } from "../client/transport";
 import type { Container } from "../client/world-view";
@@ -20,6 +19,7 @@ import { createAvatarLayer, createViewLayer } from "./play-layers";
 import { SlotGrid } from "./slot-grid";
 
 const PLAY_SCALE = 24;
+const MAX_EDIT_AGE_MILLIS = 10_000;
 const DIRECTIONS = [
   { keys: ["KeyW", "ArrowUp"], x: 0, z: -1 },
   { keys: ["KeyA", "ArrowLeft"], x: -1, z: 0 },
@@ -66,6 +66,7 @@ export class PlayController {
       connect: (attemptIndex, handler) => connectWebSocket(getRelayUrl(attemptIndex), handler),
       fetchToken: () => fetchJson<string>("guest-token", { number: guestNumber }, "POST"),
       viewRadiusChunks: VIEW_RADIUS_CHUNKS,
+      maxEditAgeMillis: MAX_EDIT_AGE_MILLIS,
       onChange: () => {
         if (client.state === "closed") {
           this.client = undefined;
@@ -140,13 +141,14 @@ export class PlayController {
     this.submitEdit(description, exchangeItems({ container: this.findContainer()?.position, [direction]: items }));
   }
 
-  private submitEdit(description: string, action: Action): void {
+  private submitEdit(description: string, action: ViewAction): void {
     const startMillis = performance.now();
     setText("play-message", `${description}: pending`);
     void this.client?.submitEdit(action).then(({ status, reason }) => {
       const detail = status === "saved" ? `in ${Math.round(performance.now() - startMillis)} ms` : `(${reason})`;
       setText("play-message", `${description}: ${status} ${detail}`);
     });
+    this.render();
   }
 
   private findContainer(): Container | undefined {
@@ -160,7 +162,7 @@ export class PlayController {
   }
 
   private render(): void {
-    const inventory = this.client?.view.inventory ?? [];
+    const inventory = this.client?.predictedView.inventory ?? [];
     const container = this.findContainer();
     if (!inventory.some((items) => items && items.type === this.selectedType))
       this.selectedType = inventory.find((items) => items)?.type;
@@ -172,7 +174,7 @@ export class PlayController {
     setText("container-hint", container?.closeReason || "Click moves a stack, Shift one item");
     setText("guest-position", this.client ? describePosition(this.client) : "");
     this.inventoryGrid.renderSlots(inventory, this.selectedType);
-    this.containerGrid.renderSlots(container?.slots ?? []);
+    this.containerGrid.renderSlots((container && this.client?.predictedView.getContainer(container.position)) ?? []);
     this.map.requestDraw();
   }
 }

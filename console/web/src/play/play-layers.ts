@@ -12,7 +12,7 @@ export function createViewLayer({ camera }: MapView, findClient: () => PlayerCli
     draw(context) {
       const client = findClient();
       if (!client?.position) return;
-      for (const chunk of client.view.listChunks()) {
+      for (const chunk of client.predictedView.listChunks()) {
         if (!isChunkInView(client.position, chunk.chunkX, chunk.chunkZ)) continue;
         const surface = surfaces.get(chunk) ?? Surface.fromBlocks(chunk.blocks);
         surfaces.set(chunk, surface);

@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { Feature, Outcome } from "../../generated/wildhearth/player_pb";
+import { breakBlock, exchangeItems, placeBlock } from "../../src/client/actions";
+import { getBlockIndex } from "../../src/client/terrain";
+import { FakeGateway } from "./fake-gateway";
+
+const STONE = 1;
+const BLOCK = { x: 2, y: 3, z: 4 };
+const CHEST = { x: 5, y: 6, z: 7 };
+const PLACEMENT = (STONE << 16) | getBlockIndex(BLOCK.x, BLOCK.y, BLOCK.z);
+const CHEST_EFFECT = { version: 6n, containerIndexes: [getBlockIndex(CHEST.x, CHEST.y, CHEST.z)] };
+
+function createSlots(count: number, isSnapshot = false) {
+  return { isSnapshot, slotCount: 2, slots: [{ index: 0, items: { type: STONE, count } }] };
+}
+
+/** The view has an empty chunk at version 5, and 10 stone in both the inventory and an open chest. */
+async function logIn(context: TestContext): Promise<FakeGateway> {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n);
+  gateway.client.openContainer(CHEST);
+  gateway.sendFrame({
+    chunkSnapshots: [{ version: 5n, terrain: new Uint8Array(16) }],
+    playerUpdates: [createSlots(10, true)],
+    containerUpdates: [{ position: CHEST, version: 5n, ...createSlots(10, true) }],
+  });
+  return gateway;
+}
+
+/** Returns the block's type, and the counts in the inventory and in the chest. */
+function readView({ client: { predictedView } }: FakeGateway) {
+  return [
+    predictedView.getBlock(BLOCK),
+    predictedView.inventory[0]?.count,
+    predictedView.getContainer(CHEST)?.[0]?.count,
+  ];
+}
+
+test("shows a placement until each part includes it, although the reply comes first", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(placeBlock({ position: BLOCK, blockType: STONE }));
+  const changedChunks = [{ version: 7n, changesBlocks: true }];
+
+  for (const frame of [
+    {},
+    { editReplies: [{ sequenceNumber: 1n, outcome: Outcome.SAVED, changedChunks, changesInventory: true }] },
+    { chunkDeltas: [{ version: 6n }] },
+    { playerUpdates: [{ lastSequenceNumber: 1n, ...createSlots(9) }] },
+    { chunkDeltas: [{ version: 7n, blockChanges: [PLACEMENT] }] },
+  ]) {
+    assert.equal(gateway.client.predictedView.editCount, 1);
+    gateway.sendFrame(frame);
+    assert.deepEqual(readView(gateway), [STONE, 9, 10]);
+  }
+  assert.equal(gateway.client.predictedView.editCount, 0);
+});
+
+test("counts a deposit once when its effect precedes its reply", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(exchangeItems({ container: CHEST, deposit: { type: STONE, count: 3 } }));
+
+  gateway.sendFrame({
+    earlyEffects: [{ sequenceNumber: 1n, chunk: CHEST_EFFECT }],
+    containerUpdates: [{ position: CHEST, version: 6n, ...createSlots(13) }],
+  });
+
+  assert.deepEqual(readView(gateway), [0, 7, 13]);
+});
+
+test("counts a deposit once when it was saved during a reconnect", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(exchangeItems({ container: CHEST, deposit: { type: STONE, count: 3 } }));
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(1n);
+
+  for (const frame of [
+    { editReplies: [{ sequenceNumber: 1n, outcome: Outcome.SAVED }] },
+    { containerUpdates: [{ position: CHEST, version: 9n, ...createSlots(13, true) }] },
+    { playerUpdates: [{ lastSequenceNumber: 1n, ...createSlots(7, true) }] },
+  ]) {
+    gateway.sendFrame(frame);
+    assert.deepEqual(readView(gateway), [0, 7, 13]);
+  }
+  assert.equal(gateway.client.predictedView.editCount, 0);
+});
+
+test("expects the predicted block, and rolls back a rejected edit", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(placeBlock({ position: BLOCK, blockType: STONE }));
+  void gateway.client.submitEdit(breakBlock({ position: BLOCK }));
+  assert.deepEqual(
+    gateway.listEdits().map((edit) => edit.expectedBlocks[0]?.blockType),
+    [0, STONE],
+  );
+  assert.deepEqual(readView(gateway), [0, 10, 10]);
+
+  gateway.sendReply(2n, Outcome.REJECTED);
+
+  assert.deepEqual(readView(gateway), [STONE, 9, 10]);
+});
+
+test("counts an edit's age from the stamp before its submission, also in a resend", async (context) => {
+  const gateway = new FakeGateway(context, { maxEditAgeMillis: 2000 });
+  await gateway.acceptLogin(0n);
+  assert.ok(gateway.frames[0]?.hello?.features.includes(Feature.VIEW_STAMPS));
+  gateway.sendFrame({ stampUnixMillis: 50_000n });
+  void gateway.submitEdits(1);
+
+  gateway.sendFrame({ stampUnixMillis: 60_000n });
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+
+  assert.equal(gateway.listEdits()[0]?.deadlineUnixMillis, 52_000n);
+});
+
+test("numbers each move once for each connection", async (context) => {
+  const gateway = await logIn(context);
+  const listNumbers = () => gateway.frames.map((frame) => frame.moveNumber).filter((number) => number > 0n);
+  gateway.client.moveTo(BLOCK);
+  gateway.client.moveTo(BLOCK);
+  assert.deepEqual(listNumbers(), [1n, 2n]);
+
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+
+  assert.deepEqual(listNumbers(), [2n]);
+});
