@@ -45,6 +45,11 @@ public interface ClientListener {
     /** Reports the loss of an established connection. The client reconnects by itself. */
     default void onConnectionLost(String reason) {}
 
+    /** Reports that the client has left its connection to log in at another gateway, which is ready for it. */
+    default void onRedirected() {
+        onConnectionLost("moving to another gateway");
+    }
+
     /** Reports an attempt that ended before its login. The client tries the next gateway. */
     default void onConnectionFailed(int gatewayIndex, String reason) {}
 

@@ -1,14 +1,29 @@
 package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.ClientFrame;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.ServerFrame;
 import java.time.Duration;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps one connection to some gateway. It replaces a connection that closes, is silent or does not log in. */
+/** Keeps one connection to some gateway. It replaces a connection that closes, is silent or does not log in. After
+ * a redirect it opens a standby connection, and switches to it once its gateway is ready. */
 final class GatewayConnector {
+    /** The client's side of the connections. */
+    interface Handler extends Transport.ReceivedFrameHandler {
+        /** Throws if the token supplier does. */
+        Hello.Builder createStandbyHello();
+
+        /** The standby connection has replaced the current one, and can log in. */
+        void onRedirected();
+    }
+
+    /** The longest delay after the loss of a connection that had logged in. */
+    private static final int MAX_FIRST_RECONNECT_DELAY_MILLIS = 200;
+
     private static final int MIN_RECONNECT_DELAY_MILLIS = 100;
     private static final int MAX_RECONNECT_DELAY_MILLIS = 1000;
     private static final int MAX_DELAY_DOUBLINGS = 4;
@@ -19,10 +34,11 @@ final class GatewayConnector {
     private static final ClientFrame PING =
             ClientFrame.newBuilder().setPing(true).build();
 
-    /** One connection attempt. Events of any attempt but the current one are ignored. */
+    /** One connection attempt. Events of any attempt but the current one and the standby are ignored. */
     private final class Attempt implements Transport.ReceivedFrameHandler {
-        final Transport.Connection connection = transport.connect(gatewayIndex, this);
-        final long startNanos = scheduler.getMonotonicNanos();
+        final int gatewayIndex;
+        final Transport.Connection connection;
+        long startNanos = scheduler.getMonotonicNanos();
         final FragmentAssembler fragments = new FragmentAssembler();
         RequestPacer pacer = new RequestPacer();
         long lastReceiveNanos;
@@ -32,12 +48,20 @@ final class GatewayConnector {
         boolean isOpen;
         boolean isLoggedIn;
 
+        Attempt(int gatewayIndex) {
+            this.gatewayIndex = gatewayIndex;
+            connection = transport.connect(gatewayIndex, this);
+        }
+
         @Override
         public void onOpen() {
             if (attempt == this) {
                 isOpen = true;
                 handshakeTimeoutCount = 0;
                 handler.onOpen();
+            } else if (standby == this) {
+                isOpen = true;
+                sendStandbyHello(this);
             }
         }
 
@@ -51,6 +75,8 @@ final class GatewayConnector {
                     updateState(completeFrame.getOtherFields());
                     handler.onFrameReceived(completeFrame);
                 }
+            } else if (standby == this) {
+                handleStandbyFrame(this, frame.getOtherFields());
             }
         }
 
@@ -58,6 +84,12 @@ final class GatewayConnector {
             isLoggedIn |= frame.hasWelcome();
             if (frame.getWelcome().hasRequestLimit()) {
                 pacer = new RequestPacer(frame.getWelcome().getRequestLimit());
+            }
+            if (frame.hasWelcome()) {
+                gateways.replaceLearnedAddresses(frame.getWelcome().getGatewayAddressesList());
+            }
+            if (!frame.getRedirectAddress().isEmpty() && isLoggedIn && standby == null) {
+                gateways.findIndex(frame.getRedirectAddress()).ifPresent(index -> standby = new Attempt(index));
             }
             if (frame.getPong()) {
                 pacer.recordPong();
@@ -68,6 +100,8 @@ final class GatewayConnector {
         public void onClose(String reason) {
             if (attempt == this) {
                 reconnect(reason);
+            } else if (standby == this) {
+                closeStandby();
             }
         }
     }
@@ -76,11 +110,14 @@ final class GatewayConnector {
     private final Transport transport;
     private final RandomGenerator random;
     private final ClientSettings settings;
-    private final Transport.Handler handler;
+    private final Handler handler;
+    private final GatewayList gateways;
 
     private final long pingTimeoutNanos;
     private @Nullable Attempt attempt;
+    private @Nullable Attempt standby;
     private int gatewayIndex;
+    private boolean wasLoginRedirected;
     private boolean isClosed;
 
     /** The attempts that timed out in their handshake since the last one that completed it. */
@@ -91,12 +128,13 @@ final class GatewayConnector {
             Transport transport,
             RandomGenerator random,
             ClientSettings settings,
-            Transport.Handler handler) {
+            Handler handler) {
         this.scheduler = scheduler;
         this.transport = transport;
         this.random = random;
         this.settings = settings;
         this.handler = handler;
+        gateways = new GatewayList(transport, random);
         pingTimeoutNanos = settings.silenceTimeout().toNanos() / 2;
         int gatewayCount = transport.getGatewayCount();
         gatewayIndex = Objects.checkIndex(
@@ -117,7 +155,7 @@ final class GatewayConnector {
 
     void connect() {
         if (!isClosed) {
-            attempt = new Attempt();
+            attempt = new Attempt(gatewayIndex);
         }
     }
 
@@ -127,6 +165,27 @@ final class GatewayConnector {
             sendFrame(PING);
         }
         return attempt != null && attempt.pacer.canSend(scheduler.getMonotonicNanos());
+    }
+
+    /** Starts the login of the current connection. A client that resumes is moved later, without a delay. */
+    void sendHello(Hello.Builder hello) {
+        hello.setGatewayAddress(gateways.getAddress(gatewayIndex))
+                .setAcceptsLoginRedirect(!hello.getResume()
+                        && !wasLoginRedirected
+                        && !hello.getGatewayAddress().isEmpty());
+        sendFrame(ClientFrame.newBuilder().setHello(hello).build());
+    }
+
+    /** Follows a redirect of the login, and returns true, unless it is not the first or the address is malformed. */
+    boolean tryRedirectLogin(String address) {
+        OptionalInt index = wasLoginRedirected || isLoggedIn() ? OptionalInt.empty() : gateways.findIndex(address);
+        wasLoginRedirected = true;
+        if (index.isPresent()) {
+            closeAttempt();
+            gatewayIndex = index.getAsInt();
+            connect();
+        }
+        return index.isPresent();
     }
 
     void sendFrame(ClientFrame frame) {
@@ -139,7 +198,7 @@ final class GatewayConnector {
 
     /** Returns a delay within which no timeout elapses, whatever happens meanwhile. */
     long computeTimeoutDelayNanos(long nowNanos) {
-        if (attempt == null || !attempt.isLoggedIn || attempt.isPingOutstanding) {
+        if (attempt == null || !attempt.isLoggedIn || attempt.isPingOutstanding || standby != null) {
             return 0;
         }
         return Math.min(
@@ -155,6 +214,10 @@ final class GatewayConnector {
             return;
         }
 
+        if (standby != null
+                && nowNanos - standby.startNanos >= settings.loginTimeout().toNanos()) {
+            closeStandby();
+        }
         if (!attempt.isLoggedIn) {
             if (nowNanos - attempt.startNanos >= settings.loginTimeout().toNanos()) {
                 handshakeTimeoutCount += attempt.isOpen ? 0 : 1;
@@ -184,10 +247,10 @@ final class GatewayConnector {
     /** Like {@link #reconnect}, with {@code minDelayMillis} added to the delay. */
     void reconnectAfter(String reason, int minDelayMillis) {
         int doublingCount = Math.clamp(handshakeTimeoutCount - 1L, 0, MAX_DELAY_DOUBLINGS);
-        replaceAttempt(
-                reason,
-                minDelayMillis
-                        + random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount));
+        int jitterMillis = isLoggedIn()
+                ? random.nextInt(MAX_FIRST_RECONNECT_DELAY_MILLIS)
+                : random.nextInt(MIN_RECONNECT_DELAY_MILLIS, MAX_RECONNECT_DELAY_MILLIS << doublingCount);
+        replaceAttempt(reason, minDelayMillis + jitterMillis);
     }
 
     void reconnectWithoutJitter(String reason) {
@@ -202,11 +265,10 @@ final class GatewayConnector {
         if (attempt == null) {
             return;
         }
-        int gatewayCount = transport.getGatewayCount();
-        int offset = attempt.isLoggedIn && gatewayCount > 1 ? random.nextInt(1, gatewayCount) : 1;
+        int nextIndex = attempt.isLoggedIn ? gateways.selectOther(gatewayIndex) : gateways.selectNext(gatewayIndex);
         closeAttempt();
         handler.onClose(reason);
-        gatewayIndex = (gatewayIndex + offset) % gatewayCount;
+        gatewayIndex = nextIndex;
         scheduler.schedule(Duration.ofMillis(delayMillis), this::connect);
     }
 
@@ -221,7 +283,40 @@ final class GatewayConnector {
         closeAttempt();
     }
 
+    private void sendStandbyHello(Attempt target) {
+        try {
+            Hello.Builder hello = handler.createStandbyHello();
+            target.connection.send(ClientFrame.newBuilder().setHello(hello).build());
+        } catch (Throwable failure) {
+            scheduler.reportCallbackFailure(failure);
+            closeStandby();
+        }
+    }
+
+    /** The old connection ends before the hello is built, so its cursor covers every frame that was applied. */
+    private void handleStandbyFrame(Attempt target, ServerFrame frame) {
+        if (frame.hasDisconnect() || !target.isOpen) {
+            closeStandby();
+        } else if (frame.getIsReady()) {
+            standby = null;
+            closeAttempt();
+            attempt = target;
+            gatewayIndex = target.gatewayIndex;
+            target.startNanos = scheduler.getMonotonicNanos();
+            handler.onRedirected();
+        }
+    }
+
+    private void closeStandby() {
+        Attempt closedStandby = standby;
+        standby = null;
+        if (closedStandby != null) {
+            closedStandby.connection.close();
+        }
+    }
+
     private void closeAttempt() {
+        closeStandby();
         Attempt closedAttempt = attempt;
         attempt = null;
         if (closedAttempt != null) {

@@ -70,6 +70,11 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
     }
 
     @Override
+    public void onRedirected() {
+        notifyListeners(ClientListener::onRedirected);
+    }
+
+    @Override
     public void onConnectionLost(String reason) {
         notifyListeners(listener -> listener.onConnectionLost(reason));
     }

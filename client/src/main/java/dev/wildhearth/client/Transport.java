@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ServerFrame;
+import java.util.Optional;
 
 /** Opens connections to gateways. All calls and callbacks run on the client's {@link Scheduler}. */
 public interface Transport {
@@ -54,7 +55,13 @@ public interface Transport {
         }
     }
 
+    /** Returns the number of gateways that the transport was given. */
     int getGatewayCount();
+
+    /** Lets clients learn further gateways and follow redirects. Without it, they use only the given ones. */
+    default Optional<AddressBook> findAddressBook() {
+        return Optional.empty();
+    }
 
     Connection connect(int gatewayIndex, Handler handler);
 }

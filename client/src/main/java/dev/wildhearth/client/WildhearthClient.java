@@ -1,6 +1,5 @@
 package dev.wildhearth.client;
 
-import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Feature;
@@ -268,7 +267,7 @@ public final class WildhearthClient {
         }
     }
 
-    private final class ConnectionHandler implements Transport.ReceivedFrameHandler {
+    private final class ConnectionHandler implements GatewayConnector.Handler {
         @Override
         public void onOpen() {
             String token;
@@ -279,22 +278,34 @@ public final class WildhearthClient {
                 connector.reconnect("the token supplier failed: cause=" + failure);
                 return;
             }
-            Hello.Builder hello = resumeState.createHello();
             loginPosition = window.selectLoginPosition(path.getCurrent());
-            if (loginPosition != null) {
-                hello.setPosition(loginPosition.position());
+            Hello.Builder hello = createHello(token, loginPosition);
+            connector.sendHello(hello.getResume() ? hello : hello.setClientId(++clientId));
+        }
+
+        @Override
+        public Hello.Builder createStandbyHello() {
+            return createHello(tokens.fetchToken(), path.getCurrent()).setIsStandby(true);
+        }
+
+        @Override
+        public void onRedirected() {
+            listener.onRedirected();
+            onOpen();
+        }
+
+        private Hello.Builder createHello(String token, PlayerPath.@Nullable Waypoint position) {
+            Hello.Builder hello = resumeState.createHello();
+            if (position != null) {
+                hello.setPosition(position.position());
             }
-            if (!hello.getResume()) {
-                clientId++;
-            }
-            hello.setProtocolVersion(PROTOCOL_VERSION)
+            return hello.setProtocolVersion(PROTOCOL_VERSION)
                     .addAllFeatures(selectFeatures())
                     .setToken(token)
                     .setMaxFrameBytes(settings.maxFrameBytes())
                     .setClientId(clientId)
                     .setViewRadiusChunks(settings.viewRadiusChunks())
                     .setOmitViews(settings.omitViews());
-            connector.sendFrame(ClientFrame.newBuilder().setHello(hello).build());
         }
 
         @Override
@@ -322,6 +333,10 @@ public final class WildhearthClient {
         }
 
         private void handleDisconnect(Disconnect disconnect) {
+            if (!disconnect.getRedirectAddress().isEmpty()
+                    && connector.tryRedirectLogin(disconnect.getRedirectAddress())) {
+                return;
+            }
             if (disconnect.getIsTokenExpired() && playerId != 0) {
                 connector.suspend(disconnect.getMessage());
                 listener.onTokenExpired();

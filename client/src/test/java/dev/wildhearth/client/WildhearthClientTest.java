@@ -123,8 +123,7 @@ class WildhearthClientTest {
         acceptLogin(11);
 
         Hello hello = connection.frames.getFirst().getHello();
-        assertThat(Duration.ofNanos(network.getMonotonicNanos() - lossNanos))
-                .isBetween(Duration.ofMillis(100), Duration.ofSeconds(1));
+        assertThat(Duration.ofNanos(network.getMonotonicNanos() - lossNanos)).isLessThan(Duration.ofMillis(250));
         assertThat(connection.gatewayIndex).isNotEqualTo(lostConnection.gatewayIndex);
         assertThat(firstHello.getResume()).isFalse();
         assertThat(hello)

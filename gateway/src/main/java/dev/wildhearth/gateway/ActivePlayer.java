@@ -60,9 +60,7 @@ final class ActivePlayer {
         Actor actor = movement.getActor();
         positionSaver = new PositionSaver(movement, requests, epoch);
 
-        int radius = (int) Math.min(
-                Integer.toUnsignedLong(hello.getViewRadiusChunks()),
-                services.settings().views().maxRadiusChunks());
+        int radius = services.limitViewRadius(hello);
         ServerFrame.Builder firstFrame = sender.startReply(login.position())
                 .setWelcome(Welcome.newBuilder()
                         .setPlayerId(actor.playerId())
@@ -72,6 +70,11 @@ final class ActivePlayer {
                         .setViewRadiusChunks(radius)
                         .addAllFeatures(sender.getFeatures())
                         .setMaxOutstandingEdits(EditWindow.SIZE));
+        if (services.directory().isRedirectable(hello)) {
+            firstFrame
+                    .getWelcomeBuilder()
+                    .addAllGatewayAddresses(services.directory().listAddresses());
+        }
         movement.addSpeedLimit(firstFrame.getWelcomeBuilder());
         if (limits != null) {
             limits.addLimits(firstFrame.getWelcomeBuilder(), services.loop().getMonotonicNanos());
@@ -104,10 +107,6 @@ final class ActivePlayer {
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
         sender.attachViews(viewer, presence);
         stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
-    }
-
-    long getPlayerId() {
-        return movement.getActor().playerId();
     }
 
     boolean hasViews() {

@@ -32,8 +32,6 @@ final class FlushDelay {
     /** {@code extraNanos} can reach this even with a fixed delay, so that one short round trip ends no congestion. */
     private static final long MIN_EXTRA_LIMIT_NANOS = Duration.ofMillis(80).toNanos();
 
-    private static final long RECEDING_DECREASE_NANOS = 8 * DECREASE_NANOS;
-
     private final long minDelayNanos;
     private final long maxDelayNanos;
     private final Metrics.Gauge delayGauge;
@@ -41,9 +39,6 @@ final class FlushDelay {
     private long windowMinNanos = Long.MAX_VALUE;
     private long previousWindowMinNanos = Long.MAX_VALUE;
     private long sampleCount;
-
-    /** The net decrease of the recent steps. Its bounds discard older ones. */
-    private long recentDecreaseNanos;
 
     FlushDelay(ViewSettings settings, Metrics metrics) {
         delayGauge =
@@ -61,11 +56,6 @@ final class FlushDelay {
         return extraNanos >= 0;
     }
 
-    /** Returns whether the recent round trips shorten the delay. */
-    boolean isCongestionReceding() {
-        return recentDecreaseNanos >= RECEDING_DECREASE_NANOS;
-    }
-
     void recordRoundTrip(long roundTripNanos) {
         if (++sampleCount % SAMPLES_PER_WINDOW == 0) {
             previousWindowMinNanos = windowMinNanos;
@@ -78,7 +68,6 @@ final class FlushDelay {
         long increaseNanos = queueingNanos > SEVERE_QUEUEING_NANOS ? SEVERE_INCREASE_NANOS : INCREASE_NANOS;
         long limitNanos = Math.max(MIN_EXTRA_LIMIT_NANOS, maxDelayNanos - minDelayNanos);
         long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
-        recentDecreaseNanos = Math.clamp(recentDecreaseNanos - stepNanos, 0, 2 * RECEDING_DECREASE_NANOS);
         extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, limitNanos);
         delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }

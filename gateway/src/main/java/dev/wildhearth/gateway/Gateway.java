@@ -1,8 +1,11 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.gateway.presence.PresenceService;
+import dev.wildhearth.gateway.region.GatewayDirectory;
+import dev.wildhearth.gateway.region.PlayerMover;
 import dev.wildhearth.gateway.routing.RequestRouter;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
@@ -36,6 +39,8 @@ public final class Gateway implements Server {
     /** With the logouts that follow, this fits the time that a node has to stop. */
     private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(9);
 
+    private static final Duration REPORT_PERIOD = Duration.ofSeconds(1);
+
     private final GatewayServices services;
     private final PlacementView placement;
     private final Set<PlayerSession> sessions = new LinkedHashSet<>();
@@ -46,19 +51,22 @@ public final class Gateway implements Server {
             NodeContext context,
             GatewaySettings settings,
             WorldSettings world,
-            PlacementView placement,
+            GatewayPlacementView placement,
             Function<ViewSource.Listener, ViewSource> viewSourceFactory,
             TokenVerifier tokenVerifier) {
         this.placement = placement;
         EventLoop loop = context.loop();
         var flushDelay = new FlushDelay(settings.views(), context.metrics());
         new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
+        var directory = new GatewayDirectory(context, settings.redirects());
         services = new GatewayServices(
                 loop,
                 settings,
                 world,
                 new Authenticator(loop, world, tokenVerifier),
                 new PlayerRegistry(loop, settings),
+                directory,
+                new PlayerMover(context, placement, directory, settings.shedLoad()),
                 new RequestRouter(
                         context,
                         placement,
@@ -72,10 +80,12 @@ public final class Gateway implements Server {
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(
                 PlayerSession.CHECK_PERIOD, () -> List.copyOf(sessions).forEach(PlayerSession::checkTimeouts));
-        var loadExchange = new LoadExchange(context, () -> createLoadReport(flushDelay));
-        if (settings.shedLoad()) {
-            new LoadShedder(services, flushDelay, loadExchange, this::listActiveSessions).start();
-        }
+        loop.scheduleRepeating(REPORT_PERIOD, () -> {
+            if (getState() == State.SERVING) {
+                boolean isOverloaded = settings.shedLoad() && flushDelay.isCongested();
+                placement.sendReport(services.mover().createReport(isOverloaded));
+            }
+        });
     }
 
     /** Starts serving {@code connection}, and returns the handler of its frames. A refusal is sent during the call. */
@@ -123,17 +133,6 @@ public final class Gateway implements Server {
             delay = delay.plus(DRAIN_INTERVAL);
         }
         completeStopIfIdle();
-    }
-
-    private LoadExchange.Report createLoadReport(FlushDelay flushDelay) {
-        boolean hasCapacity = getState() == State.SERVING
-                && !flushDelay.isCongested()
-                && !services.players().isFull();
-        return new LoadExchange.Report(listActiveSessions().size(), hasCapacity);
-    }
-
-    private List<PlayerSession> listActiveSessions() {
-        return sessions.stream().filter(PlayerSession::isActive).toList();
     }
 
     private static void disconnectForDrain(PlayerSession session) {

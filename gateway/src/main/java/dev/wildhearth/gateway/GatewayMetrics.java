@@ -14,7 +14,6 @@ import java.util.Map;
 final class GatewayMetrics {
     final Metrics.Gauge connections;
     final Metrics.Counter logins;
-    final Metrics.Counter shedPlayers;
     final Metrics.Counter egressBytes;
     final Metrics.Counter egressFrames;
     final Metrics.Histogram acknowledgementLatency;
@@ -27,7 +26,6 @@ final class GatewayMetrics {
         connections =
                 metrics.getGauge("gateway_connections", "Player connections, including logins and logouts in progress");
         logins = metrics.getCounter("gateway_logins_total", "Completed logins");
-        shedPlayers = metrics.getCounter("gateway_shed_players_total", "Players disconnected to relieve congestion");
         egressBytes = metrics.getCounter("gateway_egress_bytes_total", "Frame bytes sent to players");
         egressFrames = metrics.getCounter("gateway_egress_frames_total", "Frames sent to players");
         acknowledgementLatency = metrics.getHistogram(

@@ -1,9 +1,12 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.gateway.presence.PresenceService;
+import dev.wildhearth.gateway.region.GatewayDirectory;
+import dev.wildhearth.gateway.region.PlayerMover;
 import dev.wildhearth.gateway.routing.RequestRouter;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
@@ -17,6 +20,8 @@ record GatewayServices(
         WorldSettings world,
         Authenticator authenticator,
         PlayerRegistry players,
+        GatewayDirectory directory,
+        PlayerMover mover,
         RequestRouter router,
         ViewService views,
         PresenceService presence,
@@ -30,6 +35,12 @@ record GatewayServices(
                 Math.clamp(position.getX(), 0, maxCoordinate),
                 Math.clamp(position.getY(), 0, BlockPosition.WORLD_HEIGHT - 1),
                 Math.clamp(position.getZ(), 0, maxCoordinate));
+    }
+
+    int limitViewRadius(Hello hello) {
+        return (int) Math.min(
+                Integer.toUnsignedLong(hello.getViewRadiusChunks()),
+                settings.views().maxRadiusChunks());
     }
 
     /** Converts {@code position}, or returns null if it is outside the world. */

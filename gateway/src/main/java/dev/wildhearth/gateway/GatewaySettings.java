@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.gateway.presence.PresenceSettings;
+import dev.wildhearth.gateway.region.RedirectMode;
 import dev.wildhearth.gateway.routing.RoutingMode;
 import dev.wildhearth.gateway.view.ViewSettings;
 import dev.wildhearth.runtime.config.Ranges;
@@ -14,7 +15,7 @@ import java.time.Duration;
  * @param batchInterval minimum time between batches to one worker; an idle gateway adds no delay
  * @param maxEditsPerSecond per player; further edits get the outcome {@code RETRY}
  * @param maxRequestsPerSecond per player, in addition to edits; a client that exceeds it is disconnected
- * @param shedLoad whether a congested gateway tells some players to reconnect elsewhere
+ * @param shedLoad whether players leave a congested gateway, and whether any are disconnected to move them
  */
 public record GatewaySettings(
         int ioThreadCount,
@@ -28,6 +29,7 @@ public record GatewaySettings(
         int maxRequestsPerSecond,
         int maxSpeedBlocksPerSecond,
         boolean shedLoad,
+        RedirectMode redirects,
         ViewSettings views,
         PresenceSettings presence) {
     public static final GatewaySettings DEFAULTS = new GatewaySettings(
@@ -42,6 +44,7 @@ public record GatewaySettings(
             500,
             20,
             true,
+            RedirectMode.DIRECT,
             ViewSettings.DEFAULTS,
             PresenceSettings.DEFAULTS);
 

@@ -14,6 +14,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -100,6 +101,12 @@ final class LoginAttempt {
         }
     }
 
+    /** Returns null if the token exempts the connection from rate limits. */
+    @Nullable
+    PlayerLimits findLimits() {
+        return limits;
+    }
+
     /** Ends the subscription to the player record, and any login in progress. */
     void close() {
         unsubscribeFromRecord();
@@ -111,7 +118,7 @@ final class LoginAttempt {
 
     private void advanceLogin() {
         PlayerRecord playerRecord = player == null ? null : player.findRecord();
-        if (playerRecord == null) {
+        if (playerRecord == null || hello.getIsStandby()) {
             return;
         }
         if (!isRequested) {
@@ -133,10 +140,20 @@ final class LoginAttempt {
             }
             BlockPosition start = createMovement(playerRecord).getActor().position();
             SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord).createTravelOrigin();
+            redirectToHome(start);
             boolean needsSpawn = playerRecord.getPosition().isEmpty() && !hello.hasPosition();
             requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, playerRecord.getEpoch()));
         } catch (RefusalException refusal) {
             onRefused.accept(refusal);
+        }
+    }
+
+    private void redirectToHome(BlockPosition start) throws RefusalException {
+        if (hello.getAcceptsLoginRedirect() && services.directory().isRedirectable(hello)) {
+            Optional<String> address = services.mover().redirectLogin(identity.playerId(), start);
+            if (address.isPresent()) {
+                throw RefusalException.createRedirect(address.get());
+            }
         }
     }
 

@@ -38,7 +38,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private final Consumer<PlayerSession> onFinished;
     private final FrameSender sender;
     private final RequestQueue requests;
-    private final long openNanos;
 
     /** The frames between the first one and the completion of the login. They are parsed after it. */
     private final List<byte[]> earlyFrames = new ArrayList<>();
@@ -47,7 +46,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private Authenticator.@Nullable Request authenticationRequest;
     private FrameParser.@Nullable ParsedFrame firstFrame;
     private @Nullable LoginAttempt login;
+    private @Nullable Standby standby;
     private @Nullable ActivePlayer player;
+    private @Nullable ConnectedPlayer movablePlayer;
     private boolean isClosed;
 
     /** Time since the connection opened; after the login, since the last frame; after closing, since then. */
@@ -60,7 +61,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         this.services = services;
         this.connection = connection;
         this.onFinished = onFinished;
-        openNanos = services.loop().getMonotonicNanos();
         sender = new FrameSender(services, connection);
         requests = services.router().createQueue();
     }
@@ -97,6 +97,10 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (login != null) {
             login.close();
         }
+        closeStandby();
+        if (movablePlayer != null) {
+            services.mover().removePlayer(movablePlayer);
+        }
         if (player == null) {
             finishSession();
         } else {
@@ -104,18 +108,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
     }
 
-    long getOpenNanos() {
-        return openNanos;
-    }
-
     /** Returns whether the login has completed and the connection is open. */
     boolean isActive() {
         return player != null && !isClosed;
-    }
-
-    /** Requires a completed login. */
-    long getPlayerId() {
-        return requireNonNull(player).getPlayerId();
     }
 
     void disconnect(RefusalException refusal) {
@@ -209,13 +204,35 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             return;
         }
         authenticationRequest = null;
-        firstFrame = authentication.firstFrame();
-        login = new LoginAttempt(services, authentication, requests, this::activatePlayer, this::disconnect);
+        var attempt = new LoginAttempt(services, authentication, requests, this::activatePlayer, this::disconnect);
         try {
-            login.start();
+            if (authentication.firstFrame().frame().getHello().getIsStandby()) {
+                startStandby(new Standby(services, authentication, attempt));
+            } else {
+                firstFrame = authentication.firstFrame();
+                login = attempt;
+                attempt.start();
+            }
             connection.markAuthenticated();
         } catch (RefusalException refusal) {
             disconnect(refusal);
+        }
+    }
+
+    /** The next frame is then handled as a first frame. */
+    private void startStandby(Standby newStandby) throws RefusalException {
+        if (standby != null || !earlyFrames.isEmpty()) {
+            throw RefusalException.createMalformed("after a hello with is_standby, wait for is_ready and then log in");
+        }
+        standby = newStandby;
+        earlyFrameBytes = 0;
+        newStandby.start(() -> sender.startReply().setIsReady(true));
+    }
+
+    private void closeStandby() {
+        if (standby != null) {
+            standby.close();
+            standby = null;
         }
     }
 
@@ -223,6 +240,12 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         sender.applyHello(result.hello());
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
         player = activePlayer;
+        movablePlayer = new ConnectedPlayer(
+                result.movement(), services.directory().isRedirectable(result.hello()), sender, this::disconnect);
+        services.mover().addPlayer(movablePlayer);
+        if (standby != null) {
+            services.loop().schedule(Standby.RETENTION, this::closeStandby);
+        }
         elapsedMillis = 0;
         services.metrics().logins.increment();
         try {

@@ -38,6 +38,13 @@ final class RefusalException extends Exception {
         return new RefusalException(Disconnect.Code.UNAVAILABLE, message);
     }
 
+    static RefusalException createRedirect(String address) {
+        return new RefusalException(Disconnect.newBuilder()
+                .setCode(Disconnect.Code.UNAVAILABLE)
+                .setMessage("another gateway serves the player's region: redirect_address=" + address)
+                .setRedirectAddress(address));
+    }
+
     static RefusalException createMalformed(String message) {
         return new RefusalException(Disconnect.Code.MALFORMED_REQUEST, message);
     }

@@ -1,7 +1,11 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.cluster.lock.SessionId;
-import dev.wildhearth.cluster.placement.PlacementView;
+import dev.wildhearth.cluster.placement.GatewayPlacementView;
+import dev.wildhearth.cluster.placement.GatewayPlan;
+import dev.wildhearth.cluster.placement.GatewayTable;
+import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
 import java.util.ArrayList;
@@ -9,8 +13,9 @@ import java.util.List;
 import java.util.Optional;
 
 /** Assigns columns of areas to the live workers in turn. */
-final class FakePlacement implements PlacementView {
+final class FakePlacement implements GatewayPlacementView {
     private final List<NodeId> liveWorkers;
+    private GatewayPlan plan = GatewayPlan.EMPTY;
     private final List<Runnable> listeners = new ArrayList<>();
 
     FakePlacement(List<NodeId> workers) {
@@ -24,9 +29,27 @@ final class FakePlacement implements PlacementView {
 
     @Override
     public Optional<NodeId> findOwner(AreaId areaId) {
-        int column = areaId.getFirstChunk().getChunkX() / AreaId.SIDE_CHUNKS;
+        int column = getSlot(areaId);
         return liveWorkers.isEmpty() ? Optional.empty() : Optional.of(liveWorkers.get(column % liveWorkers.size()));
     }
+
+    void setPlan(GatewayPlan newPlan) {
+        plan = newPlan;
+    }
+
+    /** Numbers the columns of areas. */
+    @Override
+    public int getSlot(AreaId areaId) {
+        return areaId.getFirstChunk().getChunkX() / AreaId.SIDE_CHUNKS;
+    }
+
+    @Override
+    public GatewayTable getGateways() {
+        return new GatewayTable(plan, new WorkerTable(List.of(), List.of()));
+    }
+
+    @Override
+    public void sendReport(PlacementProtocol.GatewayReport report) {}
 
     @Override
     public boolean isHot(AreaId areaId) {

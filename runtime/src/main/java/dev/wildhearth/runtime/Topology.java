@@ -1,6 +1,7 @@
 package dev.wildhearth.runtime;
 
 import java.util.List;
+import java.util.Optional;
 
 /** The nodes in the cluster file, whether or not they are running. Results change when the file does. */
 public interface Topology {
@@ -15,6 +16,11 @@ public interface Topology {
     /** Returns the nodes with {@code role} that are not retiring, in ascending order. */
     default List<NodeId> getTargetNodes(Role role) {
         return getNodes(role).stream().filter(nodeId -> !isRetiring(nodeId)).toList();
+    }
+
+    /** Returns the {@code host:port} at which players reach {@code gateway}, if it has one. */
+    default Optional<String> findPlayerAddress(NodeId gateway) {
+        return Optional.empty();
     }
 
     /** Returns the failure domain of {@code nodeId}, or an empty string for a node that is not listed. */

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The cluster file of a simulation. All nodes observe a change immediately. */
@@ -57,6 +58,11 @@ public final class SimulatedTopology implements Topology {
     @Override
     public String getHost(NodeId nodeId) {
         return hostsByNode.getOrDefault(nodeId, nodeId.toString());
+    }
+
+    @Override
+    public Optional<String> findPlayerAddress(NodeId gateway) {
+        return Optional.of(gateway.toString());
     }
 
     @Override

@@ -34,7 +34,7 @@ class CongestedGatewayTest {
             results.forEach(cluster::waitUntilSaved);
             assertThat(cluster.servers.getNodes(Role.GATEWAY))
                     .map(node -> node.getMachine().getMetrics().getValue("gateway_connections"))
-                    .containsExactly(5L, 15L);
+                    .containsExactly(0L, 20L);
             cluster.assertInvariantsHold();
         }
     }

@@ -122,7 +122,8 @@ public final class HandoverBenchmark {
                     .withoutViews()
                     .withInitialGatewayIndex(
                             random.nextInt(cluster.getNodeIds(Role.GATEWAY).size()));
-            players.add(new Player(index, new PlayerClient(cluster, evidence.getHistory(), index + 1, settings)));
+            players.add(
+                    new Player(index, new PlayerClient(cluster, evidence.getHistory(), index + 1, settings, false)));
             simulation.runFor(Duration.ofMillis(1));
         }
         cluster.waitUntil(() -> players.stream().allMatch(player -> player.sdk.isConnected()), () -> "logins failed");

@@ -163,16 +163,26 @@ final class TestCluster implements AutoCloseable {
         return client;
     }
 
+    /** The client follows no redirect. */
     PlayerClient startClient(long playerId, int gatewayIndex) {
+        return startClient(playerId, gatewayIndex, false);
+    }
+
+    PlayerClient startClient(long playerId, int gatewayIndex, boolean followsRedirects) {
         ClientSettings settings = ClientSettings.DEFAULTS
                 .withViewRadiusChunks(1)
                 .withInitialGatewayIndex(gatewayIndex)
                 .withEditTimeout(LIVENESS_TIMEOUT);
-        return startClient(playerId, settings);
+        return startClient(playerId, settings, followsRedirects);
     }
 
     PlayerClient startClient(long playerId, ClientSettings settings, ClientListener... listeners) {
-        clients.add(new PlayerClient(servers, evidence.getHistory(), playerId, settings, listeners));
+        return startClient(playerId, settings, false, listeners);
+    }
+
+    private PlayerClient startClient(
+            long playerId, ClientSettings settings, boolean followsRedirects, ClientListener... listeners) {
+        clients.add(new PlayerClient(servers, evidence.getHistory(), playerId, settings, followsRedirects, listeners));
         return clients.getLast();
     }
 

@@ -211,6 +211,10 @@ final class Bot implements ClientListener {
         reconnectTimer.handleResolvedEdit(client.getPendingEditCount());
     }
 
+    /** A move is no reconnection. Its cost appears in the latency of edits and views. */
+    @Override
+    public void onRedirected() {}
+
     @Override
     public void onConnectionLost(String reason) {
         reconnectTimer.handleConnectionLoss();

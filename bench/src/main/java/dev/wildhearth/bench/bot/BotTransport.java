@@ -3,6 +3,7 @@ package dev.wildhearth.bench.bot;
 import dev.wildhearth.bench.model.Player;
 import dev.wildhearth.bench.scenario.ClientKind;
 import dev.wildhearth.bench.scenario.Group;
+import dev.wildhearth.client.AddressBook;
 import dev.wildhearth.client.ReceivedFrame;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.protocol.ClientFrame;
@@ -10,6 +11,7 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.runtime.Connection;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +35,6 @@ final class BotTransport implements Transport {
     private final boolean isSlowReader;
 
     private @Nullable Link currentLink;
-    private int currentGatewayIndex;
     private boolean isMisbehaving;
 
     BotTransport(
@@ -53,7 +54,7 @@ final class BotTransport implements Transport {
     }
 
     int getCurrentGatewayIndex() {
-        return currentGatewayIndex;
+        return currentLink == null ? 0 : currentLink.gatewayIndex;
     }
 
     boolean isSlowReader() {
@@ -79,15 +80,18 @@ final class BotTransport implements Transport {
     }
 
     @Override
+    public Optional<AddressBook> findAddressBook() {
+        return sockets.findAddressBook();
+    }
+
+    @Override
     public int getGatewayCount() {
         return sockets.getGatewayCount();
     }
 
     @Override
     public Connection connect(int gatewayIndex, Handler handler) {
-        currentGatewayIndex = gatewayIndex;
-        currentLink = new Link(gatewayIndex, handler);
-        return currentLink;
+        return new Link(gatewayIndex, handler);
     }
 
     private void scheduleStall(double delaySeconds) {
@@ -114,6 +118,7 @@ final class BotTransport implements Transport {
     }
 
     private final class Link implements Connection, ReceivedFrameHandler {
+        private final int gatewayIndex;
         private final Handler handler;
         private final Connection socket;
         private long resumeReadingNanos = scheduler.getMonotonicNanos();
@@ -123,6 +128,7 @@ final class BotTransport implements Transport {
         private long downlinkIdleNanos = resumeReadingNanos;
 
         Link(int gatewayIndex, Handler handler) {
+            this.gatewayIndex = gatewayIndex;
             this.handler = handler;
             socket = sockets.connect(gatewayIndex, this);
             if (isSlowReader || downlinkBytesPerSecond > 0) {
@@ -132,6 +138,9 @@ final class BotTransport implements Transport {
 
         @Override
         public void send(ClientFrame frame) {
+            if (frame.hasHello() && !frame.getHello().getIsStandby()) {
+                currentLink = this;
+            }
             runAfterDelay(() -> socket.send(frame));
             for (Edit edit : frame.getEditsList()) {
                 if (drawEvent(options.duplicateSendProbability())) {

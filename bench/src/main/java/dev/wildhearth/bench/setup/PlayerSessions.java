@@ -40,6 +40,8 @@ public final class PlayerSessions implements AutoCloseable {
                 ShardCredentials.resolveAddresses(ShardCredentials.listGateways(cluster)),
                 cluster.getDirectory().getTrustedCertificatesFile(),
                 Math.min(MAX_THREAD_COUNT, Runtime.getRuntime().availableProcessors()));
+        // These sessions teleport for nearly every edit.
+        runtime.disableRedirects();
         history = new HistoryRecorder(historyDirectory, shardCount, shardCount + 1, 1, ReferenceClock::getUnixMillis);
     }
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.client.netty;
 
+import dev.wildhearth.client.AddressBook;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.ReceivedFrame;
@@ -16,6 +17,7 @@ import io.netty.handler.ssl.SslContext;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.ConcurrentHashMap;
@@ -27,11 +29,11 @@ public final class ClientLoop implements Scheduler, Transport {
     private final EventLoop eventLoop;
     private final SslContext sslContext;
     private final ReceivedFrame receivedFrame = new ReceivedFrame();
-    private final List<GatewayAddress> gateways;
+    private final GatewayAddresses gateways;
     private final Set<Runnable> shutdownTasks = ConcurrentHashMap.newKeySet();
     private volatile boolean isStopping;
 
-    ClientLoop(EventLoop eventLoop, SslContext sslContext, List<GatewayAddress> gateways) {
+    ClientLoop(EventLoop eventLoop, SslContext sslContext, GatewayAddresses gateways) {
         this.eventLoop = eventLoop;
         this.sslContext = sslContext;
         this.gateways = gateways;
@@ -73,8 +75,13 @@ public final class ClientLoop implements Scheduler, Transport {
     }
 
     @Override
+    public Optional<AddressBook> findAddressBook() {
+        return gateways.isLearning() ? Optional.of(gateways) : Optional.empty();
+    }
+
+    @Override
     public int getGatewayCount() {
-        return gateways.size();
+        return gateways.getGivenCount();
     }
 
     @Override
@@ -83,7 +90,8 @@ public final class ClientLoop implements Scheduler, Transport {
                 .group(eventLoop)
                 .channel(Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class)
                 .option(ChannelOption.TCP_NODELAY, true);
-        return new WebSocketConnection(bootstrap, sslContext, gateways.get(gatewayIndex), receivedFrame, handler);
+        return new WebSocketConnection(
+                bootstrap, sslContext, gateways.getGateway(gatewayIndex), receivedFrame, handler);
     }
 
     boolean isCurrentThread() {

@@ -27,6 +27,7 @@ public final class ClientRuntime implements AutoCloseable {
     private static final int SHUTDOWN_TIMEOUT_SECONDS = 5;
 
     private final EventLoopGroup eventLoopGroup;
+    private final GatewayAddresses addresses;
     private final List<ClientLoop> loops = new ArrayList<>();
     private final AtomicBoolean isClosed = new AtomicBoolean();
     private final AtomicInteger nextLoopIndex = new AtomicInteger();
@@ -66,10 +67,13 @@ public final class ClientRuntime implements AutoCloseable {
                 threadCount,
                 new DefaultThreadFactory("wildhearth-client", true),
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
-        List<GatewayAddress> addresses = gateways.stream()
-                .map(gateway -> new GatewayAddress(gateway, nameService))
-                .toList();
+        addresses = new GatewayAddresses(gateways, nameService);
         eventLoopGroup.forEach(executor -> loops.add(new ClientLoop((EventLoop) executor, sslContext, addresses)));
+    }
+
+    /** Keeps the clients to the given gateways: they learn no others and follow no redirect. Call it before any starts. */
+    public void disableRedirects() {
+        addresses.stopLearning();
     }
 
     public List<ClientLoop> getLoops() {

@@ -5,6 +5,7 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.AreaId;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 
@@ -25,14 +26,24 @@ public final class PlacementProtocol {
     /**
      * The state of a gateway that is serving.
      *
-     * @param isOverloaded whether it is congested or full
+     * @param isOverloaded whether it is congested
      * @param fixedPlayerCount its players whose clients follow no redirect
      * @param movablePlayerCount its other players
      * @param sampledSlots evenly spaced quantiles of the movable players' slots
      */
     @Tag(2)
     public record GatewayReport(boolean isOverloaded, int fixedPlayerCount, int movablePlayerCount, long[] sampledSlots)
-            implements Request {}
+            implements Request {
+        private static final int MAX_SAMPLE_COUNT = 256;
+
+        /** Samples {@code slots}, which has an element for each movable player, and sorts it. */
+        public static GatewayReport create(boolean isOverloaded, int fixedPlayerCount, int[] slots) {
+            Arrays.sort(slots);
+            var samples = new long[Math.min(slots.length, MAX_SAMPLE_COUNT)];
+            Arrays.setAll(samples, index -> slots[(int) ((index + 0.5) * slots.length / samples.length)]);
+            return new GatewayReport(isOverloaded, fixedPlayerCount, slots.length, samples);
+        }
+    }
 
     /**
      * One version of the placement. An optional part is present if it has changed, or if the update is complete.

@@ -46,6 +46,8 @@ public final class EditDriver implements LoadDriver {
                 ShardCredentials.resolveAddresses(ShardCredentials.listGateways(cluster)),
                 cluster.getDirectory().getTrustedCertificatesFile(),
                 Math.ceilDiv(Runtime.getRuntime().availableProcessors(), CORES_PER_CLIENT_THREAD)));
+        // Edits are not made at the players' positions.
+        runtime.disableRedirects();
         var random = new SplittableRandom(context.trial().round());
         runtime.getLoops().forEach(loop -> groups.add(new PlayerGroup(loop, context, random.split(), expectedWorld)));
         addPlayers();

@@ -105,6 +105,11 @@ public final class ClusterConfig implements Topology {
     }
 
     @Override
+    public Optional<String> findPlayerAddress(NodeId gateway) {
+        return findNode(gateway).map(node -> node.getPlayerUri().getAuthority());
+    }
+
+    @Override
     public String getZone(NodeId nodeId) {
         return findNode(nodeId).map(node -> node.host().zone()).orElse("");
     }

@@ -58,6 +58,11 @@ final class FileTopology implements Topology {
     }
 
     @Override
+    public Optional<String> findPlayerAddress(NodeId gateway) {
+        return config.findPlayerAddress(gateway);
+    }
+
+    @Override
     public String getZone(NodeId nodeId) {
         return config.getZone(nodeId);
     }

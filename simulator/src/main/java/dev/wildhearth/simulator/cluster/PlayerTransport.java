@@ -1,6 +1,7 @@
 package dev.wildhearth.simulator.cluster;
 
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.client.AddressBook;
 import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.gateway.Gateway;
@@ -18,9 +19,12 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 
 /** Runs the SDK on a simulated machine. Frames cross the simulated network in place of a WebSocket. */
-public record PlayerTransport(NodeContext context) implements Scheduler, Transport {
+public record PlayerTransport(NodeContext context, boolean followsRedirects)
+        implements Scheduler, Transport, AddressBook {
     /** Players from this id up may only teleport and trigger explosions. */
     public static final long FIRST_TELEPORTING_PLAYER_ID = 500_000;
 
@@ -117,6 +121,21 @@ public record PlayerTransport(NodeContext context) implements Scheduler, Transpo
         execute(() -> {
             throw new AssertionError(failure.getMessage(), failure);
         });
+    }
+
+    @Override
+    public String getAddress(int gatewayIndex) {
+        return new NodeId(Role.GATEWAY, gatewayIndex).toString();
+    }
+
+    @Override
+    public OptionalInt registerAddress(String address) {
+        return OptionalInt.of(NodeId.parse(address).index());
+    }
+
+    @Override
+    public Optional<AddressBook> findAddressBook() {
+        return followsRedirects ? Optional.of(this) : Optional.empty();
     }
 
     @Override

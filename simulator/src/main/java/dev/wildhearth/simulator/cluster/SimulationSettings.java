@@ -5,6 +5,7 @@ import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.gateway.GatewaySettings;
+import dev.wildhearth.gateway.region.RedirectMode;
 import dev.wildhearth.gateway.routing.RoutingMode;
 import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.lock.planner.PlacementSettings;
@@ -208,6 +209,7 @@ public record SimulationSettings(
                 defaults.maxRequestsPerSecond(),
                 defaults.maxSpeedBlocksPerSecond(),
                 defaults.shedLoad(),
+                RedirectMode.DIRECT,
                 defaults.views(),
                 defaults.presence());
     }

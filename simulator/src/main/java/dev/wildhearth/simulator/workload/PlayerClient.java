@@ -28,19 +28,20 @@ public final class PlayerClient {
     private final WildhearthClient sdk;
     private boolean isClosed;
 
-    /** Starts logging in. */
+    /** Starts logging in. Without {@code followsRedirects}, it acts like a client of release 0.2.0. */
     public PlayerClient(
             SimulatedCluster cluster,
             HistoryRecorder history,
             long playerId,
             ClientSettings settings,
+            boolean followsRedirects,
             ClientListener... furtherListeners) {
         this.cluster = cluster;
         this.playerId = playerId;
         NodeContext context = cluster.startClientHost();
         hostId = context.nodeId();
         recorder = history.createListener(playerId, PlayerTransport.listPermissions(playerId));
-        var transport = new PlayerTransport(context);
+        var transport = new PlayerTransport(context, followsRedirects);
         sdk = new WildhearthClient(
                 transport,
                 transport,
@@ -103,6 +104,12 @@ public final class PlayerClient {
         public void onEditResolved(EditResult result) {
             cluster.getTrace().addCount("edits." + result.status(), 1);
             logEvent(() -> "resolved edit " + result.sequenceNumber() + ": " + result.status() + " " + result.reason());
+        }
+
+        @Override
+        public void onRedirected() {
+            cluster.getTrace().addCount("moves", 1);
+            logEvent(() -> "moving to another gateway");
         }
 
         @Override

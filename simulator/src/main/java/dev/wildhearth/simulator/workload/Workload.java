@@ -184,14 +184,15 @@ public final class Workload {
 
     private void startClient(long playerId) {
         var settings = ClientSettings.DEFAULTS.withViewRadiusChunks(choices.drawEvent(0.7) ? 1 : 0);
+        boolean followsRedirects = playerId % 4 != 0;
         PlayerClient client;
         // A prediction in a chunk outside the view lasts until the player returns, so only a full view predicts.
         if (playerId % 3 == 0 && settings.viewRadiusChunks() == 1) {
             var view = new PredictedView();
-            client = new PlayerClient(cluster, history, playerId, settings, view);
+            client = new PlayerClient(cluster, history, playerId, settings, followsRedirects, view);
             predictedViews.put(client, view);
         } else {
-            client = new PlayerClient(cluster, history, playerId, settings);
+            client = new PlayerClient(cluster, history, playerId, settings, followsRedirects);
         }
         choices.drawSubset(Town.CHESTS).forEach(client.getSdk()::openContainer);
         clients.add(client);

@@ -1,0 +1,208 @@
+package dev.wildhearth.gateway.region;
+
+import dev.wildhearth.cluster.placement.GatewayPlacementView;
+import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.runtime.Metrics;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.world.BlockPosition;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Sends players to their region's gateway, and away from this one while it is slow or overloaded. A review finds the
+ * players that are due, and moves them at an even rate until the next one.
+ */
+public final class PlayerMover {
+    private static final Logger LOG = LoggerFactory.getLogger(PlayerMover.class);
+    private static final Duration REVIEW_PERIOD = Duration.ofMillis(500);
+    private static final int BATCHES_PER_REVIEW = 10;
+
+    /** A player who walks or teleports out of this gateway's regions stays for this distance. */
+    private static final int MARGIN_BLOCKS = 16 * BlockPosition.CHUNK_SIDE;
+    /** A player stays for this long after a login, and after it was last at home. */
+    private static final long DWELL_NANOS = Duration.ofSeconds(3).toNanos();
+    /** A client that has not followed a redirect gets the next one after this time, which doubles each time. */
+    private static final long MIN_RETRY_NANOS = Duration.ofSeconds(4).toNanos();
+
+    private static final int MAX_RETRY_DOUBLINGS = 6;
+
+    // Moves between regions, per review. The stores serve a view for each, so the gateways share a total.
+    private static final double MOVED_FRACTION = 0.01;
+    private static final int MIN_MOVE_COUNT = 5;
+    private static final int MAX_CLUSTER_MOVE_COUNT = 500;
+
+    /** A slow gateway is empty after this many reviews. */
+    private static final int EVACUATION_REVIEW_COUNT = 6;
+
+    private static final class Progress {
+        /** Where the player last was while this gateway was its home. */
+        @Nullable
+        BlockPosition homePosition;
+
+        long lastHomeNanos;
+        long nextRedirectNanos;
+        int redirectCount;
+
+        Progress(long nowNanos) {
+            lastHomeNanos = nowNanos;
+        }
+    }
+
+    private final NodeContext context;
+    private final GatewaySelector selector;
+    private final GatewayDirectory directory;
+    private final boolean mayDisconnect;
+    /** One of these that has come back may know no other gateway, so it stays. */
+    private final ShedPlayers shedPlayers;
+
+    private final Metrics.Counter redirectCounter;
+    private final Metrics.Counter shedCounter;
+    private final Map<MovablePlayer, Progress> players = new LinkedHashMap<>();
+    /** The number of players when shedding began, or 0. */
+    private int sheddingStartCount;
+
+    /** Without {@code mayDisconnect}, clients that follow no redirect always stay. */
+    public PlayerMover(
+            NodeContext context, GatewayPlacementView placement, GatewayDirectory directory, boolean mayDisconnect) {
+        this.context = context;
+        this.directory = directory;
+        this.mayDisconnect = mayDisconnect;
+        selector = new GatewaySelector(context, placement);
+        shedPlayers = new ShedPlayers(context.loop());
+        redirectCounter =
+                context.metrics().getCounter("gateway_redirects_total", "Players asked to use another gateway");
+        shedCounter = context.metrics()
+                .getCounter("gateway_shed_players_total", "Players moved off a slow or overloaded gateway");
+        context.loop().scheduleRepeating(REVIEW_PERIOD, this::reviewPlayers);
+    }
+
+    public void addPlayer(MovablePlayer player) {
+        players.put(player, new Progress(context.loop().getMonotonicNanos()));
+    }
+
+    public void removePlayer(MovablePlayer player) {
+        players.remove(player);
+    }
+
+    /** Tells the planner where the players are. */
+    public PlacementProtocol.GatewayReport createReport(boolean isOverloaded) {
+        int[] slots = players.keySet().stream()
+                .filter(MovablePlayer::isRedirectable)
+                .mapToInt(player -> selector.getSlot(player.getPosition()))
+                .toArray();
+        return PlacementProtocol.GatewayReport.create(isOverloaded, players.size() - slots.length, slots);
+    }
+
+    /** Returns the address at which a player who is about to log in at {@code position} should do so instead. */
+    public Optional<String> redirectLogin(long playerId, BlockPosition position) {
+        Optional<String> address =
+                selector.findTarget(selector.getSlot(position), playerId).flatMap(directory::findAddress);
+        address.ifPresent(_ -> redirectCounter.increment());
+        return address;
+    }
+
+    private void reviewPlayers() {
+        long nowNanos = context.loop().getMonotonicNanos();
+        boolean isDisconnecting = mayDisconnect && !shedPlayers.haveMostReturned(players.keySet());
+        var leavingPlayers = new ArrayList<MovablePlayer>();
+        var misplacedPlayers = new ArrayList<MovablePlayer>();
+        players.forEach((player, progress) -> {
+            if (nowNanos < progress.nextRedirectNanos) {
+                return;
+            }
+            if (selector.mustLeave(player.getPlayerId())) {
+                if (isFollowing(player, progress) || (isDisconnecting && !shedPlayers.contains(player.getPlayerId()))) {
+                    leavingPlayers.add(player);
+                }
+            } else if (player.isRedirectable() && isMisplaced(player, progress, nowNanos)) {
+                misplacedPlayers.add(player);
+            }
+        });
+        updateSheddingStart(leavingPlayers.size());
+        scheduleMoves(
+                leavingPlayers, Math.max(MIN_MOVE_COUNT, Math.ceilDiv(sheddingStartCount, EVACUATION_REVIEW_COUNT)));
+        int gatewayCount = Math.max(1, context.topology().getNodes(Role.GATEWAY).size());
+        int moveCount = Math.min((int) (MOVED_FRACTION * players.size()), MAX_CLUSTER_MOVE_COUNT / gatewayCount);
+        scheduleMoves(misplacedPlayers, Math.max(MIN_MOVE_COUNT, moveCount));
+    }
+
+    private void updateSheddingStart(int leavingCount) {
+        if (leavingCount > 0 && sheddingStartCount == 0) {
+            LOG.warn(
+                    "slow or overloaded; shedding players: playerCount={} leavingCount={}",
+                    players.size(),
+                    leavingCount);
+        }
+        sheddingStartCount = leavingCount == 0 ? 0 : Math.max(sheddingStartCount, leavingCount);
+    }
+
+    /** The margin applies only while the regions have not changed, so they rebalance however small they are. */
+    private boolean isMisplaced(MovablePlayer player, Progress progress, long nowNanos) {
+        BlockPosition position = player.getPosition();
+        int slot = selector.getSlot(position);
+        if (selector.isHome(slot, player.getPlayerId())) {
+            progress.homePosition = position;
+            progress.lastHomeNanos = nowNanos;
+            return false;
+        }
+        BlockPosition homePosition = progress.homePosition;
+        boolean isWithinMargin = homePosition != null
+                && homePosition.computeSquaredDistance(position) < (long) MARGIN_BLOCKS * MARGIN_BLOCKS
+                && selector.isHome(selector.getSlot(homePosition), player.getPlayerId());
+        return !isWithinMargin
+                && nowNanos - progress.lastHomeNanos >= DWELL_NANOS
+                && selector.findTarget(slot, player.getPlayerId()).isPresent();
+    }
+
+    private void scheduleMoves(List<MovablePlayer> duePlayers, int maxCount) {
+        Duration delay = Duration.ZERO;
+        for (List<MovablePlayer> batch : duePlayers.stream()
+                .limit(maxCount)
+                .gather(Gatherers.windowFixed(Math.ceilDiv(maxCount, BATCHES_PER_REVIEW)))
+                .toList()) {
+            context.loop().schedule(delay, () -> batch.forEach(this::movePlayer));
+            delay = delay.plus(REVIEW_PERIOD.dividedBy(BATCHES_PER_REVIEW));
+        }
+    }
+
+    private void movePlayer(MovablePlayer player) {
+        long nowNanos = context.loop().getMonotonicNanos();
+        Progress progress = players.get(player);
+        if (progress == null || nowNanos < progress.nextRedirectNanos) {
+            return;
+        }
+        NodeId target = selector.findTarget(selector.getSlot(player.getPosition()), player.getPlayerId())
+                .orElse(null);
+        if (target == null) {
+            return;
+        }
+        boolean mustLeave = selector.mustLeave(player.getPlayerId());
+        if (mustLeave) {
+            shedCounter.increment();
+        }
+        if (mustLeave && !isFollowing(player, progress)) {
+            shedPlayers.addPlayer(player.getPlayerId());
+            player.disconnectForShedding();
+        } else {
+            progress.nextRedirectNanos =
+                    nowNanos + (MIN_RETRY_NANOS << Math.min(progress.redirectCount++, MAX_RETRY_DOUBLINGS));
+            redirectCounter.increment();
+            directory.findAddress(target).ifPresent(player::sendRedirect);
+        }
+    }
+
+    /** A client that is still here after a redirect could not reach its target, and is better at finding another. */
+    private boolean isFollowing(MovablePlayer player, Progress progress) {
+        return player.isRedirectable() && (progress.redirectCount == 0 || !mayDisconnect);
+    }
+}
