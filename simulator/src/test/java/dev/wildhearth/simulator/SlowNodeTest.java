@@ -22,10 +22,11 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Slow nodes under edits that need every role. All durations are simulated. */
 class SlowNodeTest {
-    private enum Slowness {
+    enum Slowness {
         NETWORK,
         CPU,
         DISK
@@ -132,8 +133,11 @@ class SlowNodeTest {
         assertThat(countVerdicts()).isEqualTo(2);
     }
 
-    @Test
-    void verdictOutlastsChangeOfLockLeader() {
+    /** The leader crashes while its verdict is in flight. The offset varies which replicas have it, and their phases. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 50, 100, 150, 200, 250})
+    void verdictOutlastsChangeOfLockLeader(int offsetMillis) {
+        cluster.runMillis(offsetMillis);
         ClusterNode worker = cluster.getWorker(0);
         startSlowness(worker, Slowness.NETWORK);
         cluster.waitUntil(() -> isSlow(worker));

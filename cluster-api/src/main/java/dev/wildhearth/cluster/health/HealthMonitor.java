@@ -18,11 +18,18 @@ import java.util.Map;
  * new leader continues where the last one stopped.
  */
 public final class HealthMonitor {
+    /**
+     * A new leader may have missed the last verdict of the old one. It would reach that verdict itself within these
+     * rounds, so until then it sends only changes.
+     */
+    private static final int TAKEOVER_ROUNDS = 4;
+
     private final NodeContext context;
     private final Server server;
     private final PingSender pings;
     private final ReportExchange reports;
     private final Map<Role, SlowNodeJudge> judges = new EnumMap<>(Role.class);
+    private long leaderRoundCount;
 
     private HealthMonitor(NodeContext context, Server server) {
         this.context = context;
@@ -55,13 +62,21 @@ public final class HealthMonitor {
                 .forEach(judge ->
                         judge.recordRound(measurements, context.slowNodes().getVerdicts()));
         if (server.isLeader()) {
-            List<Verdict> verdicts = judges.values().stream()
-                    .flatMap(judge -> judge.decideVerdicts().stream())
-                    .toList();
+            publishVerdicts();
+        } else {
+            leaderRoundCount = 0;
+            pings.forgetSentVerdicts();
+        }
+    }
+
+    private void publishVerdicts() {
+        List<Verdict> verdicts = judges.values().stream()
+                .flatMap(judge -> judge.decideVerdicts().stream())
+                .toList();
+        if (++leaderRoundCount > TAKEOVER_ROUNDS
+                || !verdicts.equals(context.slowNodes().getVerdicts())) {
             pings.sendVerdicts(verdicts);
             context.slowNodes().replaceVerdicts(verdicts);
-        } else {
-            pings.forgetSentVerdicts();
         }
     }
 

@@ -2,8 +2,10 @@ package dev.wildhearth.cluster.health;
 
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.SlowNodes;
 import dev.wildhearth.runtime.SlowNodes.Verdict;
 import java.util.List;
 import org.slf4j.Logger;
@@ -17,7 +19,7 @@ final class VerdictReporter {
     private final Server server;
     private final Metrics.Gauge isSlow;
     private final Metrics.Counter verdictCount;
-    private List<Verdict> reportedVerdicts = List.of();
+    private List<NodeId> reportedNodes = List.of();
 
     VerdictReporter(NodeContext context, Server server) {
         this.context = context;
@@ -28,24 +30,24 @@ final class VerdictReporter {
     }
 
     void reportChanges() {
-        List<Verdict> verdicts = context.slowNodes().getVerdicts();
-        for (Verdict verdict : verdicts) {
-            if (!reportedVerdicts.contains(verdict) && isLogged(verdict)) {
+        SlowNodes slowNodes = context.slowNodes();
+        for (Verdict verdict : slowNodes.getVerdicts()) {
+            if (!reportedNodes.contains(verdict.nodeId()) && isLogged(verdict.nodeId())) {
                 LOGGER.warn(
                         "A node is slow, so work moves away: node={} {}", verdict.nodeId(), verdict.formatEvidence());
                 verdictCount.add(verdict.nodeId().equals(context.nodeId()) ? 1 : 0);
             }
         }
-        for (Verdict verdict : reportedVerdicts) {
-            if (!verdicts.contains(verdict) && isLogged(verdict)) {
-                LOGGER.info("A node no longer counts as slow, so work may return: node={}", verdict.nodeId());
+        for (NodeId nodeId : reportedNodes) {
+            if (!slowNodes.contains(nodeId) && isLogged(nodeId)) {
+                LOGGER.info("A node no longer counts as slow, so work may return: node={}", nodeId);
             }
         }
-        reportedVerdicts = verdicts;
-        isSlow.set(context.slowNodes().contains(context.nodeId()) ? 1 : 0);
+        reportedNodes = slowNodes.getVerdicts().stream().map(Verdict::nodeId).toList();
+        isSlow.set(slowNodes.contains(context.nodeId()) ? 1 : 0);
     }
 
-    private boolean isLogged(Verdict verdict) {
-        return verdict.nodeId().equals(context.nodeId()) || (context.nodeId().role() == Role.LOCK && server.isLeader());
+    private boolean isLogged(NodeId nodeId) {
+        return nodeId.equals(context.nodeId()) || (context.nodeId().role() == Role.LOCK && server.isLeader());
     }
 }
