@@ -12,6 +12,7 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -59,7 +60,7 @@ final class CheckedViewer implements ViewSource.Listener {
     }
 
     void offerLastDelta() {
-        client.offerDelta(log.lastDelta, log.getPosition());
+        client.offerEdit(List.of(log.lastDelta), log.getPosition());
     }
 
     void unsubscribe(ResourceId id) {

@@ -118,12 +118,16 @@ final class BrokenAssemblies {
         return replaceOffers(
                 node,
                 world,
-                (source, offer, position) -> source.offerDelta(new CommittedDelta(offer.delta(), 0), position));
+                (source, deltas, position) -> source.offerEdit(
+                        deltas.stream()
+                                .map(offer -> new CommittedDelta(offer.delta(), 0))
+                                .toList(),
+                        position));
     }
 
     /** A gateway forgets how far a reply's delta has taken its copy ahead of the stores. */
     static ServerAssembly breakDeltaPosition(NodeContext node, WorldSettings world) {
-        return replaceOffers(node, world, (source, offer, _) -> source.offerDelta(offer, 0));
+        return replaceOffers(node, world, (source, deltas, _) -> source.offerEdit(deltas, 0));
     }
 
     /** A store serves a copy from before the upgrade without comparing it. */
@@ -154,9 +158,10 @@ final class BrokenAssemblies {
     }
 
     private interface OfferReplacement {
-        void offerDelta(ViewSource source, CommittedDelta offer, long position);
+        void offerEdit(ViewSource source, List<CommittedDelta> deltas, long position);
     }
 
+    @SuppressWarnings("unchecked")
     private static ServerAssembly replaceOffers(
             NodeContext node, WorldSettings worldSettings, OfferReplacement replacement) {
         return new ServerAssembly(node, worldSettings) {
@@ -166,9 +171,9 @@ final class BrokenAssemblies {
                 return Proxies.replaceVoidMethod(
                         ViewSource.class,
                         source,
-                        "offerDelta",
-                        arguments ->
-                                replacement.offerDelta(source, (CommittedDelta) arguments[0], (long) arguments[1]));
+                        "offerEdit",
+                        arguments -> replacement.offerEdit(
+                                source, (List<CommittedDelta>) arguments[0], (long) arguments[1]));
             }
         };
     }

@@ -88,6 +88,33 @@ class PredictionTest {
     }
 
     @Test
+    void replyNeverShowsHalfOfATransfer() {
+        try (var cluster = new TestCluster()) {
+            var player = new PredictingPlayer(cluster, SETTINGS);
+            PlayerClient neighbor = cluster.startClient(2, 1);
+            cluster.waitUntil(neighbor.getSdk()::isConnected);
+            cluster.saveEdit(neighbor, Town.changeAllChunks());
+            cluster.runMillis(200);
+            player.frames.clear();
+            Fault lag = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.CHUNKSTORE), cluster.servers.getNodeIds(Role.GATEWAY));
+
+            // The player's gateway misses this change of the source's chunk, but has the target's current version.
+            cluster.saveEdit(
+                    neighbor, Actions.triggerExplosion(Town.listCorners(250).subList(0, 1), 1));
+            player.transferStone(CHESTS.get(0), CHESTS.get(1), 7);
+            cluster.waitUntil(() -> player.client.getSdk().getPendingEditCount() == 0);
+
+            assertThat(player.frames)
+                    .flatMap(ServerFrame::getContainerUpdatesList)
+                    .isEmpty();
+            lag.reversal().run();
+            cluster.waitUntil(() -> player.view.getPredictedEditCount() == 0);
+            assertThat(player.mismatches).isEmpty();
+        }
+    }
+
+    @Test
     void effectThatPrecedesItsReplyIsCountedOnce() {
         try (var cluster = new TestCluster()) {
             var player = new PredictingPlayer(cluster, SETTINGS);

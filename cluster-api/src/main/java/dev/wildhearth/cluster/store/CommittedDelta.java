@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 
 /**
@@ -8,4 +9,8 @@ import dev.wildhearth.world.ResourceDelta;
  * @param previousBlockVersion the chunk's block version before the delta, or 0 for a player record. It tells a copy of
  *     only the blocks whether it has missed a change.
  */
-public record CommittedDelta(ResourceDelta delta, long previousBlockVersion) {}
+public record CommittedDelta(ResourceDelta delta, long previousBlockVersion) {
+    boolean changesBlocks() {
+        return delta.mutations().stream().anyMatch(Mutation.SetBlock.class::isInstance);
+    }
+}

@@ -47,6 +47,7 @@ public final class StoreViewClient implements ViewSource {
     private final EventLoop.Timer healthTimer;
     private final Metrics.Counter storeChanges;
     private final Metrics.Counter earlyDeltas;
+    private final Metrics.Counter refusedOffers;
 
     /** The value of {@link #highestPosition} at each recent health check, oldest first. */
     private final LongArrayList recentPositions = new LongArrayList(new long[ViewLink.FAILURE_CHECK_COUNT]);
@@ -71,6 +72,8 @@ public final class StoreViewClient implements ViewSource {
                 .getCounter("store_client_view_moves_total", "Moves of a partition's subscriptions to another store");
         earlyDeltas = context.metrics()
                 .getCounter("store_client_early_deltas_total", "Deltas taken from replies, ahead of the store");
+        refusedOffers = context.metrics()
+                .getCounter("store_client_refused_offers_total", "Replies whose deltas had to wait for the stores");
         healthTimer = context.loop().scheduleRepeating(ViewProtocol.HEARTBEAT_INTERVAL, this::checkStores);
     }
 
@@ -100,9 +103,17 @@ public final class StoreViewClient implements ViewSource {
     }
 
     @Override
-    public void offerDelta(CommittedDelta committed, long position) {
-        if (getRoute(committed.delta().resourceId()).tryApplyOffer(committed, position)) {
-            earlyDeltas.increment();
+    public void offerEdit(List<CommittedDelta> deltas, long position) {
+        for (CommittedDelta committed : deltas) {
+            if (getRoute(committed.delta().resourceId()).mustWaitForStore(committed)) {
+                refusedOffers.increment();
+                return;
+            }
+        }
+        for (CommittedDelta committed : deltas) {
+            if (getRoute(committed.delta().resourceId()).tryApplyOffer(committed, position)) {
+                earlyDeltas.increment();
+            }
         }
     }
 

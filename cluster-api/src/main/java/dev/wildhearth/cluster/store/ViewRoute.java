@@ -176,22 +176,36 @@ final class ViewRoute {
         deliverDelta(subscription, delta, position);
     }
 
-    /** Refuses while a request is outstanding, because its answer may be older than the delta. */
+    /** Returns whether the subscriber has the resource, but could get {@code committed} only from the store. */
+    boolean mustWaitForStore(CommittedDelta committed) {
+        Subscription subscription =
+                subscriptions.get(committed.delta().resourceId().value());
+        return subscription != null
+                && committed.delta().version() >= subscription.nextVersion
+                && !isSuccessor(subscription, committed)
+                && (!subscription.hasBlocksOnly || committed.changesBlocks());
+    }
+
     boolean tryApplyOffer(CommittedDelta committed, long position) {
         ResourceDelta delta = committed.delta();
         Subscription subscription = subscriptions.get(delta.resourceId().value());
-        if (subscription == null || !subscription.isActive || subscription.awaitsSnapshot) {
+        if (subscription == null || !isSuccessor(subscription, committed)) {
             return false;
         }
-        boolean isSuccessor = subscription.hasBlocksOnly
-                ? committed.previousBlockVersion() < subscription.nextVersion
-                        && delta.version() >= subscription.nextVersion
-                : delta.version() == subscription.nextVersion;
-        if (isSuccessor) {
-            subscription.offeredVersion = delta.version();
-            deliverDelta(subscription, delta, position);
+        subscription.offeredVersion = delta.version();
+        deliverDelta(subscription, delta, position);
+        return true;
+    }
+
+    /** Returns false while a request is outstanding, because its answer may be older than the delta. */
+    private static boolean isSuccessor(Subscription subscription, CommittedDelta committed) {
+        if (!subscription.isActive || subscription.awaitsSnapshot) {
+            return false;
         }
-        return isSuccessor;
+        long version = committed.delta().version();
+        return subscription.hasBlocksOnly
+                ? committed.previousBlockVersion() < subscription.nextVersion && version >= subscription.nextVersion
+                : version == subscription.nextVersion;
     }
 
     private void deliverDelta(Subscription subscription, ResourceDelta delta, long position) {

@@ -3,11 +3,12 @@ package dev.wildhearth.cluster.store;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
  * A gateway's subscriptions to committed resources. It hides store failures: a resource's versions never decrease, and
- * each delta is the successor of the previous event. Only {@link #offerDelta} runs a callback inside a call.
+ * each delta is the successor of the previous event. Only {@link #offerEdit} runs a callback inside a call.
  */
 public interface ViewSource {
     /** Receives the events of subscribed resources, each with a committed log position that includes it. */
@@ -44,10 +45,11 @@ public interface ViewSource {
     }
 
     /**
-     * Delivers a delta that is committed at or before {@code position}, if it is the successor of a subscription's last
-     * event. The store's own copy of it is then dropped, and no older snapshot follows. The watermark does not change.
+     * Delivers the deltas of one edit that is committed at or before {@code position}, unless one of them does not
+     * continue its subscription, in which case half of the edit would show until the store has caught up. The store's
+     * copies of delivered deltas are dropped, and no older snapshot follows. No watermark changes.
      */
-    default void offerDelta(CommittedDelta committed, long position) {}
+    default void offerEdit(List<CommittedDelta> deltas, long position) {}
 
     /** Ends a subscription. No further event of it is delivered. */
     void unsubscribe(ResourceId resourceId);

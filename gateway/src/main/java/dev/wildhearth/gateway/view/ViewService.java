@@ -68,11 +68,9 @@ public final class ViewService {
         }
     }
 
-    /** Applies those of an edit's {@code deltas} that continue this gateway's copies, without waiting for the stores. */
+    /** Applies an edit's {@code deltas} if they continue this gateway's copies, without waiting for the stores. */
     public void offerDeltas(List<CommittedDelta> deltas, long position) {
-        for (CommittedDelta delta : deltas) {
-            source.offerDelta(delta, position);
-        }
+        source.offerEdit(deltas, position);
     }
 
     /** Starts reporting the effects of {@code player}'s edits, until the {@link Viewer} that gets the result is closed. */
