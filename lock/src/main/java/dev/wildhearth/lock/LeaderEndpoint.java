@@ -11,6 +11,7 @@ import dev.wildhearth.runtime.Protocol;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,10 @@ final class LeaderEndpoint<Q, R> {
     void stopServing() {
         acceptor = null;
         clients.forEach(Client::stopServing);
+    }
+
+    Set<NodeId> getConnectedPeers() {
+        return clients.stream().map(Client::getPeer).collect(Collectors.toSet());
     }
 
     private ConnectionHandler<Q> addClient(Connection<LeaderMessage<R>> connection) {

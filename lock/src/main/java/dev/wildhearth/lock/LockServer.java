@@ -44,6 +44,10 @@ public final class LockServer implements Server {
         node.network()
                 .listen(LockAdminProtocol.PROTOCOL, connection -> new AdminHandler(context, () -> term, connection));
 
+        var _ = new ExitDetector(
+                context,
+                sessionEndpoint::getConnectedPeers,
+                (reporter, sessionId) -> term.ifPresent(current -> current.sessions.recordExit(reporter, sessionId)));
         node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state.sessions));
     }
 

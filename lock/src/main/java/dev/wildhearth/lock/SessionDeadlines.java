@@ -3,6 +3,7 @@ package dev.wildhearth.lock;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -20,6 +21,9 @@ import org.slf4j.LoggerFactory;
  * <p>A session expires only after a whole term without a renewal on two clocks. The monotonic clock keeps leases
  * exclusive. The quorum clock advances only while a majority keeps confirming this leader, so time in which the leader
  * was paused or isolated, and no worker could renew, does not count against the workers.
+ *
+ * <p>The exception is a session whose worker has exited, according to the {@link ExitDetector} of a majority. A firewall can
+ * forge that evidence. Fencing tokens then still protect the data, and the limit on early expiries protects the cluster.
  */
 final class SessionDeadlines {
     private static final Logger LOGGER = LoggerFactory.getLogger(SessionDeadlines.class);
@@ -40,6 +44,9 @@ final class SessionDeadlines {
     /** Limit on the sum of one session's leases, queued acquisitions and unacknowledged events. */
     private static final int MAX_SESSION_ENTRIES = 8_000_000;
 
+    /** Within one term, one session in this many may expire early, and at least one. */
+    private static final int SESSIONS_PER_EARLY_EXPIRY = 4;
+
     private static final class Deadline {
         long monotonicNanos;
         long quorumNanos;
@@ -52,6 +59,11 @@ final class SessionDeadlines {
 
         /** Once set, the expiry may commit at any time, so no renewal may be answered. */
         boolean isExpiryDecided;
+
+        /** The replicas that have reported the worker's exit since the last renewal. */
+        final Set<NodeId> exitReporters = new HashSet<>();
+
+        boolean isExitConfirmed;
     }
 
     private final LockState state;
@@ -61,6 +73,9 @@ final class SessionDeadlines {
 
     /** The sessions of earlier leadership terms that have not been renewed in this one. */
     private final Set<SessionId> inheritedSessions = new HashSet<>();
+
+    /** For each early expiry of the last term, the monotonic time at which it stops counting. */
+    private final List<Long> earlyExpiryEndNanos = new ArrayList<>();
 
     private long remainingReconnectGraceNanos;
     private long quorumNanos;
@@ -84,7 +99,21 @@ final class SessionDeadlines {
         long termNanos = TimeUnit.MILLISECONDS.toNanos(session.termMillis);
         deadline.monotonicNanos = nowNanos + termNanos;
         deadline.quorumNanos = quorumNanos + termNanos;
+        deadline.exitReporters.clear();
+        deadline.isExitConfirmed = false;
         inheritedSessions.remove(session.getId());
+    }
+
+    /** Returns whether this report completes a majority of {@code members}. */
+    boolean recordExit(SessionId sessionId, NodeId reporter, List<NodeId> members) {
+        Deadline deadline = deadlines.get(sessionId);
+        if (deadline == null || deadline.isExitConfirmed) {
+            return false;
+        }
+        deadline.exitReporters.add(reporter);
+        deadline.isExitConfirmed =
+                2 * members.stream().filter(deadline.exitReporters::contains).count() > members.size();
+        return deadline.isExitConfirmed;
     }
 
     void setStorageReachable(SessionId sessionId, boolean isReachable) {
@@ -112,6 +141,7 @@ final class SessionDeadlines {
     /** Advances the quorum clock after a majority has confirmed the leader, and returns the sessions to expire. */
     List<SessionId> decideExpiries(long nowNanos) {
         advanceQuorumClock(nowNanos);
+        earlyExpiryEndNanos.removeIf(endNanos -> nowNanos >= endNanos);
         var expiredIds = new ArrayList<SessionId>();
         for (Session session : state.sessions.getSessions()) {
             Deadline deadline = getDeadline(session);
@@ -130,9 +160,22 @@ final class SessionDeadlines {
                         isIsolatedFromStorage(session),
                         countEntries(session),
                         MAX_SESSION_ENTRIES);
+            } else if (!deadline.isExpiryDecided && deadline.isExitConfirmed && allowsEarlyExpiry()) {
+                deadline.isExpiryDecided = true;
+                expiredIds.add(session.getId());
+                earlyExpiryEndNanos.add(nowNanos + TimeUnit.MILLISECONDS.toNanos(session.termMillis));
+                LOGGER.warn(
+                        "expiring a session early, because its worker refuses connections: worker={} sessionId={} reporters={}",
+                        session.getWorker(),
+                        session.getId().value(),
+                        deadline.exitReporters);
             }
         }
         return expiredIds;
+    }
+
+    private boolean allowsEarlyExpiry() {
+        return earlyExpiryEndNanos.size() < Math.max(1, deadlines.size() / SESSIONS_PER_EARLY_EXPIRY);
     }
 
     private void advanceQuorumClock(long nowNanos) {

@@ -44,6 +44,13 @@ final class SessionService implements LockState.Observer {
                         .forEach(sessionId -> context.proposeCommand(new LockCommand.ExpireSession(sessionId))));
     }
 
+    /** Handles a report of the {@link ExitDetector} on the replica {@code reporter}. */
+    void recordExit(NodeId reporter, SessionId sessionId) {
+        if (deadlines.recordExit(sessionId, reporter, context.replica().getMembers())) {
+            expireOverdueSessions();
+        }
+    }
+
     @Override
     public void onSessionOpened(Session session) {
         deadlines.startTerm(session, context.getMonotonicNanos());

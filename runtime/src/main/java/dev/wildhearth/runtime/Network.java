@@ -1,5 +1,6 @@
 package dev.wildhearth.runtime;
 
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** Opens and accepts connections between nodes. Each connection has its own socket. */
@@ -9,4 +10,10 @@ public interface Network {
 
     /** Starts connecting. A failure is reported by {@link ConnectionHandler#onClose}. */
     <Q, R> Connection<Q> connect(NodeId peer, Protocol<Q, R> protocol, ConnectionHandler<R> handler);
+
+    /**
+     * Attempts a connection to {@code peer}, and sends nothing on it. {@code onResult} later receives true only if the
+     * peer's machine refused it, as it does when no process listens on the port.
+     */
+    void probePort(NodeId peer, Consumer<Boolean> onResult);
 }

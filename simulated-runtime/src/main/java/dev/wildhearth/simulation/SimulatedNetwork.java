@@ -29,6 +29,7 @@ public final class SimulatedNetwork {
     private final RandomGenerator random;
     private final Map<NodeId, SimulatedNode> nodes;
     private final Set<Link> blockedLinks = new HashSet<>();
+    private final Set<Link> rejectedLinks = new HashSet<>();
     private final List<SimulatedConnection<?, ?>> connections = new ArrayList<>();
     private final Map<NodeId, Long> ingressDelayNanos = new HashMap<>();
     private final Map<NodeId, Uplink> uplinks = new HashMap<>();
@@ -106,8 +107,14 @@ public final class SimulatedNetwork {
         partition(List.of(nodeId), nodes.keySet());
     }
 
-    /** Unblocks every link. */
+    /** Refuses new connections from {@code source} to {@code destination}, like a firewall's reject rule. */
+    public void rejectConnections(NodeId source, NodeId destination) {
+        rejectedLinks.add(new Link(source, destination));
+    }
+
+    /** Unblocks every link, and removes all reject rules. */
     public void heal() {
+        rejectedLinks.clear();
         blockedLinks.clear();
         connections.forEach(SimulatedConnection::scheduleDelivery);
     }
@@ -149,6 +156,18 @@ public final class SimulatedNetwork {
 
     boolean isBlocked(NodeId source, NodeId destination) {
         return !blockedLinks.isEmpty() && blockedLinks.contains(new Link(source, destination));
+    }
+
+    boolean isRefused(NodeId source, NodeId destination) {
+        if (rejectedLinks.contains(new Link(source, destination))) {
+            return true;
+        }
+        SimulatedNode node = nodes.get(destination);
+        return isReachable(source, destination) && (node == null || node.getProcess() == null);
+    }
+
+    private boolean isReachable(NodeId source, NodeId destination) {
+        return !isBlocked(source, destination) && !isBlocked(destination, source) && hasPower(destination);
     }
 
     boolean hasPower(NodeId nodeId) {
@@ -198,10 +217,10 @@ public final class SimulatedNetwork {
         NodeId serverId = client.getPeer();
         SimulatedNode node = nodes.get(serverId);
         SimulatedProcess server = node == null ? null : node.getProcess();
-        if (isBlocked(clientId, serverId) || isBlocked(serverId, clientId) || !hasPower(serverId)) {
-            scheduler.schedule(CONNECT_RETRANSMISSION_NANOS, () -> attemptHandshake(client, protocol, deadlineNanos));
-        } else if (server == null) {
+        if (isRefused(clientId, serverId)) {
             client.receiveClose();
+        } else if (server == null || !isReachable(clientId, serverId)) {
+            scheduler.schedule(CONNECT_RETRANSMISSION_NANOS, () -> attemptHandshake(client, protocol, deadlineNanos));
         } else {
             server.enqueueConnection(client, protocol);
         }

@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The network interface of one process: its listeners and its outgoing connections. */
@@ -42,6 +43,12 @@ final class SimulatedProcess implements Network {
             network.openConnection(client, protocol);
         }
         return client;
+    }
+
+    @Override
+    public void probePort(NodeId peer, Consumer<Boolean> onResult) {
+        boolean isRefused = network.isRefused(nodeId, peer);
+        loop.scheduleInput(network.drawDelayNanos() + network.drawDelayNanos(), () -> onResult.accept(isRefused));
     }
 
     /** Queues {@code client} until the process runs, as the kernel's listen backlog does. */

@@ -18,6 +18,7 @@ import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -73,6 +74,11 @@ class DelayedLoginTest {
 
     private ServerAssembly createAssembly(NodeContext node, WorldSettings world) {
         Network network = new Network() {
+            @Override
+            public void probePort(NodeId peer, Consumer<Boolean> onResult) {
+                node.network().probePort(peer, onResult);
+            }
+
             @Override
             public <Q, R> void listen(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {
                 node.network()

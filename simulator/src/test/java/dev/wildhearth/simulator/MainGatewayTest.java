@@ -21,6 +21,7 @@ import dev.wildhearth.worker.WorkerClients;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -121,6 +122,11 @@ class MainGatewayTest {
 
     private Network countRequests(Network network) {
         return new Network() {
+            @Override
+            public void probePort(NodeId peer, Consumer<Boolean> onResult) {
+                network.probePort(peer, onResult);
+            }
+
             @Override
             public <Q, R> void listen(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {
                 network.listen(

@@ -74,7 +74,7 @@ class OutageDurationTest {
         "COMMITLOG, OUTBOUND_PARTITION, 400",
         "CHUNKSTORE, KILL, 100",
         "CHUNKSTORE, PARTITION, 100",
-        "WORKER, KILL, 1700",
+        "WORKER, KILL, 200",
         "WORKER, STOP, 100",
         "WORKER, INBOUND_PARTITION, 1900",
         "WORKER, OUTBOUND_PARTITION, 1700",

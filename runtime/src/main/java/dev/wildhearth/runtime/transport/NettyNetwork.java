@@ -13,9 +13,11 @@ import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelOption;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.NetUtil;
+import java.net.ConnectException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
@@ -23,8 +25,10 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Connections over mutual TLS. All protocols share one listening port, and a {@link Handshake} selects one. */
 public final class NettyNetwork implements Network {
@@ -36,6 +40,7 @@ public final class NettyNetwork implements Network {
     private record Listener<Q, R>(Protocol<Q, R> protocol, Function<Connection<R>, ConnectionHandler<Q>> acceptor) {}
 
     private static final int RESOLVER_THREAD_COUNT = 4;
+    private static final int PROBE_TIMEOUT_MILLIS = 1000;
 
     private final NettyEventLoop loop;
     private final long worldInstanceId;
@@ -95,22 +100,56 @@ public final class NettyNetwork implements Network {
         connection.startReceiving(handler);
         byte[] handshake = Handshake.CODEC.encode(Handshake.of(protocol, worldInstanceId));
         socket.sendFrame(FrameType.HANDSHAKE, handshake, handshake.length);
-        nodeLookup.apply(peer).ifPresentOrElse(node -> resolveAddress(socket, node), socket::abort);
+        resolveAddress(
+                peer,
+                address -> openChannel(socket, address),
+                reason -> reason.ifPresentOrElse(socket::fail, socket::abort));
         return connection;
     }
 
-    private void resolveAddress(FrameSocket socket, NodeConfig node) {
+    @Override
+    public void probePort(NodeId peer, Consumer<Boolean> onResult) {
+        resolveAddress(
+                peer,
+                address -> {
+                    ChannelFuture connecting = createBootstrap()
+                            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, PROBE_TIMEOUT_MILLIS)
+                            .connect(address);
+                    var _ = connecting.addListener(_ -> {
+                        if (connecting.isSuccess()) {
+                            var _ = connecting.channel().close();
+                        }
+                        loop.execute(() -> onResult.accept(isRefusal(connecting.cause())));
+                    });
+                },
+                _ -> loop.execute(() -> onResult.accept(false)));
+    }
+
+    /** Only the message tells a refusal from a timeout, which is a {@link ConnectException} too. */
+    private static boolean isRefusal(@Nullable Throwable failure) {
+        return failure instanceof ConnectException
+                && String.valueOf(failure.getMessage()).contains("Connection refused");
+    }
+
+    /** {@code onFailure} receives the reason, unless the cluster file does not list {@code peer}. */
+    private void resolveAddress(
+            NodeId peer, Consumer<InetSocketAddress> onResolved, Consumer<Optional<String>> onFailure) {
+        NodeConfig node = nodeLookup.apply(peer).orElse(null);
+        if (node == null) {
+            onFailure.accept(Optional.empty());
+            return;
+        }
         String host = node.host().address();
         InetAddress literalAddress = NetUtil.createInetAddressFromIpAddressString(host);
         if (literalAddress != null) {
-            openChannel(socket, literalAddress, node.getPort());
+            onResolved.accept(new InetSocketAddress(literalAddress, node.getPort()));
         } else {
             var _ = lookUpHost(host)
                     .whenComplete((address, failure) -> loop.runCallback(() -> {
                         if (failure == null) {
-                            openChannel(socket, address, node.getPort());
+                            onResolved.accept(new InetSocketAddress(address, node.getPort()));
                         } else {
-                            socket.fail(failure.toString());
+                            onFailure.accept(Optional.of(failure.toString()));
                         }
                     }));
         }
@@ -134,13 +173,16 @@ public final class NettyNetwork implements Network {
         });
     }
 
-    private void openChannel(FrameSocket socket, InetAddress address, int port) {
-        ChannelFuture connecting = NativeTransport.selectCongestionControl(new Bootstrap())
+    private Bootstrap createBootstrap() {
+        return NativeTransport.selectCongestionControl(new Bootstrap())
                 .group(loop.getNettyLoop())
                 .channel(NativeTransport.getChannelClass())
                 .disableResolver()
-                .handler(NativeTransport.createInitializer(_ -> {}))
-                .connect(address, port);
+                .handler(NativeTransport.createInitializer(_ -> {}));
+    }
+
+    private void openChannel(FrameSocket socket, InetSocketAddress address) {
+        ChannelFuture connecting = createBootstrap().connect(address);
         // TLS starts only for a connection that is open and still needed, which keeps frequent retries cheap.
         var _ = connecting.addListener(_ -> loop.runCallback(() -> {
             if (connecting.isSuccess() && socket.hasUnflushedFrames()) {
