@@ -15,6 +15,20 @@ class ProbeTest {
     private final RecordingWorker worker = cluster.workers.getFirst();
 
     @Test
+    void replacesReplicaThatIsSlowButNotLateEnoughForHedge() {
+        for (SimulatedNode replica : cluster.replicas) {
+            cluster.simulation.getNetwork().setIngressDelay(replica.getId(), Duration.ofMillis(3));
+            for (int count = 0; count < 32; count++) {
+                assertThat(isProbeConfirmedWithin(10)).isTrue();
+            }
+
+            assertThat(isProbeConfirmedWithin(2)).isTrue();
+            cluster.simulation.getNetwork().setIngressDelay(replica.getId(), Duration.ZERO);
+            cluster.runMillis(10);
+        }
+    }
+
+    @Test
     void confirmsProbeWithoutElectionWhileAnyReplicaIsPaused() {
         for (SimulatedNode replica : cluster.replicas) {
             assertThat(isProbeConfirmedWithin(10)).isTrue();

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 public final class Pacer {
     private final EventLoop loop;
     private final Runnable action;
-    private final int burstCount;
     private String name = "";
     private long minIntervalNanos;
     private long lastRunNanos;
@@ -19,13 +18,7 @@ public final class Pacer {
     private EventLoop.@Nullable Timer timer;
 
     public Pacer(EventLoop loop, Duration minInterval, Runnable action) {
-        this(loop, minInterval, 1, action);
-    }
-
-    /** Up to {@code burstCount} runs after an idle period have no delay. The sustained rate is the same. */
-    public Pacer(EventLoop loop, Duration minInterval, int burstCount, Runnable action) {
         this.loop = loop;
-        this.burstCount = burstCount;
         this.minIntervalNanos = minInterval.toNanos();
         this.action = action;
     }
@@ -73,8 +66,7 @@ public final class Pacer {
         timer = null;
         isScheduled = false;
         lastRunNanos = loop.getMonotonicNanos();
-        long intervalNanos = Variants.CURRENT.selectNanos(name, loop.getWallClockMillis(), minIntervalNanos);
-        nextRunNanos = Math.max(nextRunNanos, lastRunNanos - (burstCount - 1) * intervalNanos) + intervalNanos;
+        nextRunNanos = lastRunNanos + Variants.CURRENT.selectNanos(name, loop.getWallClockMillis(), minIntervalNanos);
         action.run();
     }
 }

@@ -38,19 +38,6 @@ class PacerTest {
     }
 
     @Test
-    void burstRunsWithoutDelayAndThenKeepsTheSustainedRate() {
-        var burstPacer = new Pacer(loop, Duration.ofSeconds(10), 3, this::recordRun);
-        simulation.runFor(Duration.ofSeconds(100));
-
-        for (int count = 0; count < 25; count++) {
-            burstPacer.requestRun();
-            simulation.runFor(Duration.ofSeconds(1));
-        }
-
-        assertThat(runSeconds).containsExactly(100L, 101L, 102L, 110L, 120L);
-    }
-
-    @Test
     void earlyRequestsCoalesceAndTheNextIntervalIsFull() {
         pacer.requestRun();
         simulation.runFor(Duration.ofSeconds(3));

@@ -92,19 +92,6 @@ class HandoverTest {
     }
 
     @Test
-    void holderClosesBatchThatDelaysRelease() {
-        assertThat(startEdit(recipient, 1, GRANT)).isDone();
-        var batchedEdit = startEdit(recipient, 1, GRANT);
-        assertThat(batchedEdit).isNotDone();
-
-        var offer = startEdit(sender, 0, OFFER);
-
-        assertThat(List.of(batchedEdit, offer))
-                .allSatisfy(edit -> assertThat(edit).isCompletedWithValueMatching(EditResult::isSaved));
-        assertNoRefusalOrViolation();
-    }
-
-    @Test
     void imageOfRefusedBatchIsNotCarried() {
         Fault delay = blockCommits(1);
         var refusedEdit = startEdit(recipient, 1, GRANT);

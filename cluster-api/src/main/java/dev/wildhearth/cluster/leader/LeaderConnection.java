@@ -36,6 +36,9 @@ public final class LeaderConnection<Q, R> {
     /** Every replica sends a message at least this often, so that a client replaces a broken connection early. */
     public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(500);
 
+    /** The shortest time between a client's batches of requests, which bounds the leader's packet rate. */
+    public static final Duration REQUEST_INTERVAL = Duration.ofMillis(1);
+
     private static final Duration CHECK_PERIOD = Duration.ofMillis(200);
 
     /** Silence is counted in checks, so that a local pause does not count against the replica. */

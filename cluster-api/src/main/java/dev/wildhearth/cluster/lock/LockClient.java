@@ -1,7 +1,6 @@
 package dev.wildhearth.cluster.lock;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
-import dev.wildhearth.cluster.leader.RequestInterval;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.FencingToken;
@@ -64,7 +63,11 @@ public final class LockClient implements LockSession {
         this.listener = listener;
         processId = context.random().nextLong();
         prober = new MajorityProber(context, listener::onProbeConfirmed);
-        requestPacer = RequestInterval.createPacer(context, () -> stream.ifPresent(LeaseStream::sendQueuedRequests));
+        requestPacer = new Pacer(
+                        context.loop(),
+                        LeaderConnection.REQUEST_INTERVAL,
+                        () -> stream.ifPresent(LeaseStream::sendQueuedRequests))
+                .withName("lease_request");
         leaseConnection = LeaderMessage.openConnection(
                 context,
                 LeaseProtocol.PROTOCOL,

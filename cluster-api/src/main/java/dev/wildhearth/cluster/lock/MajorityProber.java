@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Confirms pipelined probes. A probe goes to the majority that confirmed the previous one, and to the other replicas
- * only if that majority is late. Answers count together only if they name the same members, so a removed replica
+ * only if that majority is late or in a periodic race. Answers count together only if they name the same members, so a removed replica
  * cannot complete a majority with a replica that knows of the removal.
  */
 final class MajorityProber {
@@ -27,6 +27,9 @@ final class MajorityProber {
     private static final long MAX_HEDGE_DELAY_NANOS = Duration.ofMillis(25).toNanos();
 
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
+
+    /** One probe in this many goes to every replica, so that the fastest majority replaces a busy or distant one. */
+    private static final int PROBES_PER_RACE = 32;
 
     /** The number of samples over which the round trip is averaged. */
     private static final int SMOOTHING_SAMPLE_COUNT = 16;
@@ -72,7 +75,7 @@ final class MajorityProber {
         }
         if (!isClosed) {
             maintainConnections();
-            sendLastProbe(preferredReplicas);
+            sendLastProbe(lastNumber % PROBES_PER_RACE == 0 ? replicas : preferredReplicas);
         }
         return lastNumber;
     }

@@ -3,7 +3,6 @@ package dev.wildhearth.cluster.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
-import dev.wildhearth.cluster.leader.RequestInterval;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
@@ -70,7 +69,8 @@ public final class CommitStreamClient implements CommitStream {
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
         unansweredBatches = new BatchWindow(leader::send);
-        fencePacer = RequestInterval.createPacer(context, this::sendFences);
+        fencePacer = new Pacer(context.loop(), LeaderConnection.REQUEST_INTERVAL, this::sendFences)
+                .withName("lease_request");
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
     }
 

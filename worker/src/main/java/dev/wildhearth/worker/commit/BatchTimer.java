@@ -49,13 +49,6 @@ final class BatchTimer {
         pacer.requestEarlyRun(computeMinInterval());
     }
 
-    /** Closes at once if an extra batch is allowed, and otherwise changes nothing. */
-    void requestExtraClose() {
-        if (tryReserveExtraBatch()) {
-            pacer.requestEarlyRun(Duration.ZERO);
-        }
-    }
-
     boolean tryReserveExtraBatch() {
         long nowNanos = worker.loop().getMonotonicNanos();
         if (nowNanos < nextExtraBatchNanos) {

@@ -9,7 +9,6 @@ import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.world.ResourceDelta;
-import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -114,14 +113,6 @@ public final class CommitPipeline {
         if (!probes.isSent(probeNumber) && mayCloseEarly()) {
             requestedProbeNumber = probeNumber;
             timer.requestEarlyClose();
-        }
-    }
-
-    /** Closes the open batch at once if it delays the release of a lease that another worker waits for. */
-    public void expediteRelease(ResourceId resourceId) {
-        Lease lease = leases.findLease(resourceId);
-        if (lease != null && lease.getUncommittedBatchNumber() == openBatch.getBatch().number && mayCloseEarly()) {
-            timer.requestExtraClose();
         }
     }
 
