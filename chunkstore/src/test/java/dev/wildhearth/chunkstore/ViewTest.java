@@ -7,8 +7,11 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ViewTest {
@@ -67,6 +70,31 @@ class ViewTest {
         cluster.waitUntil(() -> preferredStore.getMetric("store_subscriptions") == 1);
 
         assertThat(viewer.snapshotCount).isEqualTo(2);
+    }
+
+    /** Each partition has more subscriptions than move at once. */
+    @Test
+    void loginAndThenBusiestViewsLeaveSilentStoreFirst() {
+        List<ResourceId> chunkIds = IntStream.range(0, 100 * 100)
+                .mapToObj(index -> ResourceId.ofChunk(index % 100, index / 100))
+                .toList();
+        chunkIds.forEach(chunkId -> viewer.subscribeToEditedBlocks(chunkId, 0));
+        cluster.waitUntil(viewer::areAllCurrent);
+        ResourceId quietChunkId = findInPartition(chunkIds.stream(), 0);
+        ResourceId busyChunkId = findInPartition(chunkIds.stream(), 2);
+        ResourceId playerId = findInPartition(LongStream.range(1, 100).mapToObj(ResourceId::ofPlayer), 3);
+        cluster.log.commitEdit(busyChunkId, new Mutation.SetBlock(1, 2));
+        cluster.waitUntil(viewer::areAllCurrent);
+
+        preferredStore.node.losePower();
+        viewer.subscribe(playerId, 0);
+        cluster.log.commitEdit(busyChunkId, new Mutation.SetBlock(1, 3));
+
+        cluster.waitUntil(() -> viewer.isCurrent(playerId));
+        assertThat(viewer.isCurrent(busyChunkId)).isFalse();
+        cluster.waitUntil(() -> viewer.isCurrent(busyChunkId));
+        assertThat(viewer.isCurrent(quietChunkId)).isFalse();
+        cluster.waitUntil(viewer::areAllCurrent);
     }
 
     @Test
@@ -141,6 +169,13 @@ class ViewTest {
         assertThat(IntStream.range(0, 2000).map(((Chunk) viewer.resources.get(CHUNK_ID))::getBlock))
                 .containsOnly(777);
         assertThat(earlyDeltaCount).isGreaterThan(200);
+    }
+
+    private static ResourceId findInPartition(Stream<ResourceId> resourceIds, int partition) {
+        return resourceIds
+                .filter(resourceId -> StoreCluster.WORLD.getPartition(resourceId) == partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void subscribeToChunks(int chunkCount) {

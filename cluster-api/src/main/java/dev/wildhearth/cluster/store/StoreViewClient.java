@@ -13,7 +13,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -41,7 +41,7 @@ public final class StoreViewClient implements ViewSource {
     private final Listener listener;
     private final SlowNodes slowNodes;
     private final List<ViewRoute> routes;
-    private final ArrayDeque<ViewRoute> routesToMove = new ArrayDeque<>();
+    private final List<ViewRoute> routesToMove = new ArrayList<>();
     private final StoreLinks<ViewProtocol.Commands, ViewProtocol.Update, ViewLink> links;
     private final Pacer sendPacer;
     private final EventLoop.Timer healthTimer;
@@ -145,6 +145,7 @@ public final class StoreViewClient implements ViewSource {
         routesToMove.clear();
         movedCount = 0;
         for (ViewRoute route : routes) {
+            route.decayDeltaCount();
             ViewLink currentLink = links.findStore(route.getPartition(), route::isRoutedTo);
             ViewLink bestLink = selectLink(route);
             if (currentLink == null || bestLink == null || route.isEmpty()) {
@@ -159,6 +160,7 @@ public final class StoreViewClient implements ViewSource {
                 route.refusingLinks.removeIf(link -> link.isStable() || !currentLink.isHealthy());
             }
         }
+        routesToMove.sort(ViewRoute.MOVE_ORDER);
         moveRoutes();
         links.forEachStore(ViewLink::sendCommands);
     }
@@ -256,6 +258,7 @@ public final class StoreViewClient implements ViewSource {
                     routesToMove.add(route);
                 }
             }
+            routesToMove.sort(ViewRoute.MOVE_ORDER);
             moveRoutes();
         }
     }

@@ -4,6 +4,7 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongConsumer;
@@ -11,6 +12,15 @@ import org.jspecify.annotations.Nullable;
 
 /** A gateway's subscriptions in one partition, which are all at one store. */
 final class ViewRoute {
+    /** A move of all routes can take seconds, so a waiting login goes first, and then the views that change the most. */
+    static final Comparator<ViewRoute> MOVE_ORDER = Comparator.<ViewRoute, Boolean>comparing(
+                    route -> route.awaitsPlayer)
+            .thenComparingDouble(route -> route.recentDeltaCount)
+            .reversed();
+
+    /** Halves {@link #recentDeltaCount} in about 3.5 s. */
+    private static final double DECAY_PER_CHECK = 0.99;
+
     private final int partition;
     private final ViewSource.Listener listener;
     private final Long2ObjectOpenHashMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>();
@@ -25,6 +35,10 @@ final class ViewRoute {
     private long watermark;
 
     private int inactiveCount;
+    private double recentDeltaCount;
+
+    /** Whether a player record has been requested since the last snapshot of one. */
+    private boolean awaitsPlayer;
 
     private static final class Subscription {
         /** Identifies the latest request, because replies to earlier ones may still arrive. */
@@ -74,6 +88,10 @@ final class ViewRoute {
         return subscriptions.isEmpty();
     }
 
+    void decayDeltaCount() {
+        recentDeltaCount *= DECAY_PER_CHECK;
+    }
+
     /** Returns the number of requests that a healthy store has yet to answer. */
     int countOutstandingRequests() {
         return link != null && link.isHealthy() ? inactiveCount : 0;
@@ -88,6 +106,7 @@ final class ViewRoute {
         if (minPosition > Math.max(subscription.minPosition, computeWatermark(subscription))) {
             deactivate(subscription);
         }
+        awaitsPlayer |= !resourceId.isChunk();
         subscription.awaitsSnapshot = true;
         subscription.onUnedited = null;
         subscription.requestsBlocksOnly = isBlocksOnly;
@@ -142,6 +161,7 @@ final class ViewRoute {
     void handleSnapshot(ViewProtocol.Snapshot snapshot) {
         Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
         if (subscription != null) {
+            awaitsPlayer &= snapshot.image().resourceId().isChunk();
             subscription.awaitsSnapshot = false;
             subscription.onUnedited = null;
             subscription.hasBlocksOnly = subscription.requestsBlocksOnly;
@@ -211,6 +231,7 @@ final class ViewRoute {
     private void deliverDelta(Subscription subscription, ResourceDelta delta, long position) {
         subscription.nextVersion = delta.version() + 1;
         subscription.minPosition = Math.max(subscription.minPosition, position);
+        recentDeltaCount++;
         listener.onDelta(delta, position);
     }
 
