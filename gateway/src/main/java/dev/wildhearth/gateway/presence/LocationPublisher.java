@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway.presence;
 
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import dev.wildhearth.cluster.presence.PlayerListProtocol;
 import dev.wildhearth.gateway.presence.PresenceProtocol.InterestChange;
 import dev.wildhearth.gateway.presence.PresenceProtocol.LocationChanges;
@@ -19,6 +21,9 @@ final class LocationPublisher {
     private final NodeId nodeId;
     private final LocationIndex localPlayers = new LocationIndex();
     private final List<Subscriber> subscribers = new ArrayList<>();
+
+    /** The inverse of the subscribers' {@code areas}, so that the cost of a move does not grow with the cluster. */
+    private final Long2ObjectMap<List<Subscriber>> subscribersByArea = new Long2ObjectOpenHashMap<>();
 
     LocationPublisher(NodeContext context) {
         nodeId = context.nodeId();
@@ -42,16 +47,19 @@ final class LocationPublisher {
     void publishLocation(long playerId, @Nullable PlayerLocation location) {
         long previousArea = localPlayers.findAreaCode(playerId);
         long area = location == null ? -1 : location.computeAreaCode();
-        for (Subscriber subscriber : subscribers) {
-            if (location != null && subscriber.areas.contains(area)) {
-                subscriber.locations.add(location);
-            } else if (previousArea != area && subscriber.areas.contains(previousArea)) {
-                subscriber.removedPlayerIds.add(playerId);
+        if (previousArea != area) {
+            for (Subscriber subscriber : getSubscribers(previousArea)) {
+                if (location == null || !subscriber.areas.contains(area)) {
+                    subscriber.removedPlayerIds.add(playerId);
+                }
             }
         }
         if (location == null) {
             localPlayers.removePlayer(playerId, nodeId);
         } else {
+            for (Subscriber subscriber : getSubscribers(area)) {
+                subscriber.locations.add(location);
+            }
             localPlayers.putLocation(location, nodeId);
         }
     }
@@ -63,9 +71,13 @@ final class LocationPublisher {
                 subscriber.flushBatch();
             } else {
                 subscriber.connection.close();
-                subscribers.remove(subscriber);
+                subscriber.onClose();
             }
         }
+    }
+
+    private List<Subscriber> getSubscribers(long areaCode) {
+        return subscribersByArea.getOrDefault(areaCode, List.of());
     }
 
     private PlayerListProtocol.Result listPlayers(PlayerListProtocol.Query query) {
@@ -91,13 +103,17 @@ final class LocationPublisher {
         @Override
         public void onMessage(InterestChange change) {
             for (long areaCode : change.removedAreas()) {
-                areas.remove(areaCode);
+                if (areas.remove(areaCode)) {
+                    removeFromArea(areaCode);
+                }
                 localPlayers
                         .getSlotsInArea(areaCode)
                         .forEach(slot -> removedPlayerIds.add(localPlayers.getPlayerId(slot)));
             }
             for (long areaCode : change.addedAreas()) {
-                areas.add(areaCode);
+                if (areas.add(areaCode)) {
+                    subscribersByArea.computeIfAbsent(areaCode, (long _) -> new ArrayList<>(1)).add(this);
+                }
                 localPlayers.getSlotsInArea(areaCode).forEach(slot -> locations.add(localPlayers.getLocation(slot)));
             }
             flushBatch();
@@ -106,6 +122,16 @@ final class LocationPublisher {
         @Override
         public void onClose() {
             subscribers.remove(this);
+            areas.forEach(this::removeFromArea);
+            areas.clear();
+        }
+
+        private void removeFromArea(long areaCode) {
+            List<Subscriber> areaSubscribers = subscribersByArea.get(areaCode);
+            areaSubscribers.remove(this);
+            if (areaSubscribers.isEmpty()) {
+                subscribersByArea.remove(areaCode);
+            }
         }
 
         void flushBatch() {
