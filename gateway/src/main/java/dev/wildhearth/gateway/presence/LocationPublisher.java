@@ -1,7 +1,5 @@
 package dev.wildhearth.gateway.presence;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import dev.wildhearth.cluster.presence.PlayerListProtocol;
 import dev.wildhearth.gateway.presence.PresenceProtocol.InterestChange;
 import dev.wildhearth.gateway.presence.PresenceProtocol.LocationChanges;
@@ -9,6 +7,8 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -112,7 +112,9 @@ final class LocationPublisher {
             }
             for (long areaCode : change.addedAreas()) {
                 if (areas.add(areaCode)) {
-                    subscribersByArea.computeIfAbsent(areaCode, (long _) -> new ArrayList<>(1)).add(this);
+                    subscribersByArea
+                            .computeIfAbsent(areaCode, (long _) -> new ArrayList<>(1))
+                            .add(this);
                 }
                 localPlayers.getSlotsInArea(areaCode).forEach(slot -> locations.add(localPlayers.getLocation(slot)));
             }
