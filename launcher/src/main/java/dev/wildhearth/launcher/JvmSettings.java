@@ -3,6 +3,7 @@ package dev.wildhearth.launcher;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.Ranges;
+import dev.wildhearth.runtime.config.RemovedFields;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +15,14 @@ import java.util.stream.Stream;
  *
  * @param memoryLimitBytes the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
  * @param cpuList the processors of all nodes, in the format of {@code taskset -c}; empty for all
- * @param reserveHeaps commits each heap in huge pages after start-up, which avoids page faults under load. Off by default
- *     because an idle cluster keeps all its memory; turn it on in production. See
- *     journal/garbage-collectors.md.
  * @param pinEventLoops keeps each event loop on one CPU while a machine with many nodes is busy
  * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.
  */
+@RemovedFields("reserve_heaps")
 public record JvmSettings(
         long memoryLimitBytes,
         String cpuList,
         Collector collector,
-        boolean reserveHeaps,
         boolean pinEventLoops,
         Map<String, List<String>> options) {
     /** A garbage collector. */
@@ -37,7 +35,7 @@ public record JvmSettings(
     }
 
     public static final String SECTION = "jvm";
-    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, false, true, Map.of());
+    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, true, Map.of());
     private static final String ALL_NODES = "all";
 
     public JvmSettings {

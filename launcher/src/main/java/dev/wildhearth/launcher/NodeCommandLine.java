@@ -10,6 +10,7 @@ import java.io.File;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.regex.Pattern;
@@ -31,7 +32,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final long MIN_MIB_PER_NODE = MIN_HEAP_MIB + 128;
 
     private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
-    private static final long MAX_INITIAL_HEAP_MIB = 512;
+
+    /** Bounds a node's garbage, and so the part of its heap that is ever resident, by this much time of allocation. */
+    private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofSeconds(20);
+
     /** On saturated cores, fewer low-priority threads fall behind, and the collector then stops the node for seconds. */
     private static final long HEAP_MIB_PER_COLLECTOR_THREAD = 768;
 
@@ -64,12 +68,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.add("-XX:ErrorFile=" + directory.getLogFile(nodeId).resolveSibling(nodeId + "-crash.log"));
         command.add("-Djava.io.tmpdir=" + directory.getTemporaryDirectory(nodeId));
         List<String> overrides = settings.listOptions(nodeId);
-        if (overrides.stream().noneMatch(option -> option.startsWith("-Xmx"))) {
-            command.add(
-                    "-Xms" + (settings.reserveHeaps() ? heapMib : Math.min(heapMib / 2, MAX_INITIAL_HEAP_MIB)) + "m");
-        }
-        if (settings.reserveHeaps()) {
-            command.add("-XX:+UseTransparentHugePages");
+        if (settings.collector() == JvmSettings.Collector.SHENANDOAH) {
+            command.addAll(createResidentSizeOptions(heapMib, overrides));
         }
         if (overrides.stream().noneMatch(option -> option.matches("-(Xshare|XX:AOT|XX:SharedArchiveFile).*"))) {
             command.addAll(ClassArchive.prepareOptions(directory, settings, nodeId));
@@ -97,6 +97,21 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return Pattern.compile(File.pathSeparator)
                 .splitAsStream(System.getenv().getOrDefault("PATH", ""))
                 .anyMatch(entry -> Files.isExecutable(Path.of(entry, program)));
+    }
+
+    /**
+     * The whole heap is mapped at the start, because only then does it get huge pages. The collector reuses the lowest
+     * free regions, so the others stay untouched and cost no memory. See journal/garbage-collectors.md.
+     */
+    private static List<String> createResidentSizeOptions(long heapMib, List<String> overrides) {
+        String heapSize = overrides.stream()
+                .filter(option -> option.startsWith("-Xmx"))
+                .map(option -> option.substring("-Xmx".length()))
+                .reduce(heapMib + "m", (_, later) -> later);
+        return List.of(
+                "-Xms" + heapSize,
+                "-XX:+UseTransparentHugePages",
+                "-XX:ShenandoahGuaranteedGCInterval=" + MAX_COLLECTION_INTERVAL.toMillis());
     }
 
     private boolean shouldPinEventLoops() {

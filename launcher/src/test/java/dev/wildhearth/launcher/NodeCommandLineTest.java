@@ -84,7 +84,7 @@ class NodeCommandLineTest {
 
     /** Returns the value of {@code -Xmx} in each node's command. */
     private List<Integer> computeHeapsMib(long budgetMib, List<NodeId> nodeIds) {
-        var settings = new JvmSettings(budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, false, true, Map.of());
+        var settings = new JvmSettings(budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, true, Map.of());
         var commandLine = new NodeCommandLine(directory, settings, nodeIds);
         return nodeIds.stream()
                 .flatMap(nodeId -> commandLine.createCommand(nodeId).stream())

@@ -30,8 +30,6 @@ public record ClusterOptions(
     private static final int WORKERS_PER_CHUNK_STORE = 4;
 
     /** Bounds the lease journal of each lock replica, which the checker reads. */
-    private static final int MIN_PLAYERS_FOR_RESERVED_HEAPS = 1000;
-
     private static final long LEASE_JOURNAL_BYTES = 2L << 30;
 
     public static ClusterOptions createDefaults(int basePort, Map<String, String> settings) {
@@ -50,7 +48,6 @@ public record ClusterOptions(
         values.put("world.seed", scenario.seed());
         values.put("world.side_chunks", scenario.world().sideChunks());
         values.put("lock.journal_bytes", LEASE_JOURNAL_BYTES);
-        values.put("jvm.reserve_heaps", scenario.getPlayerCount() >= MIN_PLAYERS_FOR_RESERVED_HEAPS);
         values.put("jvm.cpu_list", cpus.formatAffinity(cpus.serverCpus()));
         deployment
                 .serverMemoryLimitGib()

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.node;
 
+import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
 import dev.wildhearth.launcher.ClassArchive;
@@ -11,7 +12,6 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.node.NodeRuntime;
-import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.runtime.os.LoopPinner;
 import dev.wildhearth.runtime.transport.NameResolution;
 import java.io.IOException;
@@ -89,9 +89,7 @@ public final class NodeMain {
         if (flags.contains("--pin-event-loops")) {
             LoopPinner.startPinning();
         }
-        if (settings.jvm().reserveHeaps()) {
-            HeapReservation.startReservation();
-        }
+        HeapReservation.startReservation();
         ClassArchive.scheduleWrite(settings.jvm());
         if (flags.contains("--stop-on-eof")) {
             System.in.transferTo(OutputStream.nullOutputStream());

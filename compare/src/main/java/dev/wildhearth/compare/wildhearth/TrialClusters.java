@@ -35,7 +35,7 @@ final class TrialClusters {
                         settings.storeCount(),
                         settings.basePort(),
                         false,
-                        Map.of("jvm", Map.of("reserve_heaps", true)))
+                        Map.of())
                 .createConfig(directory.getConfigFile());
         for (Map.Entry<String, String> field : settings.clusterFields().entrySet()) {
             config = config.withField(field.getKey(), field.getValue());

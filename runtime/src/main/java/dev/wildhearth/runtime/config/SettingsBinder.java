@@ -167,8 +167,10 @@ final class SettingsBinder {
         List<RecordComponent> components = List.of(type.getRecordComponents());
         List<String> knownFields =
                 components.stream().map(SettingsBinder::getFieldName).toList();
+        RemovedFields annotation = type.getAnnotation(RemovedFields.class);
+        List<String> removedFields = annotation == null ? List.of() : List.of(annotation.value());
         fields.forEach((name, fieldValue) -> {
-            if (!knownFields.contains(String.valueOf(name))) {
+            if (!knownFields.contains(String.valueOf(name)) && !removedFields.contains(String.valueOf(name))) {
                 throw createError(
                         prefix + name, "unknown field: value=%s known_fields=%s".formatted(fieldValue, knownFields));
             }

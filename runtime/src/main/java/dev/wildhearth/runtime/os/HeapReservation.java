@@ -1,5 +1,6 @@
 package dev.wildhearth.runtime.os;
 
+import java.time.Duration;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -18,12 +19,14 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Commits the heap's pages in the background, by atomically adding 0 to a word of each. The JVM's {@code AlwaysPreTouch}
- * would prolong each restart by about a second per GiB, and {@code madvise} would lock all mappings, which stalls
- * {@code malloc}. See journal/reconnects.md.
+ * Commits the heap's pages shortly before the collector first uses them, by atomically adding 0 to a word of each. In a
+ * virtual machine, the first touch of a huge page can stop an event loop for 12 ms. The JVM's {@code AlwaysPreTouch} would
+ * hold the whole heap and prolong each restart, and {@code madvise} would lock all mappings, which stalls {@code malloc}.
+ * See journal/garbage-collectors.md.
  */
 public final class HeapReservation {
     private static final Logger LOGGER = LoggerFactory.getLogger(HeapReservation.class);
+    private static final Path MAPPINGS_FILE = Path.of("/proc/self/maps");
     private static final Pattern ANONYMOUS_MAPPING =
             Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0");
     private static final VarHandle WORD = ValueLayout.JAVA_INT.varHandle();
@@ -32,32 +35,52 @@ public final class HeapReservation {
     /** The JVM maps a heap with compressed references below this address, and {@code malloc} maps far above it. */
     private static final long MAX_END_ADDRESS = 32L << 30;
 
+    private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
+
+    /** This part of the heap is kept committed beyond the highest usage so far. */
+    private static final int MARGIN_DIVISOR = 5;
+
+    /** Shenandoah allocates from the low end, and evacuates into this part at the high end. */
+    private static final int EVACUATION_DIVISOR = 20;
+
     private HeapReservation() {}
 
+    /** Has no effect unless the heap is Shenandoah's and has a fixed size, since an unmapped page would crash the process. */
     public static void startReservation() {
         BackgroundThreads.startThread("heap-reservation", () -> {
-            try {
-                populateHeap();
-            } catch (IOException | RuntimeException e) {
-                LOGGER.warn("cannot reserve the heap, so its pages are committed on first use: cause={}", e.toString());
+            long heapBytes = Long.parseLong(readOption("MaxHeapSize"));
+            if (Files.exists(MAPPINGS_FILE)
+                    && Boolean.parseBoolean(readOption("UseShenandoahGC"))
+                    && Long.parseLong(readOption("MinHeapSize")) == heapBytes) {
+                try {
+                    followUsage(heapBytes);
+                } catch (IOException | InterruptedException e) {
+                    LOGGER.warn("cannot reserve the heap, so its pages are committed on first use: cause={}", e.toString());
+                }
             }
         });
     }
 
     @SuppressWarnings("restricted")
-    static void populateHeap() throws IOException {
-        long minBytes = readSizeOption("MinHeapSize");
-        long maxBytes = readSizeOption("MaxHeapSize");
-        // Touching a page that a shrinking heap has unmapped would crash the process.
-        if (minBytes != maxBytes) {
-            throw new IOException(
-                    "the heap has no fixed size: min_bytes=%d max_bytes=%d".formatted(minBytes, maxBytes));
+    private static void followUsage(long heapBytes) throws IOException, InterruptedException {
+        MemorySegment heap = MemorySegment.ofAddress(findHeapAddress(Files.readString(MAPPINGS_FILE), heapBytes))
+                .reinterpret(heapBytes);
+        long evacuationOffset = (heapBytes - heapBytes / EVACUATION_DIVISOR) / PAGE_BYTES * PAGE_BYTES;
+        touchPages(heap, evacuationOffset, heapBytes);
+        Runtime runtime = Runtime.getRuntime();
+        for (long offset = 0; offset < evacuationOffset; Thread.sleep(CHECK_INTERVAL)) {
+            long usedBytes = runtime.totalMemory() - runtime.freeMemory();
+            offset = touchPages(heap, offset, Math.min(evacuationOffset, usedBytes + heapBytes / MARGIN_DIVISOR));
         }
-        long address = findHeapAddress(Files.readString(Path.of("/proc/self/maps")), maxBytes);
-        MemorySegment heap = MemorySegment.ofAddress(address).reinterpret(maxBytes);
-        for (long offset = 0; offset < heap.byteSize(); offset += PAGE_BYTES) {
+    }
+
+    /** Returns the offset of the first page that it did not touch. */
+    private static long touchPages(MemorySegment heap, long startOffset, long endOffset) {
+        long offset = startOffset;
+        for (; offset < endOffset; offset += PAGE_BYTES) {
             int _ = (int) WORD.getAndAdd(heap, offset, 0);
         }
+        return offset;
     }
 
     /**
@@ -86,10 +109,8 @@ public final class HeapReservation {
         return addresses.getFirst();
     }
 
-    private static long readSizeOption(String name) {
-        return Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
-                .getVMOption(name)
-                .getValue());
+    private static String readOption(String name) {
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name).getValue();
     }
 
     private static long parseAddress(MatchResult mapping, int group) {
