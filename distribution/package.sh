@@ -19,7 +19,7 @@ add_maven_file() {
 }
 
 mkdir -p "$archive_root"
-cp -R "$build_directory/bin" "$build_directory/lib" distribution/systemd "$archive_root"
+cp -R "$build_directory/bin" "$build_directory/lib" distribution/deploy distribution/systemd "$archive_root"
 for path in README.md docs examples scenarios; do
   if [[ -e $path ]]; then
     tar -c --exclude target --exclude node_modules -f - "$path" | tar -x -C "$archive_root" -f -

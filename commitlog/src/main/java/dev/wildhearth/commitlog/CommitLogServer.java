@@ -56,7 +56,7 @@ public final class CommitLogServer implements Server {
         StorePositionGuard.requireNoMarker(context.disk());
         this.placement = placement;
         random = context.random();
-        metrics = new LogMetrics(context.metrics());
+        metrics = new LogMetrics(context.metrics(), settings.retentionBudgetBytes());
         state = new LogStateMachine(world, guardPolicy, new CommandListener());
         replica = VerdictMonitor.startReplica(context, replicaFactory, state, new TermListener());
         leadership = new Leadership(replica, settings.retentionBudgetBytes());

@@ -12,7 +12,9 @@ final class LogMetrics {
     private final Metrics.Gauge underReplicatedPartitions;
     private final Metrics.Gauge stoppedPartitions;
 
-    LogMetrics(Metrics metrics) {
+    LogMetrics(Metrics metrics, long retentionBudgetBytes) {
+        metrics.getGauge("log_retention_budget_bytes", "The limit of log_retained_bytes")
+                .set(retentionBudgetBytes);
         acceptedBatches = metrics.getCounter("log_accepted_batches_total", "Batches accepted by this leader");
         acceptedBytes = metrics.getCounter("log_accepted_bytes_total", "Encoded size of the accepted batches");
         staleWrites = metrics.getCounter("stale_writes_rejected_total", "Batches refused because a lease had ended");

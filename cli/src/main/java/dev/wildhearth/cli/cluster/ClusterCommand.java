@@ -13,6 +13,8 @@ import picocli.CommandLine.Command;
             DownCommand.class,
             RestartCommand.class,
             ExportCommand.class,
+            ManifestsCommand.class,
+            TargetsCommand.class,
             AddCommand.class,
             RemoveCommand.class,
             TransferLeadershipCommand.class,

@@ -1,0 +1,189 @@
+# promtool test rules alerts-test.yml. Each input is healthy for 15 s, and then has its fault.
+rule_files: [alerts.yml]
+evaluation_interval: 5s
+tests:
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_raft_leader{role="lock",node="lock-0"}', values: 1 1 1 1 0+0x500}
+  - {series: 'wildhearth_raft_leader{role="commitlog",node="commitlog-0"}', values: 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthNoLeader, eval_time: 15s}
+  - alertname: WildhearthNoLeader
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, role: lock}
+      exp_annotations: {summary: "The lock group has no leader, so no edit is saved."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_node_problems{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthNodeProblem, eval_time: 15s}
+  - alertname: WildhearthNodeProblem
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "n cannot save edits; `cluster status` has the reason."}
+- interval: 5s
+  input_series:
+  - {series: 'up{job="wildhearth",role="lock",node="n"}', values: 1 1 1 1 0+0x500}
+  - {series: 'up{job="wildhearth",role="worker",node="w"}', values: 0+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthStorageNodeDown, eval_time: 15s}
+  - alertname: WildhearthStorageNodeDown
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, job: wildhearth, role: lock, node: "n"}
+      exp_annotations: {summary: "n does not answer, so redundancy is reduced."}
+- interval: 5s
+  input_series:
+  - {series: 'up{job="wildhearth",role="worker",node="n"}', values: 1 1 1 1 0+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthStatelessNodeDown, eval_time: 15s}
+  - alertname: WildhearthStatelessNodeDown
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, job: wildhearth, role: worker, node: "n"}
+      exp_annotations: {summary: "n does not answer."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_raft_recovering{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthReplicaRecovering, eval_time: 15s}
+  - alertname: WildhearthReplicaRecovering
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "n has not rejoined its group, so redundancy is reduced."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_write_failures_total{node="n"}', values: 0 0 0 0 1+1x500}
+  alert_rule_test:
+  - {alertname: WildhearthDiskWriteFailures, eval_time: 15s}
+  - alertname: WildhearthDiskWriteFailures
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "The disk of n is full or failing."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_log_retained_bytes{node="n"}', values: 10 10 10 10 50+0x500}
+  - {series: 'wildhearth_log_retention_budget_bytes{node="n"}', values: 100+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthLogRetentionHigh, eval_time: 15s}
+  - alertname: WildhearthLogRetentionHigh
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "Stores lag behind n, and edits may soon be blocked."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_gateway_acknowledgement_seconds_bucket{le="0.1"}', values: 0 100 200 300 390+90x500}
+  - {series: 'wildhearth_gateway_acknowledgement_seconds_bucket{le="1"}', values: 0+100x500}
+  - {series: 'wildhearth_gateway_acknowledgement_seconds_bucket{le="+Inf"}', values: 0+100x500}
+  alert_rule_test:
+  - {alertname: WildhearthEditsSlow, eval_time: 15s}
+  - alertname: WildhearthEditsSlow
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page}
+      exp_annotations: {summary: "The p99 of edits exceeds 200 ms."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_log_stopped_partitions{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthPartitionStopped, eval_time: 15s}
+  - alertname: WildhearthPartitionStopped
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "Copies of a partition disagree, and it waits for `world choose-branch`."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_damaged_partitions{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthDamagedCopy, eval_time: 15s}
+  - alertname: WildhearthDamagedCopy
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: page, node: "n"}
+      exp_annotations: {summary: "A damaged copy on n has not been replaced."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_log_under_replicated_partitions{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthUnderReplicated, eval_time: 15s}
+  - alertname: WildhearthUnderReplicated
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "Some partitions have too few copies."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_outvoted_copies_total{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthCopyOutvoted, eval_time: 15s}
+  - alertname: WildhearthCopyOutvoted
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "A copy on n differed from its peers; check that disk and memory."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_comparison_age_seconds{node="n"}', values: 90000 90000 90000 90000 200000+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthComparisonOverdue, eval_time: 15s}
+  - alertname: WildhearthComparisonOverdue
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "A copy on n was not compared for two days."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_repairs_total{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthDiskRepaired, eval_time: 15s}
+  - alertname: WildhearthDiskRepaired
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "n found damage on its disk."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_lock_expired_sessions_total{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthSessionsExpired, eval_time: 15s}
+  - alertname: WildhearthSessionsExpired
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket}
+      exp_annotations: {summary: "A worker crashed, paused or was cut off."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_node_slow{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthNodeSlow, eval_time: 15s}
+  - alertname: WildhearthNodeSlow
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "n is slower than its peers, and work avoids it."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_node_warnings{node="n"}', values: 0 0 0 0 1+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthNodeWarning, eval_time: 15s}
+  - alertname: WildhearthNodeWarning
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "n has a warning, such as a failed reload or an expiring certificate."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_gateway_connections{node="n"}', values: 9000 9000 9000 9000 17000+0x500}
+  alert_rule_test:
+  - {alertname: WildhearthGatewayNearlyFull, eval_time: 15s}
+  - alertname: WildhearthGatewayNearlyFull
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket, node: "n"}
+      exp_annotations: {summary: "n has 80% of the default gateway.max_connections."}
