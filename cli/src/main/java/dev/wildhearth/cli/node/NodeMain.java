@@ -1,6 +1,5 @@
 package dev.wildhearth.cli.node;
 
-import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
 import dev.wildhearth.launcher.ClassArchive;
@@ -12,6 +11,7 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.node.NodeRuntime;
+import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.runtime.os.LoopPinner;
 import dev.wildhearth.runtime.transport.NameResolution;
 import java.io.IOException;

@@ -1,6 +1,5 @@
 package dev.wildhearth.runtime.os;
 
-import java.time.Duration;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -9,6 +8,7 @@ import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -55,7 +55,8 @@ public final class HeapReservation {
                 try {
                     followUsage(heapBytes);
                 } catch (IOException | InterruptedException e) {
-                    LOGGER.warn("cannot reserve the heap, so its pages are committed on first use: cause={}", e.toString());
+                    LOGGER.warn(
+                            "cannot reserve the heap, so its pages are committed on first use: cause={}", e.toString());
                 }
             }
         });
@@ -110,7 +111,9 @@ public final class HeapReservation {
     }
 
     private static String readOption(String name) {
-        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name).getValue();
+        return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+                .getVMOption(name)
+                .getValue();
     }
 
     private static long parseAddress(MatchResult mapping, int group) {
