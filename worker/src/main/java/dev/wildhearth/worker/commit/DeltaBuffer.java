@@ -18,7 +18,11 @@ final class DeltaBuffer {
     /** By partition: the bytes that it has in {@link #encodings}. */
     private final int[] byteCounts;
 
+    /** Empty between drains. It is reused, because it is larger than a usual batch. */
+    private final byte[][] deltasByPartition;
+
     DeltaBuffer(int partitionCount) {
+        deltasByPartition = new byte[partitionCount][];
         byteCounts = new int[partitionCount];
     }
 
@@ -36,7 +40,6 @@ final class DeltaBuffer {
     /** Removes and returns all deltas. Those of one partition keep their order. */
     List<Batch.PartitionDeltas> drainDeltas() {
         var groups = new ArrayList<Batch.PartitionDeltas>();
-        byte[][] deltasByPartition = new byte[byteCounts.length][];
         int offset = encodings.size();
         for (int index = partitions.size() - 1; index >= 0; index--) {
             int partition = partitions.getInt(index);
@@ -50,6 +53,7 @@ final class DeltaBuffer {
             System.arraycopy(
                     encodings.getBuffer(), offset, deltasByPartition[partition], byteCounts[partition], length);
         }
+        groups.forEach(group -> deltasByPartition[group.partition()] = null);
         encodings.clear();
         partitions.clear();
         lengths.clear();
