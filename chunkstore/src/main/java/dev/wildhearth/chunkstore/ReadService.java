@@ -6,19 +6,15 @@ import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.AreaId;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
 /** Accepts {@link ReadProtocol} connections, and tells them which areas' machines have changed. */
 final class ReadService implements PartitionTable.Listener {
-    private static final Duration NOTIFICATION_INTERVAL = Duration.ofMillis(20);
-
-    /** Every worker gets every notification, so this limits a store to 1,000 packets/s however many there are. */
-    private static final Duration NOTIFICATION_INTERVAL_PER_WATCHER = Duration.ofMillis(1);
+    /** Every worker gets every notification. A change after a quiet period is sent at once. */
+    private static final Duration NOTIFICATION_INTERVAL = Duration.ofMillis(100);
 
     private final StoreContext context;
     private final Pacer notificationPacer;
@@ -65,8 +61,6 @@ final class ReadService implements PartitionTable.Listener {
         changedAreas.forEach((partition, areas) -> sendToWatchers(
                 new ReadProtocol.AreasChanged(partition.index, partition.getPosition(), false, areas.toLongArray())));
         changedAreas.clear();
-        notificationPacer.setMinInterval(Collections.max(
-                List.of(NOTIFICATION_INTERVAL, NOTIFICATION_INTERVAL_PER_WATCHER.multipliedBy(watchers.size()))));
     }
 
     private void sendToWatchers(ReadProtocol.AreasChanged message) {

@@ -19,6 +19,9 @@ final class PositionSaver {
     /** The last position that was sent to a worker. */
     private BlockPosition savedPosition;
 
+    /** The last edit was a resend, which saves the position of its first arrival instead of the current one. */
+    private boolean isSavedPositionOld;
+
     private boolean isSavePending;
 
     PositionSaver(Movement movement, RequestQueue requests, long epoch) {
@@ -31,12 +34,14 @@ final class PositionSaver {
     /** Notes that an edit will save {@code position}. */
     void recordEdit(BlockPosition position) {
         savedPosition = position;
+        isSavedPositionOld = !position.equals(movement.getActor().position());
+        saveIfDistant();
     }
 
     void saveIfDistant() {
         long squaredDistance =
                 savedPosition.computeSquaredDistance(movement.getActor().position());
-        if (!isSavePending && squaredDistance >= MAX_UNSAVED_BLOCKS * MAX_UNSAVED_BLOCKS) {
+        if (!isSavePending && (isSavedPositionOld || squaredDistance >= MAX_UNSAVED_BLOCKS * MAX_UNSAVED_BLOCKS)) {
             isSavePending = true;
             savePosition(() -> {
                 isSavePending = false;
@@ -50,6 +55,7 @@ final class PositionSaver {
         long playerId = movement.getActor().playerId();
         SetTravelOrigin origin = movement.createTravelOrigin();
         savedPosition = origin.position();
+        isSavedPositionOld = false;
         requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {
             @Override
             protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {

@@ -90,6 +90,21 @@ class LimitTest {
     }
 
     @Test
+    void savesCurrentPositionAfterRetriedEdits() {
+        TestClient client = fixture.logIn("1");
+        client.sendEdit(2, SPAWN);
+        client.sendEdit(3, SPAWN);
+        client.moveTo(offsetSpawn(14));
+
+        for (int sequenceNumber = 1; sequenceNumber <= 3; sequenceNumber++) {
+            client.sendEdit(sequenceNumber, SPAWN);
+        }
+        fixture.runMillis(1000);
+
+        assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(14));
+    }
+
+    @Test
     void forgetsPositionOfEditThatIsNotResentInTime() {
         TestClient client = fixture.logIn("1");
         client.sendEdit(2, SPAWN);
