@@ -10,11 +10,13 @@ import java.util.Optional;
  * Callers prefer other nodes, and fall back to a slow one. Safety never depends on a verdict.
  */
 public final class SlowNodes {
-    /** What peers measure about a node. */
+    /** What is measured about a node, over one second. */
     public enum Signal {
-        /** The time in which the node answers a ping. It includes the lag of its event loop. */
+        /** The mean time in which the node answers a ping. */
         ROUND_TRIP,
-        /** The age of a Raft replica's oldest unfinished write. */
+        /** The longest delay of a timer on the node's event loop. It shows the stalls that pings may miss. */
+        LOOP_LAG,
+        /** The mean age of a Raft replica's oldest unfinished write. */
         WRITE_AGE;
 
         @Override

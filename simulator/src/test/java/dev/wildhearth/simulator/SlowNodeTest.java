@@ -74,6 +74,17 @@ class SlowNodeTest {
         assertAvoidedAndReadmitted(nodes, Slowness.NETWORK);
     }
 
+    @ParameterizedTest
+    @CsvSource({"LOCK, 40, 60", "LOCK, 100, 50", "COMMITLOG, 800, 100", "GATEWAY, 50, 50", "GATEWAY, 100, 900"})
+    void stallsOfAnyPeriodUpToOneSecondAreJudgedInTime(Role role, int runningMillis, int stoppedMillis) {
+        ClusterNode node = findNode(role, role != Role.GATEWAY);
+
+        node.getMachine().startThrottling(Duration.ofMillis(runningMillis), Duration.ofMillis(stoppedMillis));
+
+        assertThat(cluster.measureDuration(() -> cluster.waitUntil(() -> isSlow(node))))
+                .isLessThan(Duration.ofMillis(4500));
+    }
+
     @Test
     void viewsLeaveSlowStore() {
         PlayerClient viewer = cluster.startClient(PLAYER_COUNT + 1, 1);

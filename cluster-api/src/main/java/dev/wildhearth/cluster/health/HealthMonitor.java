@@ -41,7 +41,7 @@ public final class HealthMonitor {
 
     /** Makes {@code server}'s node answer pings and report verdicts, and a lock replica also measure the others. */
     public static <S extends Server> S attachTo(NodeContext context, S server) {
-        context.network().listen(HealthProtocols.PING, connection -> new PingResponder(context, server, connection));
+        context.network().listen(HealthProtocols.PING, new PingResponder(context, server)::acceptConnection);
         context.slowNodes().addListener(new VerdictReporter(context, server)::reportChanges);
         if (context.nodeId().role() == Role.LOCK) {
             context.loop().scheduleRepeating(SlowNodeJudge.ROUND_PERIOD, new HealthMonitor(context, server)::runRound);

@@ -29,12 +29,13 @@ final class HealthProtocols {
     @Tag(2)
     record Verdicts(List<Verdict> verdicts) implements Request {}
 
-    record Pong(long writeAgeMicros) {}
+    /** {@code loopLagMicros} is the maximum since the previous answer on this connection. */
+    record Pong(long loopLagMicros, long writeAgeMicros) {}
 
     /** What one lock replica has measured in the last second. It omits the nodes that did not answer. */
     record Report(List<Measurement> measurements) {}
 
-    record Measurement(NodeId nodeId, long roundTripMicros, long writeAgeMicros) {
+    record Measurement(NodeId nodeId, long roundTripMicros, long loopLagMicros, long writeAgeMicros) {
         /** Requires at least one measurement. */
         static long findLowerMedian(List<Measurement> measurements, Signal signal) {
             long[] values = measurements.stream()
@@ -47,6 +48,7 @@ final class HealthProtocols {
         long getMicros(Signal signal) {
             return switch (signal) {
                 case ROUND_TRIP -> roundTripMicros;
+                case LOOP_LAG -> loopLagMicros;
                 case WRITE_AGE -> writeAgeMicros;
             };
         }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PingChannel implements ConnectionHandler<HealthProtocols.Pong> {
     /** {@code weightNanos} is the time since the previous sample, because slow answers are also less frequent. */
-    private record Sample(long arrivalNanos, long weightNanos, long roundTripMicros, long writeAgeMicros) {}
+    private record Sample(long arrivalNanos, long weightNanos, long roundTripMicros, HealthProtocols.Pong pong) {}
 
     /** A sample counts for this long. */
     static final Duration WINDOW = Duration.ofSeconds(1);
@@ -80,21 +80,26 @@ final class PingChannel implements ConnectionHandler<HealthProtocols.Pong> {
         sentVerdicts = null;
     }
 
-    /** Returns the means over time of the last {@link #WINDOW}. */
+    /** Summarizes the last {@link #WINDOW}. */
     Optional<Measurement> computeMeasurement(long nowNanos) {
         samples.removeIf(sample -> nowNanos - sample.arrivalNanos() > WINDOW.toNanos());
         double totalWeight = 0;
         double roundTripSum = 0;
         double writeAgeSum = 0;
+        long maxLagMicros = 0;
         for (Sample sample : samples) {
             totalWeight += sample.weightNanos();
             roundTripSum += (double) sample.weightNanos() * sample.roundTripMicros();
-            writeAgeSum += (double) sample.weightNanos() * sample.writeAgeMicros();
+            writeAgeSum += (double) sample.weightNanos() * sample.pong().writeAgeMicros();
+            maxLagMicros = Math.max(maxLagMicros, sample.pong().loopLagMicros());
         }
         return totalWeight == 0
                 ? Optional.empty()
                 : Optional.of(new Measurement(
-                        nodeId, Math.round(roundTripSum / totalWeight), Math.round(writeAgeSum / totalWeight)));
+                        nodeId,
+                        Math.round(roundTripSum / totalWeight),
+                        maxLagMicros,
+                        Math.round(writeAgeSum / totalWeight)));
     }
 
     void close() {
@@ -107,8 +112,7 @@ final class PingChannel implements ConnectionHandler<HealthProtocols.Pong> {
     public void onMessage(HealthProtocols.Pong pong) {
         long nowNanos = context.loop().getMonotonicNanos();
         if (isEstablished) {
-            samples.add(new Sample(
-                    nowNanos, nowNanos - lastAnswerNanos, (nowNanos - sendNanos) / 1000, pong.writeAgeMicros()));
+            samples.add(new Sample(nowNanos, nowNanos - lastAnswerNanos, (nowNanos - sendNanos) / 1000, pong));
         }
         isEstablished = true;
         isAwaitingAnswer = false;

@@ -57,6 +57,7 @@ final class ReportExchange {
         measurementsByNode.forEach((nodeId, measurements) -> combined.add(new Measurement(
                 nodeId,
                 Measurement.findLowerMedian(measurements, Signal.ROUND_TRIP),
+                Measurement.findLowerMedian(measurements, Signal.LOOP_LAG),
                 Measurement.findLowerMedian(measurements, Signal.WRITE_AGE))));
         return combined;
     }

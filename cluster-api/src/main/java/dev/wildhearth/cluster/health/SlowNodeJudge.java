@@ -36,6 +36,9 @@ final class SlowNodeJudge {
     /** An edit passes its gateway twice, and moving players costs the most. */
     private static final long GATEWAY_THRESHOLD_MICROS = 20_000;
 
+    /** A stall of this length in each second delays 4% of the node's edits, and so sets their p99. */
+    private static final long LAG_THRESHOLD_MICROS = 40_000;
+
     private static final int OUTLIER_FACTOR = 3;
 
     /** Recovery needs a delay below this fraction of an outlier's, so a node at the limit keeps its verdict. */
@@ -126,7 +129,10 @@ final class SlowNodeJudge {
 
     /** Returns the node's delay divided by the lowest delay of an outlier. */
     private double computeExcess(Verdict evidence) {
-        long thresholdMicros = role == Role.GATEWAY ? GATEWAY_THRESHOLD_MICROS : THRESHOLD_MICROS;
+        long thresholdMicros = switch (evidence.signal()) {
+            case LOOP_LAG -> LAG_THRESHOLD_MICROS;
+            case ROUND_TRIP, WRITE_AGE -> role == Role.GATEWAY ? GATEWAY_THRESHOLD_MICROS : THRESHOLD_MICROS;
+        };
         return (double) evidence.delayMicros()
                 / Math.max(thresholdMicros, OUTLIER_FACTOR * evidence.typicalDelayMicros());
     }

@@ -151,7 +151,7 @@ class SlowNodeJudgeTest {
     private void runRounds(int seconds, IntUnaryOperator getRoundTripMillis) {
         for (int round = 0; round < SlowNodeJudge.countRounds(Duration.ofSeconds(seconds)); round++) {
             List<Measurement> measurements = topology.getNodes(Role.WORKER).stream()
-                    .map(worker -> new Measurement(worker, 1000L * getRoundTripMillis.applyAsInt(worker.index()), 0))
+                    .map(worker -> new Measurement(worker, 1000L * getRoundTripMillis.applyAsInt(worker.index()), 0, 0))
                     .filter(measurement -> measurement.roundTripMicros() >= 0)
                     .toList();
             judge.recordRound(measurements, verdicts);
