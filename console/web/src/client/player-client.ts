@@ -5,6 +5,7 @@ import {
   Outcome,
   ServerFrameSchema,
   type Disconnect,
+  type HelloSchema,
   Feature,
   type ServerFrame,
   type Welcome,
@@ -12,6 +13,7 @@ import {
 import type { ViewAction } from "./actions";
 import { EditWindow, type EditResult } from "./edit-window";
 import { PredictedView } from "./predicted-view";
+import { GatewayList, Standby, type ConnectToAddress } from "./redirects";
 import { isSamePosition, SpeedLimit } from "./speed-limit";
 import type { Connection, ConnectionHandler } from "./transport";
 import { WorldView, type Position } from "./world-view";
@@ -19,6 +21,8 @@ import { WorldView, type Position } from "./world-view";
 export interface ClientOptions {
   /** Opens a connection. Successive values of `attemptIndex` should select different gateways. */
   connect: (attemptIndex: number, handler: ConnectionHandler) => Connection;
+  /** With this, such as `connectGateway`, the client learns all gateways and follows redirects. */
+  connectTo?: ConnectToAddress;
   /** Called before every login, so tokens may be short-lived. */
   fetchToken: () => Promise<string>;
   viewRadiusChunks: number;
@@ -53,7 +57,9 @@ export class PlayerClient {
   private reconnectTimer?: ReturnType<typeof setTimeout>;
   private connection?: Connection;
   private cursor?: Uint8Array;
-  private attemptIndex = Math.floor(Math.random() * 1000);
+  private readonly gateways: GatewayList;
+  private standby?: Standby;
+  private wasLoginRedirected = false;
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
   private needsResend = false;
@@ -65,6 +71,7 @@ export class PlayerClient {
   private unsentOpens: Position[] = [];
 
   constructor(private readonly options: ClientOptions) {
+    this.gateways = new GatewayList(options.connect, options.connectTo);
     this.startLogin();
   }
 
@@ -109,22 +116,52 @@ export class PlayerClient {
     this.closeReason = reason;
     clearInterval(this.tickTimer);
     clearTimeout(this.reconnectTimer);
-    this.connection?.close();
+    this.closeConnections();
     this.edits.abandonEdits(reason);
     this.options.onChange();
   }
 
-  private startLogin(): void {
+  private startLogin(address?: string): void {
     this.options
       .fetchToken()
-      .then((token) => this.openConnection(token))
+      .then((token) => this.openConnection(token, address))
       .catch(() => this.scheduleReconnect());
   }
 
-  private openConnection(token: string): void {
+  private openConnection(token: string, address?: string): void {
     if (this.state === "closed") return;
     this.silentTickCount = 0;
-    this.connection = this.options.connect(this.attemptIndex++, {
+    const handler = this.createHandler(token);
+    this.connection = (address && this.options.connectTo?.(address, handler)) || this.gateways.connectToNext(handler);
+  }
+
+  private closeConnections(): void {
+    this.standby?.cancel();
+    this.connection?.close();
+    this.standby = this.connection = undefined;
+  }
+
+  /** The current connection serves the player until the target is ready, and stays in use if the move fails. */
+  private async startMove(address: string, connectTo: ConnectToAddress): Promise<void> {
+    const source = this.connection;
+    const token = await this.options.fetchToken();
+    if (this.connection !== source) return;
+    this.standby?.cancel();
+    this.standby = new Standby(address, connectTo, {
+      createHello: () => this.createHello(token, this.position),
+      onReady: (connection) => {
+        this.standby = undefined;
+        this.closeConnections();
+        this.connection = connection;
+        this.state = "connecting";
+        this.sendHello(token);
+        return this.createHandler(token);
+      },
+    });
+  }
+
+  private createHandler(token: string): ConnectionHandler {
+    return {
       onOpen: () => this.sendHello(token),
       onFrame: (bytes) => {
         try {
@@ -135,26 +172,35 @@ export class PlayerClient {
         this.options.onChange();
       },
       onClose: () => this.scheduleReconnect(),
-    });
+    };
   }
 
   private sendHello(token: string): void {
     const resume = this.playerId !== undefined;
     // An abandoned first Hello may still arrive, and must not be mistaken for this client's current login.
     if (!resume) this.clientId++;
+    const gatewayAddress = (this.options.connectTo && this.connection?.address) ?? "";
     this.sendFrame({
       hello: {
-        protocolVersion: PROTOCOL_VERSION,
-        features: this.options.maxEditAgeMillis ? [...FEATURES, Feature.VIEW_STAMPS] : FEATURES,
-        token,
-        clientId: this.clientId,
-        resume,
-        cursor: this.cursor,
-        viewRadiusChunks: this.options.viewRadiusChunks,
-        knownChunks: this.view.listChunkVersions(),
-        position: this.edits.selectLoginPosition(this.position),
+        ...this.createHello(token, this.edits.selectLoginPosition(this.position)),
+        gatewayAddress,
+        acceptsLoginRedirect: gatewayAddress !== "" && !resume && !this.wasLoginRedirected,
       },
     });
+  }
+
+  private createHello(token: string, position?: Position): MessageInitShape<typeof HelloSchema> {
+    return {
+      protocolVersion: PROTOCOL_VERSION,
+      features: this.options.maxEditAgeMillis ? [...FEATURES, Feature.VIEW_STAMPS] : FEATURES,
+      token,
+      clientId: this.clientId,
+      resume: this.playerId !== undefined,
+      cursor: this.cursor,
+      viewRadiusChunks: this.options.viewRadiusChunks,
+      knownChunks: this.view.listChunkVersions(),
+      position,
+    };
   }
 
   private applyFrame(frame: ServerFrame): void {
@@ -169,6 +215,8 @@ export class PlayerClient {
       this.edits.applyReply(reply);
     }
     if (frame.cursor.length > 0) this.cursor = frame.cursor;
+    if (frame.redirectAddress && this.options.connectTo)
+      this.startMove(frame.redirectAddress, this.options.connectTo).catch(() => undefined);
     if (frame.disconnect) this.applyDisconnect(frame.disconnect);
     if (frame.correctedPosition) this.position = this.gatewayPosition = frame.correctedPosition;
     this.sendRequests();
@@ -177,6 +225,7 @@ export class PlayerClient {
   private applyWelcome(welcome: Welcome): void {
     this.state = "connected";
     this.playerId = welcome.playerId;
+    this.gateways.recordWelcome(welcome.gatewayAddresses, this.connection?.address);
     this.backoffMillis = MIN_BACKOFF_MILLIS;
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
     this.gatewayPosition = welcome.position;
@@ -187,15 +236,18 @@ export class PlayerClient {
   }
 
   private applyDisconnect(disconnect: Disconnect): void {
-    if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect(disconnect.retryAfterMillis);
+    if (disconnect.redirectAddress && !this.wasLoginRedirected) {
+      this.wasLoginRedirected = true;
+      this.closeConnections();
+      this.startLogin(disconnect.redirectAddress);
+    } else if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect(disconnect.retryAfterMillis);
     else if (disconnect.isTokenExpired && this.playerId !== undefined) this.scheduleReconnect();
     else this.close(`${Disconnect_Code[disconnect.code]}: ${disconnect.message}`);
   }
 
   private scheduleReconnect(minDelayMillis = 0): void {
     if (this.state === "closed") return;
-    this.connection?.close();
-    this.connection = undefined;
+    this.closeConnections();
     this.state = "connecting";
     this.reconnectTimer = setTimeout(() => this.startLogin(), minDelayMillis + Math.random() * this.backoffMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);

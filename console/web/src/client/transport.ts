@@ -1,4 +1,6 @@
 export interface Connection {
+  /** The gateway's `host:port`, unless the connection goes through a relay. */
+  readonly address?: string;
   send(frame: Uint8Array<ArrayBuffer>): void;
   /** The handler receives no event afterwards. */
   close(): void;
@@ -8,6 +10,11 @@ export interface ConnectionHandler {
   onOpen(): void;
   onFrame(frame: Uint8Array): void;
   onClose(): void;
+}
+
+/** Connects to a gateway's `host:port`. */
+export function connectGateway(address: string, handler: ConnectionHandler): Connection {
+  return { ...connectWebSocket(`wss://${address}/play`, handler), address };
 }
 
 export function connectWebSocket(url: string, handler: ConnectionHandler): Connection {

@@ -134,9 +134,10 @@ final class LoginAttempt {
     private void requestLogin(PlayerRecord playerRecord) {
         try {
             if (limits != null) {
-                long nowNanos = services.loop().getMonotonicNanos();
-                limits.chargeRecord(playerRecord, nowNanos);
-                limits.checkLogin(nowNanos);
+                limits.admitLogin(
+                        playerRecord,
+                        services.loop().getMonotonicNanos(),
+                        services.loop().getWallClockMillis());
             }
             BlockPosition start = createMovement(playerRecord).getActor().position();
             SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord).createTravelOrigin();

@@ -17,6 +17,14 @@ final class PlayerLimits {
     private static final int REQUEST_BURST_SECONDS = 4;
     private static final int MIN_REQUEST_BURST = 1024;
 
+    // What a player who was last at another gateway starts with: fractions of a burst, for a move or a reconnection.
+    private static final double ARRIVAL_EDIT_FRACTION = 1.0 / 16;
+    private static final double ARRIVAL_FRACTION = 0.25;
+
+    // How much of the time since the player's last login or saved position counts as unused.
+    private static final double IDLE_FRACTION = 0.05;
+    private static final double IDLE_VIEW_FRACTION = 0.5;
+
     private final GatewaySettings settings;
 
     /** Verified tokens at this gateway, including those whose login is refused or never commits. */
@@ -49,6 +57,18 @@ final class PlayerLimits {
         loginAttempts.consume(1);
     }
 
+    /** Refuses a login that is over a limit. Otherwise sets the allowance with which its connection starts. */
+    void admitLogin(PlayerRecord playerRecord, long nowNanos, long nowUnixMillis) throws RefusalException {
+        boolean wasElsewhere = playerRecord.getEpoch() > chargedEpoch;
+        chargeRecord(playerRecord, nowNanos);
+        checkLogin(nowNanos);
+        if (wasElsewhere) {
+            playerRecord
+                    .getTravelOrigin()
+                    .ifPresent(origin -> limitBursts(nowUnixMillis - origin.unixMillis(), nowNanos));
+        }
+    }
+
     /** Charges the logins and edits in {@code playerRecord} that are not charged yet. */
     void chargeRecord(PlayerRecord playerRecord, long nowNanos) {
         if (chargedEpoch >= 0) {
@@ -65,7 +85,7 @@ final class PlayerLimits {
     }
 
     /** Refuses a login that is over the rate, or whose connection would start with under half of the request burst. */
-    void checkLogin(long nowNanos) throws RefusalException {
+    private void checkLogin(long nowNanos) throws RefusalException {
         requireLoginToken(logins, nowNanos);
         if (requests.getBalance(nowNanos) < requests.getCapacity() / 2) {
             throw createRequestRefusal(nowNanos);
@@ -105,6 +125,14 @@ final class PlayerLimits {
 
     String describeRequestLimit() {
         return "too many requests: max_requests_per_second=" + settings.maxRequestsPerSecond();
+    }
+
+    /** The other gateway's bursts may be spent, so changing gateways must not grant new ones. */
+    private void limitBursts(long originAgeMillis, long nowNanos) {
+        double idleSeconds = Math.max(0, originAgeMillis / 1e3 - TravelAllowance.BURST_SECONDS);
+        edits.limitBalance(ARRIVAL_EDIT_FRACTION, IDLE_FRACTION * idleSeconds, nowNanos);
+        requests.limitBalance(ARRIVAL_FRACTION, IDLE_FRACTION * idleSeconds, nowNanos);
+        viewBytes.limitBalance(ARRIVAL_FRACTION, IDLE_VIEW_FRACTION * idleSeconds, nowNanos);
     }
 
     private static void requireLoginToken(TokenBucket bucket, long nowNanos) throws RefusalException {

@@ -22,6 +22,11 @@ final class FakePlacement implements GatewayPlacementView {
         liveWorkers = new ArrayList<>(workers);
     }
 
+    void addWorker(NodeId workerId) {
+        liveWorkers.add(workerId);
+        listeners.forEach(Runnable::run);
+    }
+
     void removeWorker(NodeId workerId) {
         liveWorkers.remove(workerId);
         listeners.forEach(Runnable::run);

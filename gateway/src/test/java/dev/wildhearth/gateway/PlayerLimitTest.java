@@ -7,6 +7,7 @@ import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.Welcome;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -36,7 +37,7 @@ class PlayerLimitTest {
         });
 
         assertThat(fixture.log.getPlayer(1).getLastSequenceNumber())
-                .isBetween(90L * DURATION_SECONDS, 100L * DURATION_SECONDS + 256L * (gatewayCount + 1));
+                .isBetween(90L * DURATION_SECONDS, 100L * DURATION_SECONDS + 256L * 2);
     }
 
     @ParameterizedTest
@@ -100,7 +101,7 @@ class PlayerLimitTest {
     }
 
     @Test
-    void keepsFullBurstOfPlayerWhoPlayedElsewhereWithinLimits() {
+    void chargesNoDebtToPlayerWhoPlayedElsewhereWithinLimits() {
         var fixture = new GatewayFixture();
         TestClient client = fixture.logIn("1");
         for (int number = 1; number <= 600; number++) {
@@ -114,7 +115,33 @@ class PlayerLimitTest {
         client.closeConnection();
 
         assertThat(client.logIn(0).received.getWelcome().getEditLimit().getAvailable())
+                .isGreaterThanOrEqualTo(16);
+        client.closeConnection();
+        fixture.runMillis(2400);
+        assertThat(client.logIn(0).received.getWelcome().getEditLimit().getAvailable())
                 .isEqualTo(256);
+    }
+
+    @Test
+    void grantsNoNewBurstAtEachGatewayUntilPlayerHasBeenIdle() {
+        var fixture = new GatewayFixture(1, 8, config -> config);
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+        assertThat(client.logIn(0).received.getWelcome().getEditLimit().getAvailable())
+                .isEqualTo(256);
+
+        for (int gatewayIndex = 1; gatewayIndex < 7; gatewayIndex++) {
+            client.closeConnection();
+            Welcome welcome = client.logIn(gatewayIndex).received.getWelcome();
+            assertThat(welcome.getEditLimit().getAvailable()).isBetween(16.0, 20.0);
+            assertThat(welcome.getRequestLimit().getAvailable()).isBetween(600.0, 640.0);
+        }
+
+        client.closeConnection();
+        fixture.runMillis(70_000);
+        Welcome welcome = client.logIn(7).received.getWelcome();
+        assertThat(welcome.getEditLimit().getAvailable()).isEqualTo(256);
+        assertThat(welcome.getRequestLimit().getAvailable()).isEqualTo(2400);
     }
 
     @Test

@@ -7,9 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.BlockPosition;
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RoutingTest {
     private static final BlockPosition SECOND_WORKER_POSITION = offsetSpawn(128);
@@ -144,6 +149,28 @@ class RoutingTest {
 
         assertThat(secondWorker.receivedEdits).isNotEmpty().allMatch(edit -> edit.playerId() == 2);
         assertThat(fixture.workers.get(2).receivedEdits).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void substitutesFewWorkersOfItsRegionOnlyIfTheyAreUnreachable(boolean isReachable) {
+        for (int index = 3; index < 6; index++) {
+            fixture.workers.add(new FakeWorker(fixture.simulation, new NodeId(Role.WORKER, index), fixture.log));
+            fixture.placement.addWorker(fixture.workers.getLast().nodeId);
+        }
+        TestClient otherClient = fixture.logIn("2");
+        for (FakeWorker worker : List.of(firstWorker, secondWorker)) {
+            worker.interceptor = edit -> new PlayerReply.Retry(edit.requestId());
+            if (!isReachable) {
+                fixture.simulation.getNetwork().isolateNode(worker.nodeId);
+            }
+        }
+        client.sendEdit(1, SPAWN);
+        otherClient.sendEdit(1, SECOND_WORKER_POSITION);
+
+        fixture.runMillis(10_000);
+
+        assertThat(fixture.workers.get(2).receivedEdits).hasSize(isReachable ? 0 : 2);
     }
 
     @Test

@@ -195,16 +195,27 @@ public final class RequestRouter {
         queues.forEach(RequestQueue::onPlacementChanged);
     }
 
+    /**
+     * When most workers stall, the cause is elsewhere, and substitutes would only compete for leases afterwards. A
+     * gateway uses few workers, which one partition can cut off, so most of those count only if they are reachable.
+     */
+    private boolean isCommonFailure() {
+        List<WorkerLink> failingLinks = links.values().stream()
+                .filter(link -> link.stalledCheckCount >= STALL_TIMEOUT_CHECKS / 2 || link.suspendedCheckCount > 0)
+                .toList();
+        long reachableCount =
+                failingLinks.stream().filter(WorkerLink::isReachable).count();
+        long usedCount = links.values().stream().filter(WorkerLink::isInUse).count();
+        return 2 * failingLinks.size() > placement.getLiveWorkers().size()
+                || (reachableCount > 1 && 2 * reachableCount > usedCount);
+    }
+
     private void checkProgress() {
         isolation.checkSilence(!requestsByKey.isEmpty());
         outage.checkProgress(!requestsByKey.isEmpty());
         queues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);
-        long failingCount = links.values().stream()
-                .filter(link -> link.stalledCheckCount >= STALL_TIMEOUT_CHECKS / 2 || link.suspendedCheckCount > 0)
-                .count();
-        // When most workers stall, the cause is elsewhere, and substitutes would only compete for leases afterwards.
-        boolean isCommonFailure = 2 * failingCount > placement.getLiveWorkers().size();
+        boolean isCommonFailure = isCommonFailure();
         links.forEach((workerId, link) -> {
             if (isCommonFailure) {
                 link.stalledCheckCount = 0;

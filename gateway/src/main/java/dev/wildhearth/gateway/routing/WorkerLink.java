@@ -22,12 +22,17 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     private static final int PING_DELAY_CHECKS = 4;
+    private static final int RECENT_CHECKS = 8;
 
     /** Consecutive checks in which requests were waiting and the worker neither completed one nor answered a ping. */
     int stalledCheckCount;
 
     /** Remaining checks for which the worker's requests go to a substitute. */
     int suspendedCheckCount;
+
+    // Checks since the last request and since the worker's last message, up to RECENT_CHECKS.
+    private int idleCheckCount = RECENT_CHECKS;
+    private int silentCheckCount = RECENT_CHECKS;
 
     private final RequestRouter router;
     private final NodeId workerId;
@@ -54,6 +59,16 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
 
     boolean isLive() {
         return isLive;
+    }
+
+    /** Returns whether this gateway has recently had requests for the worker. */
+    boolean isInUse() {
+        return idleCheckCount < RECENT_CHECKS || suspendedCheckCount > 0;
+    }
+
+    /** A stalled worker is pinged at every check, so one that is reachable is never silent for long. */
+    boolean isReachable() {
+        return silentCheckCount < PING_DELAY_CHECKS;
     }
 
     void sendPing() {
@@ -92,6 +107,8 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void checkProgress() {
+        idleCheckCount = unansweredCount > 0 || hasSentSinceCheck ? 0 : Math.min(idleCheckCount + 1, RECENT_CHECKS);
+        silentCheckCount = Math.min(silentCheckCount + 1, RECENT_CHECKS);
         boolean isStalled = (unansweredCount > 0 || hasSentSinceCheck) && !hasCompletedSinceCheck;
         stalledCheckCount = isStalled ? stalledCheckCount + 1 : 0;
         boolean awaitsFirstAnswer = suspendedCheckCount > 0 && !hasAnswered;
@@ -125,6 +142,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     @Override
     public void onMessage(EditProtocol.Replies message) {
         router.getIsolationDetector().recordWorkerMessage(workerId);
+        silentCheckCount = 0;
         if (EditProtocol.Replies.STALLED.equals(message)) {
             return;
         }

@@ -70,6 +70,11 @@ public final class TokenBucket {
         balance = Math.clamp(balance + takeRefill(nowNanos) - tokenCount, Math.min(balance, -capacity), capacity);
     }
 
+    /** Lowers the balance to {@code capacityFraction} of the capacity plus the refill of {@code refillSeconds}. */
+    public void limitBalance(double capacityFraction, double refillSeconds, long nowNanos) {
+        balance = Math.min(getBalance(nowNanos), capacityFraction * capacity + refillSeconds * tokensPerSecond);
+    }
+
     /** Adds only {@code fraction} of the tokens that have accrued since the last refill. */
     public void refillPartially(double fraction, long nowNanos) {
         balance = Math.min(capacity, balance + fraction * takeRefill(nowNanos));

@@ -1,0 +1,128 @@
+import assert from "node:assert/strict";
+import { test, type TestContext } from "node:test";
+import { setImmediate } from "node:timers/promises";
+import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import {
+  ClientFrameSchema,
+  Disconnect_Code,
+  ServerFrameSchema,
+  type ClientFrame,
+} from "../../generated/wildhearth/player_pb";
+import { placeBlock } from "../../src/client/actions";
+import { PlayerClient } from "../../src/client/player-client";
+import type { Connection, ConnectionHandler } from "../../src/client/transport";
+
+const WELCOME = {
+  playerId: 7n,
+  maxOutstandingEdits: 128,
+  position: { x: 1, y: 2, z: 3 },
+  gatewayAddresses: ["a:1", "b:2", "c:3"],
+};
+
+class FakeConnection implements Connection {
+  readonly frames: ClientFrame[] = [];
+  isClosed = false;
+
+  constructor(
+    readonly address: string,
+    readonly handler: ConnectionHandler,
+  ) {}
+
+  send(bytes: Uint8Array): void {
+    this.frames.push(fromBinary(ClientFrameSchema, bytes));
+  }
+
+  close(): void {
+    this.isClosed = true;
+  }
+
+  receive(frame: MessageInitShape<typeof ServerFrameSchema>): void {
+    this.handler.onFrame(toBinary(ServerFrameSchema, create(ServerFrameSchema, frame)));
+  }
+}
+
+/** A client that was given only the gateway a:1. */
+function startClient(context: TestContext) {
+  context.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
+  const connections: FakeConnection[] = [];
+  const connectTo = (address: string, handler: ConnectionHandler) => {
+    const connection = new FakeConnection(address, handler);
+    connections.push(connection);
+    return connection;
+  };
+  const client = new PlayerClient({
+    connect: (_, handler) => connectTo("a:1", handler),
+    connectTo,
+    fetchToken: () => Promise.resolve("token"),
+    viewRadiusChunks: 2,
+    onChange: () => undefined,
+  });
+  const acceptConnection = async () => {
+    await setImmediate();
+    const connection = connections.shift();
+    assert.ok(connection);
+    connection.handler.onOpen();
+    return connection;
+  };
+  return { client, acceptConnection };
+}
+
+void test("follows one redirect of the login at once", async (context) => {
+  const { acceptConnection } = startClient(context);
+  const first = await acceptConnection();
+  assert.equal(first.frames[0]?.hello?.acceptsLoginRedirect, true);
+
+  first.receive({ disconnect: { code: Disconnect_Code.UNAVAILABLE, redirectAddress: "b:2" } });
+
+  const hello = (await acceptConnection()).frames[0]?.hello;
+  assert.deepEqual([hello?.gatewayAddress, hello?.acceptsLoginRedirect], ["b:2", false]);
+});
+
+void test("moves once the target is ready, with the latest cursor, and resends", async (context) => {
+  const { client, acceptConnection } = startClient(context);
+  const source = await acceptConnection();
+  source.receive({ welcome: WELCOME, cursor: Uint8Array.of(1), redirectAddress: "b:2" });
+  const target = await acceptConnection();
+  void client.submitEdit(placeBlock({ blockType: 1 }));
+  source.receive({ cursor: Uint8Array.of(2) });
+  assert.equal(source.frames.flatMap((frame) => frame.edits).length, 1);
+
+  target.receive({ isReady: true });
+  target.receive({ welcome: WELCOME });
+  context.mock.timers.tick(5000);
+
+  assert.deepEqual([source.isClosed, target.isClosed], [true, false]);
+  const [standby, login] = target.frames.map((frame) => frame.hello);
+  assert.deepEqual([standby?.isStandby, login?.isStandby, login?.resume, login?.cursor[0]], [true, false, true, 2]);
+  assert.deepEqual(
+    target.frames.flatMap((frame) => frame.edits).map((edit) => edit.sequenceNumber),
+    [1n],
+  );
+});
+
+void test("keeps its connection if the target refuses", async (context) => {
+  const { client, acceptConnection } = startClient(context);
+  const source = await acceptConnection();
+  source.receive({ welcome: WELCOME, redirectAddress: "b:2" });
+  const target = await acceptConnection();
+
+  target.receive({ disconnect: { code: Disconnect_Code.UNAVAILABLE } });
+
+  assert.deepEqual([source.isClosed, target.isClosed, client.state], [false, true, "connected"]);
+});
+
+void test("tries the learned gateways and then its own after a failure", async (context) => {
+  const { acceptConnection } = startClient(context);
+  let connection = await acceptConnection();
+  connection.receive({ welcome: WELCOME });
+  const addresses: string[] = [];
+
+  for (let attempt = 0; attempt < 3; attempt++) {
+    connection.handler.onClose();
+    context.mock.timers.tick(1000);
+    connection = await acceptConnection();
+    addresses.push(connection.address);
+  }
+
+  assert.deepEqual([addresses.slice(0, 2).sort(), addresses[2]], [["b:2", "c:3"], "a:1"]);
+});
