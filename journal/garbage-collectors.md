@@ -32,3 +32,21 @@ Each gateway and store of one run got a different collector, so all had the same
 Shenandoah with one generation is the default. Its control thread polled at 1.6% of a core per process, so its interval
 is 10-40 ms. Pacing is off; that was not measured by itself. `jvm.reserve_heaps` turns on huge pages and pre-touching. It
 is off by default: the standard deployment then holds 56 GiB and takes about 10 s longer to start.
+
+## Memory without a setting
+
+`jvm.reserve_heaps` made the standard load hold 56 GiB, and both benchmarks and production needed it. These are single runs of `standard.yaml`
+on the same 44 machines, with 60 workers. The machines were noisy, and load shedding amplified the bad runs.
+
+| Heaps | Worst class's p99 | Resident, all servers |
+|---|---|---|
+| Whole heap touched at the start (49cfb61 with the setting) | 109 ms | 165 GiB |
+| Growing, in 4 KiB pages (the release's default) | 271 ms | 88 GiB |
+| Huge pages and a cycle every 20 s, with `HeapReservation` deleted | 188 ms, and edits timed out in the first 6 s | 67 GiB |
+
+So the reservation stays: these hosts back a page only at its first touch. It now runs always, and only a fifth of the heap ahead of the usage.
+
+`SoftMaxHeapSize`, adjusted after each cycle, was the first plan. A test program with 100 MB of live data in a 4 GiB heap showed three problems
+on JDK 25. The collector subtracts 5% of the *whole* heap from the soft limit, so a limit of 300 MB gave 869 cycles in 18 s. Regions that it
+commits again lose their huge pages: 180,000 faults for 730 MB, against 10,000 for 3.3 GB. And with `-ShenandoahUncommit` it ignores a changed limit.
+`ShenandoahGuaranteedGCInterval` bounds the garbage with no code.
