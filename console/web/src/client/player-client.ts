@@ -11,7 +11,10 @@ import {
   type Welcome,
 } from "../../generated/wildhearth/player_pb";
 import type { ViewAction } from "./actions";
+import { CachedView } from "./cached-view";
+import type { ChunkStorage } from "./chunk-cache";
 import { EditWindow, type EditResult } from "./edit-window";
+import { decodePackedDelta } from "./packed-changes";
 import { PredictedView } from "./predicted-view";
 import { GatewayList, Standby, type ConnectToAddress } from "./redirects";
 import { isSamePosition, SpeedLimit } from "./speed-limit";
@@ -26,6 +29,8 @@ export interface ClientOptions {
   /** Called before every login, so tokens may be short-lived. */
   fetchToken: () => Promise<string>;
   viewRadiusChunks: number;
+  /** Keeps chunks across sessions, such as an `IndexedDbStorage`. */
+  chunkStorage?: ChunkStorage;
   /** If set, an edit expires unless it runs within this time of the view from which it was submitted. */
   maxEditAgeMillis?: number;
   /** Called after the client's state or view has changed. */
@@ -33,7 +38,7 @@ export interface ClientOptions {
 }
 
 const PROTOCOL_VERSION = 1;
-const FEATURES: Feature[] = [Feature.PRECONDITIONS, Feature.PREDICTION];
+const FEATURES: Feature[] = [Feature.PACKED_DELTAS, Feature.VIEW_RADIUS, Feature.PRECONDITIONS, Feature.PREDICTION];
 const TICK_MILLIS = 1000;
 const MAX_SILENT_TICKS = 5;
 const MIN_BACKOFF_MILLIS = 100;
@@ -69,9 +74,17 @@ export class PlayerClient {
   private sentMoveNumber = 0n;
   /** Containers to open once the gateway has reached `position`. */
   private unsentOpens: Position[] = [];
+  private readonly cachedView?: CachedView;
+  private viewRadiusChunks: number;
+  private sentRadiusChunks = 0;
+  private canChangeRadius = false;
 
   constructor(private readonly options: ClientOptions) {
     this.gateways = new GatewayList(options.connect, options.connectTo);
+    this.viewRadiusChunks = options.viewRadiusChunks;
+    this.cachedView =
+      options.chunkStorage &&
+      new CachedView(options.chunkStorage, (cachedChunks) => this.sendIfConnected({ cachedChunks }));
     this.startLogin();
   }
 
@@ -99,6 +112,14 @@ export class PlayerClient {
     this.sendRequests();
   }
 
+  setViewRadius(radiusChunks: number): void {
+    if (!Number.isInteger(radiusChunks) || radiusChunks < 0 || radiusChunks >= 2 ** 32) {
+      throw new RangeError(`radiusChunks must be an unsigned 32-bit integer: radiusChunks=${radiusChunks}`);
+    }
+    this.viewRadiusChunks = radiusChunks;
+    this.sendRequests();
+  }
+
   openContainer(position: Position): void {
     this.view.addContainer(position);
     this.unsentOpens.push(position);
@@ -117,6 +138,7 @@ export class PlayerClient {
     clearInterval(this.tickTimer);
     clearTimeout(this.reconnectTimer);
     this.closeConnections();
+    this.cachedView?.close();
     this.edits.abandonEdits(reason);
     this.options.onChange();
   }
@@ -139,6 +161,7 @@ export class PlayerClient {
     this.standby?.cancel();
     this.connection?.close();
     this.standby = this.connection = undefined;
+    this.cachedView?.endConnection();
   }
 
   /** The current connection serves the player until the target is ready, and stays in use if the move fails. */
@@ -179,6 +202,7 @@ export class PlayerClient {
     const resume = this.playerId !== undefined;
     // An abandoned first Hello may still arrive, and must not be mistaken for this client's current login.
     if (!resume) this.clientId++;
+    this.sentRadiusChunks = this.viewRadiusChunks;
     const gatewayAddress = (this.options.connectTo && this.connection?.address) ?? "";
     this.sendFrame({
       hello: {
@@ -192,12 +216,16 @@ export class PlayerClient {
   private createHello(token: string, position?: Position): MessageInitShape<typeof HelloSchema> {
     return {
       protocolVersion: PROTOCOL_VERSION,
-      features: this.options.maxEditAgeMillis ? [...FEATURES, Feature.VIEW_STAMPS] : FEATURES,
+      features: [
+        ...FEATURES,
+        ...(this.options.maxEditAgeMillis ? [Feature.VIEW_STAMPS] : []),
+        ...(this.cachedView ? [Feature.CHUNK_CACHE] : []),
+      ],
       token,
       clientId: this.clientId,
       resume: this.playerId !== undefined,
       cursor: this.cursor,
-      viewRadiusChunks: this.options.viewRadiusChunks,
+      viewRadiusChunks: this.viewRadiusChunks,
       knownChunks: this.view.listChunkVersions(),
       position,
     };
@@ -205,6 +233,8 @@ export class PlayerClient {
 
   private applyFrame(frame: ServerFrame): void {
     this.silentTickCount = 0;
+    frame.chunkDeltas.push(...frame.packedChunkDeltas.splice(0).map(decodePackedDelta));
+    this.cachedView?.applyFrame(frame);
     if (frame.welcome) this.applyWelcome(frame.welcome);
     this.view.applyFrame(frame);
     this.predictedView.applyFrame(frame);
@@ -230,6 +260,7 @@ export class PlayerClient {
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
     this.gatewayPosition = welcome.position;
     this.sentMoveNumber = 0n;
+    this.canChangeRadius = welcome.features.includes(Feature.VIEW_RADIUS);
     this.speedLimit = welcome.speedLimit && new SpeedLimit(welcome.speedLimit);
     this.unsentOpens = this.view.listContainers().map((container) => container.position);
     this.position ??= welcome.position;
@@ -266,6 +297,11 @@ export class PlayerClient {
 
   /** Sends edits, moves and opens in the order in which they were made, as far as the limits allow. */
   private sendRequests(): void {
+    if (this.state === "connected" && this.sentRadiusChunks !== this.viewRadiusChunks) {
+      this.sentRadiusChunks = this.viewRadiusChunks;
+      if (this.canChangeRadius) this.sendFrame({ viewRadiusChunks: this.viewRadiusChunks });
+      else this.scheduleReconnect();
+    }
     while (this.state === "connected" && this.gatewayPosition && this.position) {
       // One frame per edit, so that a resend cannot exceed the frame size limit.
       for (const edit of this.needsResend ? [] : this.edits.takeSendableEdits(this.gatewayPosition)) {

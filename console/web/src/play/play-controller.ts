@@ -1,6 +1,7 @@
 import type { Items } from "../../generated/wildhearth/player_pb";
 import { fetchJson, getRelayUrl, type Point } from "../api";
 import { breakBlock, exchangeItems, grantItems, placeBlock, type ViewAction } from "../client/actions";
+import { IndexedDbStorage } from "../client/indexed-db-storage";
 import { PlayerClient } from "../client/player-client";
 import { connectWebSocket } from "../client/transport";
 import type { Container } from "../client/world-view";
@@ -18,6 +19,7 @@ import {
 import { createAvatarLayer, createViewLayer } from "./play-layers";
 import { SlotGrid } from "./slot-grid";
 
+const CHUNK_CACHE_BYTES = 32 << 20;
 const PLAY_SCALE = 24;
 const MAX_EDIT_AGE_MILLIS = 10_000;
 const DIRECTIONS = [
@@ -29,6 +31,7 @@ const DIRECTIONS = [
 
 /** Turns the user's input into a guest player's moves and edits, and shows the player's items. */
 export class PlayController {
+  private readonly chunkStorage = new IndexedDbStorage("wildhearth-chunks", CHUNK_CACHE_BYTES);
   client?: PlayerClient;
   private selectedType?: number;
   private readonly inventoryGrid = new SlotGrid(getElement("inventory"), (items, event) =>
@@ -66,6 +69,7 @@ export class PlayController {
       connect: (attemptIndex, handler) => connectWebSocket(getRelayUrl(attemptIndex), handler),
       fetchToken: () => fetchJson<string>("guest-token", { number: guestNumber }, "POST"),
       viewRadiusChunks: VIEW_RADIUS_CHUNKS,
+      chunkStorage: this.chunkStorage,
       maxEditAgeMillis: MAX_EDIT_AGE_MILLIS,
       onChange: () => {
         if (client.state === "closed") {

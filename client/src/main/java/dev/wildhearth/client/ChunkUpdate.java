@@ -4,13 +4,16 @@ import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.WireFormat;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.protocol.PackedChanges;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.function.IntConsumer;
 
 /** A snapshot or delta in a {@link ReceivedFrame}. It is reused for later frames. */
 public final class ChunkUpdate {
     private final IntArrayList blockChanges = new IntArrayList();
+    private final IntConsumer changeAdder = blockChanges::add;
     private int chunkX;
     private int chunkZ;
     private long version;
@@ -47,6 +50,29 @@ public final class ChunkUpdate {
     /** Returns the encoded terrain, which is empty for a delta. The caller must not modify it. */
     public ByteBuffer getTerrain() {
         return ByteBuffer.wrap(frameEncoding, terrainOffset, terrainBytes);
+    }
+
+    /** Reads a length-prefixed element of {@code ServerFrame.packed_chunk_deltas}. */
+    void decodePackedDelta(CodedInputStream input) throws IOException {
+        terrainOffset = 0;
+        terrainBytes = 0;
+        blockChanges.clear();
+        int outerLimit = input.pushLimit(input.readRawVarint32());
+        PackedChanges.decodeChanges(input, changeAdder);
+        chunkX = input.readUInt32();
+        chunkZ = input.readUInt32();
+        version = input.readUInt64();
+        input.skipRawBytes(input.getBytesUntilLimit());
+        input.popLimit(outerLimit);
+    }
+
+    ChunkDelta toDelta() {
+        return ChunkDelta.newBuilder()
+                .setChunkX(chunkX)
+                .setChunkZ(chunkZ)
+                .setVersion(version)
+                .addAllBlockChanges(blockChanges)
+                .build();
     }
 
     /** Reads a length-prefixed message from {@code input}, which started at index 0 of {@code encoding}. */

@@ -16,7 +16,10 @@ public interface ClientListener {
     /** Reports the login, and each reconnection. */
     default void onConnected(Welcome welcome, int gatewayIndex) {}
 
-    /** Delivers each frame unchanged, before the results of the edits that it answers. */
+    /**
+     * Delivers each frame, before the results of the edits that it answers. Packed deltas appear as ordinary ones, and
+     * chunks from the cache as snapshots.
+     */
     default void onFrame(ServerFrame frame, int frameBytes) {}
 
     /** Parses the frame for {@link #onFrame}. A process with thousands of clients overrides this to save that cost. */

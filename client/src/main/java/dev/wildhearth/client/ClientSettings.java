@@ -1,5 +1,6 @@
 package dev.wildhearth.client;
 
+import dev.wildhearth.client.cache.ChunkCache;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import java.time.Duration;
 import java.util.Optional;
@@ -16,6 +17,7 @@ import java.util.OptionalInt;
  * @param maxQueuedEdits limit on edits that wait for a connection or for space in the window
  * @param maxFrameBytes limit on one message from the gateway, for a transport that has one; 0 for the default
  * @param maxEditAge an edit expires unless it runs within this time of the view from which it was submitted
+ * @param chunkCache keeps chunks across sessions; any number of clients may share one
  */
 public record ClientSettings(
         int viewRadiusChunks,
@@ -26,7 +28,8 @@ public record ClientSettings(
         Duration silenceTimeout,
         int maxQueuedEdits,
         int maxFrameBytes,
-        Optional<Duration> maxEditAge) {
+        Optional<Duration> maxEditAge,
+        Optional<ChunkCache> chunkCache) {
     public static final ClientSettings DEFAULTS = new ClientSettings(
             6, false, OptionalInt.empty(), Duration.ofSeconds(10), Duration.ofSeconds(5), Duration.ofSeconds(6), 4096);
 
@@ -50,7 +53,7 @@ public record ClientSettings(
         }
     }
 
-    /** Creates settings without a {@code maxEditAge}. */
+    /** Creates settings without a {@code maxEditAge} and a {@code chunkCache}. */
     public ClientSettings(
             int viewRadiusChunks,
             boolean omitViews,
@@ -69,6 +72,7 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -92,6 +96,20 @@ public record ClientSettings(
                 0);
     }
 
+    public ClientSettings withChunkCache(ChunkCache cache) {
+        return new ClientSettings(
+                viewRadiusChunks,
+                omitViews,
+                initialGatewayIndex,
+                editTimeout,
+                loginTimeout,
+                silenceTimeout,
+                maxQueuedEdits,
+                maxFrameBytes,
+                maxEditAge,
+                Optional.of(cache));
+    }
+
     public ClientSettings withMaxEditAge(Duration age) {
         return new ClientSettings(
                 viewRadiusChunks,
@@ -102,7 +120,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                Optional.of(age));
+                Optional.of(age),
+                chunkCache);
     }
 
     public ClientSettings withMaxFrameBytes(int byteCount) {
@@ -115,7 +134,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 byteCount,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 
     public ClientSettings withViewRadiusChunks(int radiusChunks) {
@@ -128,7 +148,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 
     public ClientSettings withoutViews() {
@@ -141,7 +162,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 
     public ClientSettings withInitialGatewayIndex(int gatewayIndex) {
@@ -154,7 +176,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 
     public ClientSettings withEditTimeout(Duration timeout) {
@@ -167,7 +190,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 
     public ClientSettings withLoginTimeout(Duration timeout) {
@@ -180,7 +204,8 @@ public record ClientSettings(
                 silenceTimeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 
     public ClientSettings withSilenceTimeout(Duration timeout) {
@@ -193,6 +218,7 @@ public record ClientSettings(
                 timeout,
                 maxQueuedEdits,
                 maxFrameBytes,
-                maxEditAge);
+                maxEditAge,
+                chunkCache);
     }
 }

@@ -224,7 +224,10 @@ final class GatewayConnector {
                 reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());
             }
         } else if (attempt.isPingOutstanding) {
-            if (nowNanos - attempt.pingSendNanos >= pingTimeoutNanos) {
+            // A keepalive can be sent just after a frame has arrived, so its timeout alone proves no silence.
+            if (nowNanos - attempt.pingSendNanos >= pingTimeoutNanos
+                    && nowNanos - attempt.lastReceiveNanos
+                            >= settings.silenceTimeout().toNanos()) {
                 reconnect("no frame received: silenceTimeout=" + settings.silenceTimeout());
             }
         } else if (nowNanos - attempt.lastReceiveNanos >= pingTimeoutNanos

@@ -23,6 +23,7 @@ public final class ReceivedFrame {
     private final List<ChunkUpdate> deltas = new ArrayList<>();
     private byte[] encoding = {};
     private int sizeBytes;
+    private int wireBytes;
     private int cursorOffset;
     private int cursorBytes;
     private ServerFrame otherFields = ServerFrame.getDefaultInstance();
@@ -31,13 +32,21 @@ public final class ReceivedFrame {
     public static ReceivedFrame of(ServerFrame message) {
         var frame = new ReceivedFrame();
         frame.decodeBytes(ByteBuffer.wrap(message.toByteArray()));
-        frame.message = message;
+        frame.message = frame.unpackDeltas(message);
+        return frame;
+    }
+
+    /** Returns a frame with other contents, and this one's size on the wire. */
+    ReceivedFrame withMessage(ServerFrame newMessage) {
+        ReceivedFrame frame = of(newMessage);
+        frame.wireBytes = wireBytes;
         return frame;
     }
 
     /** Replaces the contents by the rest of {@code source}. Throws {@link UncheckedIOException} if that is malformed. */
     public void decodeBytes(ByteBuffer source) {
         sizeBytes = source.remaining();
+        wireBytes = sizeBytes;
         if (encoding.length < sizeBytes) {
             encoding = new byte[Math.max(sizeBytes, 2 * encoding.length)];
         }
@@ -53,8 +62,9 @@ public final class ReceivedFrame {
         }
     }
 
+    /** Returns the size in which the frame arrived. */
     public int getSizeBytes() {
-        return sizeBytes;
+        return wireBytes;
     }
 
     public byte[] copyEncoding() {
@@ -74,11 +84,11 @@ public final class ReceivedFrame {
         return otherFields;
     }
 
-    /** Returns the whole frame, which the first call parses. */
+    /** Returns the whole frame, which the first call parses. Packed deltas appear as {@code chunk_deltas}. */
     public ServerFrame toMessage() {
         if (message == null) {
             try {
-                message = ServerFrame.parser().parseFrom(encoding, 0, sizeBytes);
+                message = unpackDeltas(ServerFrame.parser().parseFrom(encoding, 0, sizeBytes));
             } catch (InvalidProtocolBufferException e) {
                 throw createMalformedException(e);
             }
@@ -103,6 +113,8 @@ public final class ReceivedFrame {
                 case ServerFrame.CHUNK_SNAPSHOTS_FIELD_NUMBER ->
                     addUpdate(snapshots).decodeMessage(input, encoding, true);
                 case ServerFrame.CHUNK_DELTAS_FIELD_NUMBER -> addUpdate(deltas).decodeMessage(input, encoding, false);
+                case ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER ->
+                    addUpdate(deltas).decodePackedDelta(input);
                 case ServerFrame.NEARBY_PLAYERS_FIELD_NUMBER -> input.skipField(tag);
                 case ServerFrame.CURSOR_FIELD_NUMBER -> {
                     cursorBytes = input.readRawVarint32();
@@ -117,6 +129,16 @@ public final class ReceivedFrame {
             }
         }
         otherFields = builder == null ? ServerFrame.getDefaultInstance() : builder.build();
+    }
+
+    private ServerFrame unpackDeltas(ServerFrame parsedFrame) {
+        if (parsedFrame.getPackedChunkDeltasCount() == 0) {
+            return parsedFrame;
+        }
+        ServerFrame.Builder builder =
+                parsedFrame.toBuilder().clearPackedChunkDeltas().clearChunkDeltas();
+        deltas.forEach(delta -> builder.addChunkDeltas(delta.toDelta()));
+        return builder.build();
     }
 
     private ChunkUpdate addUpdate(List<ChunkUpdate> updates) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.client;
 
+import dev.wildhearth.client.cache.CachedView;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Feature;
@@ -47,6 +48,8 @@ public final class WildhearthClient {
     private final ContainerSubscriptions containers = new ContainerSubscriptions();
     private final RequestSender sender;
     private final ResumeState resumeState = new ResumeState();
+    private final ViewRadius viewRadius;
+    private final @Nullable CachedView cachedView;
     private final Runnable shutdownTaskRemover;
 
     /** Identifies the attempt that made the first login. It increases with each attempt until then. */
@@ -82,6 +85,10 @@ public final class WildhearthClient {
         window = new EditWindow(listener);
         path = new PlayerPath(scheduler);
         sender = new RequestSender(scheduler, random, connector, window, path, containers);
+        viewRadius = new ViewRadius(scheduler, connector, settings.viewRadiusChunks());
+        cachedView = settings.chunkCache()
+                .map(cache -> new CachedView(cache, scheduler, connector::sendFrame))
+                .orElse(null);
         clientId = random.nextLong() >>> 1;
         shutdownTaskRemover = scheduler.registerShutdownTask(this::close);
     }
@@ -121,6 +128,11 @@ public final class WildhearthClient {
     public void moveTo(Position position) {
         path.moveTo(position);
         sender.scheduleFlush();
+    }
+
+    /** Requests another view radius, from now on. {@code ServerFrame.view_area} reports the one in use. */
+    public void setViewRadiusChunks(int radiusChunks) {
+        viewRadius.setRadius(radiusChunks);
     }
 
     /** Subscribes to a container's contents, across reconnections, until either side closes it. */
@@ -230,6 +242,9 @@ public final class WildhearthClient {
         if (!listener.needsPrediction()) {
             features.remove(Feature.PREDICTION);
         }
+        if (cachedView == null) {
+            features.remove(Feature.CHUNK_CACHE);
+        }
         return features;
     }
 
@@ -238,6 +253,7 @@ public final class WildhearthClient {
         window.startConnection(welcome, path.startConnection(welcome, loginPosition));
         containers.startConnection();
         sender.startConnection(welcome);
+        viewRadius.startConnection(welcome);
         isConnected = true;
         listener.onConnected(welcome, connector.getGatewayIndex());
         resendEdits();
@@ -262,6 +278,9 @@ public final class WildhearthClient {
             isConnected = false;
             connector.close();
             shutdownTaskRemover.run();
+            if (cachedView != null) {
+                cachedView.close();
+            }
             window.abandonAllEdits(cause.getMessage());
             listener.onClosed(cause);
         }
@@ -280,6 +299,7 @@ public final class WildhearthClient {
             }
             loginPosition = window.selectLoginPosition(path.getCurrent());
             Hello.Builder hello = createHello(token, loginPosition);
+            viewRadius.recordLogin();
             connector.sendHello(hello.getResume() ? hello : hello.setClientId(++clientId));
         }
 
@@ -290,6 +310,7 @@ public final class WildhearthClient {
 
         @Override
         public void onRedirected() {
+            discardOffers();
             listener.onRedirected();
             onOpen();
         }
@@ -304,12 +325,15 @@ public final class WildhearthClient {
                     .setToken(token)
                     .setMaxFrameBytes(settings.maxFrameBytes())
                     .setClientId(clientId)
-                    .setViewRadiusChunks(settings.viewRadiusChunks())
+                    .setViewRadiusChunks(viewRadius.getRadius())
                     .setOmitViews(settings.omitViews());
         }
 
         @Override
-        public void onFrameReceived(ReceivedFrame receivedFrame) {
+        public void onFrameReceived(ReceivedFrame wireFrame) {
+            ReceivedFrame receivedFrame = cachedView == null
+                    ? wireFrame
+                    : wireFrame.withMessage(cachedView.applyFrame(wireFrame.toMessage()));
             resumeState.applyFrame(receivedFrame);
             ServerFrame frame = receivedFrame.getOtherFields();
             if (frame.getStampUnixMillis() != 0 && settings.maxEditAge().isPresent()) {
@@ -329,6 +353,12 @@ public final class WildhearthClient {
             }
             if (frame.hasDisconnect()) {
                 handleDisconnect(frame.getDisconnect());
+            }
+        }
+
+        private void discardOffers() {
+            if (cachedView != null) {
+                cachedView.endConnection();
             }
         }
 
@@ -354,6 +384,7 @@ public final class WildhearthClient {
 
         @Override
         public void onClose(String reason) {
+            discardOffers();
             if (isConnected) {
                 isConnected = false;
                 listener.onConnectionLost(reason);

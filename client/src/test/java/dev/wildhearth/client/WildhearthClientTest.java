@@ -197,6 +197,19 @@ class WildhearthClientTest {
     }
 
     @Test
+    void waitsForWholeSilenceTimeoutAfterKeepalive() {
+        while (!connection.frames.getLast().getPing()) {
+            connection.deliverFrame(ServerFrame.newBuilder());
+            network.advanceTime(Duration.ofMillis(100));
+        }
+
+        network.advanceTime(SETTINGS.silenceTimeout().minusMillis(200));
+        assertThat(connection.isClosed).isFalse();
+        network.advanceTime(Duration.ofMillis(500));
+        assertThat(connection.isClosed).isTrue();
+    }
+
+    @Test
     void reconnectsWithoutJitterAfterPacedDisconnect() {
         connection.deliverFrame(ServerFrame.newBuilder()
                 .setDisconnect(Disconnect.newBuilder()

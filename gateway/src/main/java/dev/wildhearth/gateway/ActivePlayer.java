@@ -8,6 +8,7 @@ import dev.wildhearth.gateway.view.EffectReporter;
 import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.gateway.view.WireValues;
+import dev.wildhearth.protocol.CachedChunks;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Edit;
@@ -60,7 +61,7 @@ final class ActivePlayer {
         Actor actor = movement.getActor();
         positionSaver = new PositionSaver(movement, requests, epoch);
 
-        int radius = services.limitViewRadius(hello);
+        int radius = services.limitViewRadius(hello.getViewRadiusChunks());
         ServerFrame.Builder firstFrame = sender.startReply(login.position())
                 .setWelcome(Welcome.newBuilder()
                         .setPlayerId(actor.playerId())
@@ -74,6 +75,9 @@ final class ActivePlayer {
             firstFrame
                     .getWelcomeBuilder()
                     .addAllGatewayAddresses(services.directory().listAddresses());
+        }
+        if (sender.getFeatures().contains(Feature.CHUNK_CACHE)) {
+            firstFrame.getWelcomeBuilder().setWorldId(ViewCursor.encodeWorldId(services.world()));
         }
         movement.addSpeedLimit(firstFrame.getWelcomeBuilder());
         if (limits != null) {
@@ -93,6 +97,7 @@ final class ActivePlayer {
                     login.player(),
                     actor,
                     radius,
+                    sender.getFeatures(),
                     // A predicting client is promised that its view includes every edit up to the login.
                     effectReporter == null ? login.minViewPosition() : login.position(),
                     effectReporter,
@@ -141,6 +146,16 @@ final class ActivePlayer {
                             .setMoveNumber(frame.getMoveNumber())
                             .setPosition(
                                     WireValues.toPosition(movement.getActor().position())));
+        }
+        if (frame.hasCachedChunks()) {
+            addCachedChunks(frame.getCachedChunks());
+        }
+        if (frame.hasViewRadiusChunks()
+                && viewer != null
+                && sender.getFeatures().contains(Feature.VIEW_RADIUS)) {
+            int radius = services.limitViewRadius(frame.getViewRadiusChunks());
+            viewer.setRadius(radius);
+            presence.setViewRadius(radius);
         }
         for (Position position : frame.getCloseContainersList()) {
             BlockPosition container = services.findPosition(position);
@@ -193,6 +208,18 @@ final class ActivePlayer {
             sender.requestImmediateFlush();
         }
         positionSaver.saveIfDistant();
+    }
+
+    private void addCachedChunks(CachedChunks offer) throws RefusalException {
+        int count = offer.getVersionsCount();
+        if (offer.getChunkXsCount() != count || offer.getChunkZsCount() != count) {
+            throw RefusalException.createMalformed(
+                    "the lists of cached_chunks differ in length: chunk_xs=%d chunk_zs=%d versions=%d"
+                            .formatted(offer.getChunkXsCount(), offer.getChunkZsCount(), count));
+        }
+        if (viewer == null || !viewer.tryAddCachedChunks(offer)) {
+            throw RefusalException.createMalformed("cached_chunks answers no view_area: chunk_count=" + count);
+        }
     }
 
     private void openContainer(Position position) {

@@ -110,6 +110,7 @@ final class FrameParser {
                     case ClientFrame.HELLO_FIELD_NUMBER -> MessageType.HELLO;
                     case ClientFrame.EDITS_FIELD_NUMBER -> MessageType.EDIT;
                     case ClientFrame.MOVE_FIELD_NUMBER,
+                            ClientFrame.CACHED_CHUNKS_FIELD_NUMBER,
                             ClientFrame.CLOSE_CONTAINERS_FIELD_NUMBER,
                             ClientFrame.OPEN_CONTAINERS_FIELD_NUMBER -> MessageType.FLAT;
                     default -> null;

@@ -6,7 +6,6 @@ import dev.wildhearth.gateway.region.PlayerMover;
 import dev.wildhearth.gateway.routing.RequestRouter;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
-import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
@@ -37,10 +36,9 @@ record GatewayServices(
                 Math.clamp(position.getZ(), 0, maxCoordinate));
     }
 
-    int limitViewRadius(Hello hello) {
+    int limitViewRadius(int requestedRadius) {
         return (int) Math.min(
-                Integer.toUnsignedLong(hello.getViewRadiusChunks()),
-                settings.views().maxRadiusChunks());
+                Integer.toUnsignedLong(requestedRadius), settings.views().maxRadiusChunks());
     }
 
     /** Converts {@code position}, or returns null if it is outside the world. */

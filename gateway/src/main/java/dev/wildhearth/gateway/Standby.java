@@ -40,7 +40,7 @@ final class Standby {
                 services.views(),
                 services.loop(),
                 actor.position().getChunkId(),
-                services.limitViewRadius(hello),
+                services.limitViewRadius(hello.getViewRadiusChunks()),
                 hello.getKnownChunksList(),
                 new ViewAllowance(limits == null ? null : limits.getViewBucket(), actor, services.loop()),
                 onReady);

@@ -21,6 +21,14 @@ final class ViewCursor {
                 .array();
     }
 
+    /** Returns {@code Welcome.world_id}. */
+    static ByteString encodeWorldId(WorldSettings world) {
+        return ByteString.copyFrom(ByteBuffer.allocate(Long.BYTES + Integer.BYTES)
+                .putLong(world.instanceId())
+                .putInt(world.generation())
+                .flip());
+    }
+
     /** Returns the position of {@code cursor}, unless it is empty. */
     static OptionalLong decodePosition(ByteString cursor, WorldSettings world) throws RefusalException {
         if (cursor.isEmpty()) {

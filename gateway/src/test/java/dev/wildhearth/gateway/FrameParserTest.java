@@ -86,7 +86,7 @@ class FrameParserTest {
 
     private static UnknownFieldSet createUnknownFields(int fieldCount) {
         UnknownFieldSet.Builder fields = UnknownFieldSet.newBuilder();
-        IntStream.range(0, fieldCount).forEach(index -> fields.mergeVarintField(16 + index, 1));
+        IntStream.range(0, fieldCount).forEach(index -> fields.mergeVarintField(256 + index, 1));
         return fields.build();
     }
 }

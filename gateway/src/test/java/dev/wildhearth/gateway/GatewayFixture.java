@@ -44,6 +44,10 @@ final class GatewayFixture {
     }
 
     GatewayFixture(long seed, int gatewayCount, UnaryOperator<ClusterConfig> configOverrides) {
+        this(seed, gatewayCount, configOverrides, WORLD);
+    }
+
+    GatewayFixture(long seed, int gatewayCount, UnaryOperator<ClusterConfig> configOverrides, WorldSettings world) {
         simulation = new Simulation(seed);
         for (int index = 0; index < 3; index++) {
             workers.add(new FakeWorker(simulation, new NodeId(Role.WORKER, index), log));
@@ -60,7 +64,7 @@ final class GatewayFixture {
             gateways.add(new Gateway(
                     context,
                     createSettings(configOverrides),
-                    WORLD,
+                    world,
                     placement,
                     sourceFactory,
                     GatewayFixture::parseToken));

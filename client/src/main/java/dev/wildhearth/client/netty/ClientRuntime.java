@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.jspecify.annotations.Nullable;
 
 /** Event loops and a TLS context that any number of clients share. It uses epoll and BoringSSL where they load. */
 public final class ClientRuntime implements AutoCloseable {
@@ -44,9 +45,14 @@ public final class ClientRuntime implements AutoCloseable {
         this(gateways, certificateAuthorityFile, threadCount, InetAddress::getAllByName);
     }
 
+    /** Trusts the JVM's default trust store, for gateways whose certificates come from a public authority. */
+    public ClientRuntime(List<InetSocketAddress> gateways, int threadCount) throws IOException {
+        this(gateways, null, threadCount, InetAddress::getAllByName);
+    }
+
     ClientRuntime(
             List<InetSocketAddress> gateways,
-            Path certificateAuthorityFile,
+            @Nullable Path certificateAuthorityFile,
             int threadCount,
             GatewayAddress.NameService nameService)
             throws IOException {
@@ -55,14 +61,15 @@ public final class ClientRuntime implements AutoCloseable {
                     "at least one gateway and one thread are required: gateways=%s threadCount=%d"
                             .formatted(gateways, threadCount));
         }
-        SslContext sslContext;
-        try (InputStream certificate = Files.newInputStream(certificateAuthorityFile)) {
-            sslContext = SslContextBuilder.forClient()
-                    .trustManager(certificate)
-                    .endpointIdentificationAlgorithm("HTTPS")
-                    .protocols("TLSv1.3", "TLSv1.2")
-                    .build();
+        SslContextBuilder tls = SslContextBuilder.forClient()
+                .endpointIdentificationAlgorithm("HTTPS")
+                .protocols("TLSv1.3", "TLSv1.2");
+        if (certificateAuthorityFile != null) {
+            try (InputStream certificate = Files.newInputStream(certificateAuthorityFile)) {
+                tls.trustManager(certificate);
+            }
         }
+        SslContext sslContext = tls.build();
         eventLoopGroup = new MultiThreadIoEventLoopGroup(
                 threadCount,
                 new DefaultThreadFactory("wildhearth-client", true),

@@ -32,10 +32,13 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.KeyStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +52,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ClientRuntimeTest {
     private static final Duration TIMEOUT = Duration.ofSeconds(30);
+    private static final String TRUST_STORE_PROPERTY = "javax.net.ssl.trustStore";
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
     private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS
             .withInitialGatewayIndex(0)
@@ -156,9 +160,38 @@ class ClientRuntimeTest {
         assertHandshakeFails(startGateway(CertificateAuthority.generate(), LOOPBACK.getHostAddress()));
     }
 
+    @Test
+    void trustsOnlyAuthoritiesOfDefaultTrustStore() throws Exception {
+        InetSocketAddress gateway = startGateway(authority, LOOPBACK.getHostAddress());
+        assertHandshakeFails(new ClientRuntime(List.of(gateway), 1));
+        KeyStore trustStore = KeyStore.getInstance("JKS");
+        trustStore.load(null, null);
+        trustStore.setCertificateEntry("public", authority.credential().chain().getFirst());
+        Path trustStoreFile = authorityFile.resolveSibling("trust-store");
+        try (OutputStream output = Files.newOutputStream(trustStoreFile)) {
+            trustStore.store(output, new char[0]);
+        }
+
+        System.setProperty(TRUST_STORE_PROPERTY, trustStoreFile.toString());
+        try (var runtime = new ClientRuntime(List.of(gateway), 1)) {
+            assertHandshakeFails(new ClientRuntime(List.of(startGateway(authority, "gateway.example")), 1));
+            WildhearthClient client = runtime.selectLoop().startClient(() -> "token", SETTINGS);
+
+            assertThat(client.submitAsync(Actions.craftItems("planks", 1)))
+                    .succeedsWithin(TIMEOUT)
+                    .matches(EditResult::isSaved);
+        } finally {
+            System.clearProperty(TRUST_STORE_PROPERTY);
+        }
+    }
+
     private void assertHandshakeFails(InetSocketAddress gateway) throws IOException {
+        assertHandshakeFails(new ClientRuntime(List.of(gateway), authorityFile, 1));
+    }
+
+    private void assertHandshakeFails(ClientRuntime runtime) {
         var failureReason = new CompletableFuture<String>();
-        try (var runtime = new ClientRuntime(List.of(gateway), authorityFile, 1)) {
+        try (runtime) {
             runtime.selectLoop().startClient(() -> "token", SETTINGS, new ClientListener() {
                 @Override
                 public void onConnectionFailed(int gatewayIndex, String reason) {

@@ -35,7 +35,7 @@ final class NearbyPlayerView {
 
     private final LocationIndex index;
     private final LocationSubscriber subscriber;
-    private final int rangeBlocks;
+    private int rangeBlocks;
     private final int maxPlayerCount;
     /** One row for each shown player. Its slot is {@code NO_SLOT} once that player has left. */
     private long[] rows = {};
@@ -46,8 +46,13 @@ final class NearbyPlayerView {
     NearbyPlayerView(LocationIndex index, LocationSubscriber subscriber, int radiusChunks, int maxPlayerCount) {
         this.index = index;
         this.subscriber = subscriber;
-        this.rangeBlocks = Math.max(1, radiusChunks) * BlockPosition.CHUNK_SIDE;
+        setRadius(radiusChunks);
         this.maxPlayerCount = maxPlayerCount;
+    }
+
+    /** Takes effect at the next selection. */
+    void setRadius(int radiusChunks) {
+        rangeBlocks = Math.max(1, radiusChunks) * BlockPosition.CHUNK_SIDE;
     }
 
     /** Appends what has changed for the player {@code viewerId} at {@code viewerPosition}, if anything. */

@@ -28,6 +28,12 @@ public final class PlayerPresence {
         hasMoved = true;
     }
 
+    public void setViewRadius(int radiusChunks) {
+        if (view != null) {
+            view.setRadius(radiusChunks);
+        }
+    }
+
     /** Appends the changes of nearby players, if an update is due. */
     public void writeUpdate(FrameBuilder frame) {
         if (isUpdateDue && view != null) {

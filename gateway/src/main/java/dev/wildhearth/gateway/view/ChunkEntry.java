@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.PackedChanges;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
@@ -10,7 +11,6 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A subscribed chunk. It forwards changes without the chunk's contents, which may have been evicted. */
@@ -19,7 +19,10 @@ final class ChunkEntry {
     static final long NOT_FETCHING = -1;
 
     final ResourceId chunkId;
-    final ChangeLog<ChunkEntry> blockLog = new ChangeLog<>(this);
+    private final ChangeLog<ChunkEntry> packedLog = new ChangeLog<>(this);
+
+    /** The same changes for clients without packed deltas. Allocated for the first of them. */
+    private @Nullable ChangeLog<ChunkEntry> plainLog;
 
     /** Null unless they are cached. {@link ContentCache} owns this field. */
     @Nullable
@@ -59,6 +62,16 @@ final class ChunkEntry {
         return snapshotPosition;
     }
 
+    ChangeLog<ChunkEntry> getBlockLog(boolean isPacked) {
+        if (isPacked) {
+            return packedLog;
+        }
+        if (plainLog == null) {
+            plainLog = new ChangeLog<>(this);
+        }
+        return plainLog;
+    }
+
     ChangeLog<BlockPosition> getContainerLog(BlockPosition container) {
         if (containerLogs == null) {
             containerLogs = new Int2ObjectOpenHashMap<>(2);
@@ -69,7 +82,10 @@ final class ChunkEntry {
     /** Adopts the versions of {@code state}. Readers need a snapshot if that skips a change. */
     void applySnapshot(ResourceImage.BlockState state, long logPosition) {
         if (state.blockVersion() != blockVersion) {
-            blockLog.invalidate();
+            packedLog.invalidate();
+            if (plainLog != null) {
+                plainLog.invalidate();
+            }
         }
         if (state.version() != version && containerLogs != null) {
             containerLogs.values().forEach(ChangeLog::invalidate);
@@ -93,31 +109,48 @@ final class ChunkEntry {
     void applyDelta(ResourceDelta delta, long logPosition) {
         version = delta.version();
         position = Math.max(position, logPosition);
+        int blockChangeCount = 0;
         for (Mutation mutation : delta.mutations()) {
             if (mutation instanceof Mutation.SetBlock) {
+                blockChangeCount++;
                 blockVersion = version;
             } else if (containerLogs != null) {
                 publishContainerChange(containerLogs, mutation);
             }
         }
-        if (blockVersion == version && blockLog.hasReaders()) {
-            publishBlockChanges(delta.mutations());
+        if (blockChangeCount > 0 && packedLog.hasReaders()) {
+            packedLog.append(
+                    PackedChanges.encodeTrailer(chunkId.getChunkX(), chunkId.getChunkZ(), version),
+                    PackedChanges.encodeChanges(listBlockChanges(delta, blockChangeCount)),
+                    position);
+        }
+        if (blockChangeCount > 0 && plainLog != null && plainLog.hasReaders()) {
+            publishPlainChanges(plainLog, listBlockChanges(delta, blockChangeCount));
         }
     }
 
-    private void publishBlockChanges(List<Mutation> mutations) {
-        ChunkDelta.Builder changes = ChunkDelta.newBuilder();
-        for (Mutation mutation : mutations) {
+    private static int[] listBlockChanges(ResourceDelta delta, int changeCount) {
+        int[] changes = new int[changeCount];
+        int index = 0;
+        for (Mutation mutation : delta.mutations()) {
             if (mutation instanceof Mutation.SetBlock setBlock) {
-                changes.addBlockChanges(setBlock.pack());
+                changes[index++] = setBlock.pack();
             }
+        }
+        return changes;
+    }
+
+    private void publishPlainChanges(ChangeLog<ChunkEntry> log, int[] blockChanges) {
+        ChunkDelta.Builder changes = ChunkDelta.newBuilder();
+        for (int change : blockChanges) {
+            changes.addBlockChanges(change);
         }
         ChunkDelta header = ChunkDelta.newBuilder()
                 .setChunkX(chunkId.getChunkX())
                 .setChunkZ(chunkId.getChunkZ())
                 .setVersion(version)
                 .build();
-        blockLog.append(header.toByteArray(), changes.build().toByteArray(), position);
+        log.append(header.toByteArray(), changes.build().toByteArray(), position);
     }
 
     private void publishContainerChange(Int2ObjectMap<ChangeLog<BlockPosition>> logs, Mutation mutation) {

@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway.view;
 
-import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -25,10 +24,6 @@ record ChunkSquare(int centerX, int centerZ, int radius, int worldSideChunks) {
         }
         offsets.sort(Comparator.comparingInt(offset -> offset.x() * offset.x() + offset.z() * offset.z()));
         return offsets;
-    }
-
-    ChunkSquare withCenter(ResourceId chunkId) {
-        return new ChunkSquare(chunkId.getChunkX(), chunkId.getChunkZ(), radius, worldSideChunks);
     }
 
     ChunkSquare withMargin(int marginChunks) {

@@ -2,12 +2,16 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.protocol.CachedChunks;
 import dev.wildhearth.protocol.ChunkVersion;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.ResourceId;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * <p>State is held in arrays that cover the view and its margin, indexed by chunk coordinates modulo their side.
  */
 final class ChunkView {
-    private static final int MARGIN_CHUNKS = 3;
+    private static final int MARGIN_CHUNKS = RequestLimits.VIEW_MARGIN_CHUNKS;
 
     /** A view that lacks more rows than this is a bulk load, which yields to players who only walk. */
     private static final int BULK_LOAD_ROWS = 3;
@@ -30,21 +34,23 @@ final class ChunkView {
     private final ChunkCache cache;
     private final Predicate<ChunkEntry> mayShow;
     private final ViewAllowance allowance;
-    private final List<ChunkSquare.Offset> loadOrder;
+    private final boolean hasPackedDeltas;
     private final ChangeReader<ChunkEntry> reader;
-    private final int side;
-    private final @Nullable ChunkEntry[] entries;
+    private final AreaReporter areaReporter;
+    private int side;
+    private @Nullable ChunkEntry[] entries = {};
 
     /** The version of the client's copy of each chunk that is not synchronized. */
-    private final long[] clientVersions;
+    private long[] clientVersions = {};
 
-    private final BitSet synchronizedCells = new BitSet();
+    private BitSet synchronizedCells = new BitSet();
     private ChunkSquare view;
     private long minPosition;
 
     ChunkView(
             ViewService service,
             ChunkSquare view,
+            Set<Feature> features,
             long minPosition,
             Predicate<ChunkEntry> mayShow,
             ViewAllowance allowance,
@@ -55,12 +61,13 @@ final class ChunkView {
         this.view = view;
         this.minPosition = minPosition;
         this.mayShow = mayShow;
-        loadOrder = service.getLoadOrder(view.radius());
-        side = 2 * (view.radius() + MARGIN_CHUNKS) + 1;
-        entries = new ChunkEntry[side * side];
-        clientVersions = new long[side * side];
-        Arrays.fill(clientVersions, NO_COPY);
-        reader = new ChangeReader<>(ServerFrame.CHUNK_DELTAS_FIELD_NUMBER, flushRequester, this::markOutdated);
+        hasPackedDeltas = features.contains(Feature.PACKED_DELTAS);
+        areaReporter = new AreaReporter(features.contains(Feature.CHUNK_CACHE));
+        reader = new ChangeReader<>(
+                hasPackedDeltas ? ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER : ServerFrame.CHUNK_DELTAS_FIELD_NUMBER,
+                flushRequester,
+                this::markOutdated);
+        allocateCells();
     }
 
     /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
@@ -73,6 +80,29 @@ final class ChunkView {
                 welcome.addUnloadedChunks(createChunkVersion(known.getChunkX(), known.getChunkZ(), 0));
             }
         }
+    }
+
+    /** Records the answer to the last report of the area. Returns false if none is outstanding. */
+    boolean tryAddCachedChunks(CachedChunks offer) {
+        if (!areaReporter.isWaitingForOffer()) {
+            return false;
+        }
+        ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
+        for (int index = 0; index < offer.getVersionsCount(); index++) {
+            int chunkX = offer.getChunkXs(index);
+            int chunkZ = offer.getChunkZs(index);
+            if (retained.contains(chunkX, chunkZ)
+                    && areaReporter.mayBeOffered(chunkX, chunkZ)
+                    && offer.getVersions(index) >= 0) {
+                clientVersions[getCell(chunkX, chunkZ)] = offer.getVersions(index);
+            }
+        }
+        areaReporter.recordOffer(retained);
+        return true;
+    }
+
+    void requestAreaReport() {
+        areaReporter.requestReport();
     }
 
     boolean isCenteredOn(ResourceId chunkId) {
@@ -92,9 +122,16 @@ final class ChunkView {
         return reader.hasUnsentChanges();
     }
 
-    void moveCenter(ResourceId center, FrameBuilder frame) {
+    /** Moves or resizes the view to {@code newView}. Returns false if that must wait for the client's offer. */
+    boolean tryUpdateArea(ChunkSquare newView, FrameBuilder frame) {
+        if (newView.equals(view) && !areaReporter.isReportDue()) {
+            return true;
+        }
+        if (areaReporter.isWaitingForOffer()) {
+            return false;
+        }
         ChunkSquare previouslyRetained = view.withMargin(MARGIN_CHUNKS);
-        view = view.withCenter(center);
+        view = newView;
         ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
         ServerFrame.Builder unloads = ServerFrame.newBuilder();
         previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
@@ -111,6 +148,11 @@ final class ChunkView {
             }
         });
         frame.append(unloads.build());
+        if (retained.radius() != previouslyRetained.radius()) {
+            resizeCells(previouslyRetained, retained);
+        }
+        areaReporter.writeReport(view, frame);
+        return true;
     }
 
     /** Synchronizes the nearest missing chunks that are available and fit {@code budget}, and fetches the next ones. */
@@ -119,11 +161,14 @@ final class ChunkView {
         if (!budget.tryStartBatch(isBulkLoad, nowNanos)) {
             return;
         }
+        List<ChunkSquare.Offset> loadOrder = service.getLoadOrder(view.radius());
         int waitingCount = 0;
         for (int index = 0; index < loadOrder.size() && waitingCount < budget.getPrefetchCount(); index++) {
             int chunkX = view.centerX() + loadOrder.get(index).x();
             int chunkZ = view.centerZ() + loadOrder.get(index).z();
-            if (!view.contains(chunkX, chunkZ) || synchronizedCells.get(getCell(chunkX, chunkZ))) {
+            if (!view.contains(chunkX, chunkZ)
+                    || synchronizedCells.get(getCell(chunkX, chunkZ))
+                    || areaReporter.mayBeOffered(chunkX, chunkZ)) {
                 continue;
             }
             ChunkEntry entry = retainEntry(chunkX, chunkZ);
@@ -178,7 +223,7 @@ final class ChunkView {
         }
         frame.includePosition(entry.getPosition());
         synchronizedCells.set(cell);
-        reader.subscribe(entry.blockLog);
+        reader.subscribe(entry.getBlockLog(hasPackedDeltas));
         return true;
     }
 
@@ -204,7 +249,8 @@ final class ChunkView {
         if (synchronizedCells.get(cell)) {
             ChunkEntry entry = requireNonNull(entries[cell]);
             synchronizedCells.clear(cell);
-            clientVersions[cell] = reader.unsubscribe(entry.blockLog) ? entry.getBlockVersion() : OUTDATED_COPY;
+            clientVersions[cell] =
+                    reader.unsubscribe(entry.getBlockLog(hasPackedDeltas)) ? entry.getBlockVersion() : OUTDATED_COPY;
         }
     }
 
@@ -217,7 +263,36 @@ final class ChunkView {
         clientVersions[cell] = NO_COPY;
     }
 
+    private void allocateCells() {
+        side = 2 * (view.radius() + MARGIN_CHUNKS) + 1;
+        entries = new ChunkEntry[side * side];
+        clientVersions = new long[side * side];
+        Arrays.fill(clientVersions, NO_COPY);
+        synchronizedCells = new BitSet();
+    }
+
+    private void resizeCells(ChunkSquare previouslyRetained, ChunkSquare retained) {
+        int previousSide = side;
+        @Nullable ChunkEntry[] previousEntries = entries;
+        long[] previousVersions = clientVersions;
+        BitSet previouslySynchronized = synchronizedCells;
+        allocateCells();
+        previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
+            if (retained.contains(chunkX, chunkZ)) {
+                int previousCell = computeCell(chunkX, chunkZ, previousSide);
+                int cell = getCell(chunkX, chunkZ);
+                entries[cell] = previousEntries[previousCell];
+                clientVersions[cell] = previousVersions[previousCell];
+                synchronizedCells.set(cell, previouslySynchronized.get(previousCell));
+            }
+        });
+    }
+
     private int getCell(int chunkX, int chunkZ) {
+        return computeCell(chunkX, chunkZ, side);
+    }
+
+    private static int computeCell(int chunkX, int chunkZ, int side) {
         return (chunkZ % side) * side + chunkX % side;
     }
 

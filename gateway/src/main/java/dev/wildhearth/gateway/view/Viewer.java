@@ -3,13 +3,15 @@ package dev.wildhearth.gateway.view;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.gateway.link.LinkPacer;
+import dev.wildhearth.protocol.CachedChunks;
 import dev.wildhearth.protocol.ChunkVersion;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
-import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 public final class Viewer {
     public static final int MAX_OPEN_CONTAINERS = 256;
 
+    private final ViewService service;
     private final ChunkView chunks;
     private final ContainerView containers;
     private final PlayerEntry player;
@@ -41,6 +44,7 @@ public final class Viewer {
     private boolean hasHeldChanges;
     private boolean hasOpenContainers;
     private Actor actor;
+    private int radiusChunks;
 
     /**
      * Creates a viewer that has sent nothing yet.
@@ -55,6 +59,7 @@ public final class Viewer {
             PlayerEntry player,
             Actor actor,
             int radiusChunks,
+            Set<Feature> features,
             long minPosition,
             @Nullable EffectReporter effects,
             ViewAllowance allowance,
@@ -64,13 +69,16 @@ public final class Viewer {
         loadScheduler = service.getLoadScheduler();
         this.player = player;
         this.allowance = allowance;
+        this.service = service;
         this.actor = actor;
+        this.radiusChunks = radiusChunks;
         this.flushRequester = flushRequester;
         this.effects = effects;
         Predicate<ChunkEntry> mayShow = effects == null ? _ -> true : effects::mayShow;
         chunks = new ChunkView(
                 service,
                 service.createSquare(actor.position().getChunkId(), radiusChunks),
+                features,
                 minPosition,
                 mayShow,
                 allowance,
@@ -84,6 +92,22 @@ public final class Viewer {
     /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
     public void addKnownChunks(List<ChunkVersion> knownChunks, ServerFrame.Builder welcome) {
         chunks.addKnownChunks(knownChunks, welcome);
+    }
+
+    /** Records the client's answer to the last report of the view's area. Returns false if none is outstanding. */
+    public boolean tryAddCachedChunks(CachedChunks offer) {
+        if (needsChunks) {
+            loadFlushRequester.run();
+        }
+        return chunks.tryAddCachedChunks(offer);
+    }
+
+    /** Records a radius, which the next flush applies and reports. */
+    public void setRadius(int newRadiusChunks) {
+        radiusChunks = newRadiusChunks;
+        chunks.requestAreaReport();
+        needsChunks = true;
+        flushRequester.run();
     }
 
     /** Records a move, which the next flush applies to the view. Returns whether the player is in another chunk. */
@@ -158,16 +182,14 @@ public final class Viewer {
     /** Moves the view to the player and loads missing chunks. Requests another flush while anything is missing. */
     public void writeSnapshots(FrameBuilder frame, long queuedBytes, LinkPacer link, long nowNanos) {
         if (needsChunks) {
-            ResourceId center = actor.position().getChunkId();
-            if (!chunks.isCenteredOn(center)) {
-                chunks.moveCenter(center, frame);
-            }
+            boolean isAreaCurrent =
+                    chunks.tryUpdateArea(service.createSquare(actor.position().getChunkId(), radiusChunks), frame);
             budget.refill(queuedBytes, nowNanos);
             budget.setLinkCapacity(hasHeldChanges ? 0 : link.getSnapshotCapacity());
             if (allowance.hasRemaining()) {
                 chunks.loadChunks(frame, budget, nowNanos);
             }
-            needsChunks = hasHeldChanges || chunks.getMissingCount() > 0;
+            needsChunks = hasHeldChanges || !isAreaCurrent || chunks.getMissingCount() > 0;
             if (!needsChunks) {
                 budget.finishLoad();
             } else if (budget.isLinkCapacityExhausted()) {

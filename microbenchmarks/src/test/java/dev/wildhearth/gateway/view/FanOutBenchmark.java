@@ -41,14 +41,14 @@ public class FanOutBenchmark extends Microbenchmark {
         while (readers.size() < VIEWER_COUNT) {
             int readerIndex = readers.size();
             readers.add(new ChangeReader<>(
-                    ServerFrame.CHUNK_DELTAS_FIELD_NUMBER,
+                    ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER,
                     () -> changedReaders.add(readers.get(readerIndex)),
                     _ -> {}));
             int firstX = random.nextInt(sideChunks - VIEW_SIDE_CHUNKS + 1);
             int firstZ = random.nextInt(sideChunks - VIEW_SIDE_CHUNKS + 1);
             for (int cell = 0; cell < VIEW_SIDE_CHUNKS * VIEW_SIDE_CHUNKS; cell++) {
                 int index = (firstZ + cell / VIEW_SIDE_CHUNKS) * sideChunks + firstX + cell % VIEW_SIDE_CHUNKS;
-                readers.getLast().subscribe(entries.get(index).blockLog);
+                readers.getLast().subscribe(entries.get(index).getBlockLog(true));
             }
         }
     }

@@ -18,6 +18,9 @@ public final class RequestLimits {
     /** The lowest value of {@code Hello.max_frame_bytes}, other than 0. */
     public static final int MIN_SERVER_FRAME_LIMIT_BYTES = 1024;
 
+    /** A client keeps, and may offer, the chunks up to this far outside its view. */
+    public static final int VIEW_MARGIN_CHUNKS = 3;
+
     private static final int BYTES_PER_REQUEST = 1024;
     private static final int EDITS_PER_REQUEST = 16;
     private static final int FIELDS_PER_REQUEST = 128;

@@ -1,0 +1,40 @@
+// Runs the chunk storage in Chromium, on a page that the test itself serves.
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { fileURLToPath } from "node:url";
+import { build } from "esbuild";
+import { chromium } from "playwright-core";
+
+const STORAGE = "new client.IndexedDbStorage('chunks', 80_000)";
+
+test("keeps the recently used values within its limit, for another tab", async (context) => {
+  const { outputFiles } = await build({
+    entryPoints: [fileURLToPath(new URL("../../src/client/indexed-db-storage.ts", import.meta.url))],
+    bundle: true,
+    globalName: "client",
+    write: false,
+  });
+  const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
+  context.after(() => browser.close());
+  const profile = await browser.newContext();
+  await profile.route("**", (route) =>
+    route.fulfill({ contentType: "text/html", body: `<script>${outputFiles[0]?.text ?? ""}</script>` }),
+  );
+  const runInNewTab = async (body: string) => {
+    const page = await profile.newPage();
+    await page.goto("http://localhost/");
+    return page.evaluate<number[]>(`(async (storage) => { ${body} })(${STORAGE})`);
+  };
+
+  await runInNewTab(`
+    for (let index = 0; index < 50; index++) {
+      await storage.writeValue(String(index), new Uint8Array(5000).fill(index));
+      await storage.readValues(["0"]);
+    }`);
+  const storedIndexes = await runInNewTab(`
+    const values = await storage.readValues(Array.from({ length: 50 }, (_, index) => String(index)));
+    return values.filter(Boolean).map((value) => value[4999]);`);
+
+  assert.ok(storedIndexes.length >= 14 && storedIndexes.length <= 16, `storedIndexes=${storedIndexes.join()}`);
+  assert.deepEqual([storedIndexes[0], storedIndexes.at(-1)], [0, 49]);
+});
