@@ -115,6 +115,11 @@ public final class Gateway implements Server {
 
     /** The players stay connected meanwhile, because the cause is usually behind all gateways. */
     @Override
+    public int getPlayerCount() {
+        return sessions.size();
+    }
+
+    @Override
     public List<String> getProblems() {
         return services.router().findProblem().stream().toList();
     }

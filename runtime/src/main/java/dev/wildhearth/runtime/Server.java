@@ -36,6 +36,11 @@ public interface Server {
         return Duration.ZERO;
     }
 
+    /** Returns the number of players that are connected to this node. */
+    default int getPlayerCount() {
+        return 0;
+    }
+
     /** Hands over leadership, leases or players, then calls {@code onStopped}. Safety never depends on this. */
     void stop(Runnable onStopped);
 }

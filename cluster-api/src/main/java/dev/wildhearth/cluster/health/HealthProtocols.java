@@ -7,6 +7,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.SlowNodes.Signal;
 import dev.wildhearth.runtime.SlowNodes.Verdict;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /** The messages with which lock replicas measure nodes, compare their measurements and announce verdicts. */
 final class HealthProtocols {
@@ -30,18 +31,24 @@ final class HealthProtocols {
     record Verdicts(List<Verdict> verdicts) implements Request {}
 
     /** {@code loopLagMicros} is the maximum since the previous answer on this connection. */
-    record Pong(long loopLagMicros, long writeAgeMicros) {}
+    record Pong(long loopLagMicros, long writeAgeMicros, int playerCount) {}
 
     /** What one lock replica has measured in the last second. It omits the nodes that did not answer. */
     record Report(List<Measurement> measurements) {}
 
-    record Measurement(NodeId nodeId, long roundTripMicros, long loopLagMicros, long writeAgeMicros) {
-        /** Requires at least one measurement. */
-        static long findLowerMedian(List<Measurement> measurements, Signal signal) {
-            long[] values = measurements.stream()
-                    .mapToLong(measurement -> measurement.getMicros(signal))
-                    .sorted()
-                    .toArray();
+    record Measurement(NodeId nodeId, long roundTripMicros, long loopLagMicros, long writeAgeMicros, int playerCount) {
+        /** Returns the lower median of each value, under the first measurement's node. Requires a measurement. */
+        static Measurement computeMedians(List<Measurement> measurements) {
+            return new Measurement(
+                    measurements.getFirst().nodeId(),
+                    findLowerMedian(measurements, Measurement::roundTripMicros),
+                    findLowerMedian(measurements, Measurement::loopLagMicros),
+                    findLowerMedian(measurements, Measurement::writeAgeMicros),
+                    (int) findLowerMedian(measurements, Measurement::playerCount));
+        }
+
+        private static long findLowerMedian(List<Measurement> measurements, ToLongFunction<Measurement> getValue) {
+            long[] values = measurements.stream().mapToLong(getValue).sorted().toArray();
             return values[(values.length - 1) / 2];
         }
 

@@ -8,9 +8,9 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.SlowNodes.Verdict;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class PingChannel implements ConnectionHandler<HealthProtocols.Pong> {
 
     private final NodeContext context;
     private final NodeId nodeId;
-    private final Queue<Sample> samples = new ArrayDeque<>();
+    private final Deque<Sample> samples = new ArrayDeque<>();
     private @Nullable Connection<HealthProtocols.Request> connection;
 
     /** What this connection has carried in the current period of leadership. */
@@ -99,7 +99,8 @@ final class PingChannel implements ConnectionHandler<HealthProtocols.Pong> {
                         nodeId,
                         Math.round(roundTripSum / totalWeight),
                         maxLagMicros,
-                        Math.round(writeAgeSum / totalWeight)));
+                        Math.round(writeAgeSum / totalWeight),
+                        samples.getLast().pong().playerCount()));
     }
 
     void close() {

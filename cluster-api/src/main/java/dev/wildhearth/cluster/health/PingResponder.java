@@ -54,7 +54,8 @@ final class PingResponder {
                 case HealthProtocols.Ping _ -> {
                     connection.send(new HealthProtocols.Pong(
                             TimeUnit.NANOSECONDS.toMicros(maxLagNanos),
-                            TimeUnit.MICROSECONDS.convert(server.getOldestWriteAge())));
+                            TimeUnit.MICROSECONDS.convert(server.getOldestWriteAge()),
+                            server.getPlayerCount()));
                     maxLagNanos = 0;
                 }
                 case HealthProtocols.Verdicts(var verdicts) ->

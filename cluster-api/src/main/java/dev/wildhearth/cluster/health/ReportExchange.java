@@ -7,7 +7,6 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
-import dev.wildhearth.runtime.SlowNodes.Signal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -53,13 +52,9 @@ final class ReportExchange {
                         .add(measurement);
             }
         }
-        var combined = new ArrayList<Measurement>();
-        measurementsByNode.forEach((nodeId, measurements) -> combined.add(new Measurement(
-                nodeId,
-                Measurement.findLowerMedian(measurements, Signal.ROUND_TRIP),
-                Measurement.findLowerMedian(measurements, Signal.LOOP_LAG),
-                Measurement.findLowerMedian(measurements, Signal.WRITE_AGE))));
-        return combined;
+        return measurementsByNode.values().stream()
+                .map(Measurement::computeMedians)
+                .toList();
     }
 
     private void recordReport(NodeId observer, Report report) {

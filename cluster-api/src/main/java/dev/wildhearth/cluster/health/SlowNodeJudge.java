@@ -1,5 +1,7 @@
 package dev.wildhearth.cluster.health;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.health.HealthProtocols.Measurement;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -10,12 +12,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which nodes of one role are slow. It does no I/O, and counts rounds instead of time, so that a local pause
@@ -40,6 +42,11 @@ final class SlowNodeJudge {
     private static final long LAG_THRESHOLD_MICROS = 40_000;
 
     private static final int OUTLIER_FACTOR = 3;
+
+    /** A gateway with this many times the typical players, plus the margin, needs to lose only the excess. */
+    private static final double OVERFULL_FACTOR = 1.2;
+
+    private static final int OVERFULL_MARGIN = 100;
 
     /** Recovery needs a delay below this fraction of an outlier's, so a node at the limit keeps its verdict. */
     private static final double RECOVERY_FRACTION = 2.0 / 3;
@@ -104,27 +111,31 @@ final class SlowNodeJudge {
     }
 
     private void recordMeasurements(List<Measurement> measurements) {
-        var evidenceByNode = new HashMap<NodeId, Verdict>();
-        for (Signal signal : measurements.isEmpty() ? new Signal[0] : Signal.values()) {
-            long typicalMicros = Measurement.findLowerMedian(measurements, signal);
-            for (Measurement measurement : measurements) {
-                evidenceByNode.merge(
-                        measurement.nodeId(),
-                        new Verdict(measurement.nodeId(), signal, measurement.getMicros(signal), typicalMicros),
-                        BinaryOperator.maxBy(Comparator.comparingDouble(this::computeExcess)));
-            }
-        }
-        answeringNodes = evidenceByNode.keySet();
+        answeringNodes = measurements.stream().map(Measurement::nodeId).collect(Collectors.toSet());
         records.forEach((nodeId, record) -> {
-            Verdict evidence = evidenceByNode.get(nodeId);
-            if (evidence == null) {
+            if (!answeringNodes.contains(nodeId)) {
                 record.recordSilence();
-            } else if (computeExcess(evidence) >= 1) {
-                record.recordOutlier(evidence);
-            } else {
-                record.recordNonOutlier(computeExcess(evidence) < RECOVERY_FRACTION);
             }
         });
+        if (!measurements.isEmpty()) {
+            Measurement typical = Measurement.computeMedians(measurements);
+            measurements.forEach(measurement -> compareMeasurement(measurement, typical));
+        }
+    }
+
+    private void compareMeasurement(Measurement measurement, Measurement typical) {
+        Verdict evidence = Stream.of(Signal.values())
+                .map(signal -> new Verdict(
+                        measurement.nodeId(), signal, measurement.getMicros(signal), typical.getMicros(signal)))
+                .max(Comparator.comparingDouble(this::computeExcess))
+                .orElseThrow();
+        boolean isOverfull = measurement.playerCount() > OVERFULL_FACTOR * typical.playerCount() + OVERFULL_MARGIN;
+        NodeRecord record = requireNonNull(records.get(measurement.nodeId()));
+        if (computeExcess(evidence) >= 1 && !isOverfull) {
+            record.recordOutlier(evidence);
+        } else {
+            record.recordNonOutlier(computeExcess(evidence) < RECOVERY_FRACTION);
+        }
     }
 
     /** Returns the node's delay divided by the lowest delay of an outlier. */

@@ -176,7 +176,8 @@ final class MajorityProber {
             if (confirmedNumber < timedNumber && timedNumber <= lowestNumber) {
                 recordRoundTrip();
             }
-            preferredReplicas = respondents;
+            // A starved replica answers first now and then, and would delay a later probe until its hedge.
+            preferredReplicas = respondents.stream().anyMatch(context.slowNodes()::contains) ? replicas : respondents;
             confirmedNumber = lowestNumber;
             waitStartNanos = context.loop().getMonotonicNanos();
             isStalled = false;

@@ -11,6 +11,7 @@ import dev.wildhearth.simulation.SimulatedTopology;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -131,6 +132,25 @@ class SlowNodeJudgeTest {
         assertThat(verdicts).isEmpty();
     }
 
+    @ParameterizedTest
+    @CsvSource({"5200, 0", "3300, 1"})
+    void leavesOverfullGatewayToTheLoadBalancing(int playerCount, int expectedCount) {
+        var gatewayJudge = new SlowNodeJudge(Role.GATEWAY, topology);
+        List<Measurement> measurements = IntStream.range(0, 4)
+                .mapToObj(index -> new Measurement(
+                        new NodeId(Role.GATEWAY, index),
+                        index == 0 ? 90_000 : 4000,
+                        0,
+                        0,
+                        index == 0 ? playerCount : 3000))
+                .toList();
+        measurements.forEach(measurement -> topology.addNode(measurement.nodeId(), "zone"));
+
+        IntStream.range(0, 20).forEach(_ -> gatewayJudge.recordRound(measurements, List.of()));
+
+        assertThat(gatewayJudge.decideVerdicts()).hasSize(expectedCount);
+    }
+
     @Test
     void doesNotJudgeSilentNode() {
         listWorkers(3, 1);
@@ -151,7 +171,8 @@ class SlowNodeJudgeTest {
     private void runRounds(int seconds, IntUnaryOperator getRoundTripMillis) {
         for (int round = 0; round < SlowNodeJudge.countRounds(Duration.ofSeconds(seconds)); round++) {
             List<Measurement> measurements = topology.getNodes(Role.WORKER).stream()
-                    .map(worker -> new Measurement(worker, 1000L * getRoundTripMillis.applyAsInt(worker.index()), 0, 0))
+                    .map(worker ->
+                            new Measurement(worker, 1000L * getRoundTripMillis.applyAsInt(worker.index()), 0, 0, 0))
                     .filter(measurement -> measurement.roundTripMicros() >= 0)
                     .toList();
             judge.recordRound(measurements, verdicts);
