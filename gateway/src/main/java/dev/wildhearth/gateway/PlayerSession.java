@@ -102,6 +102,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             services.mover().removePlayer(movablePlayer);
         }
         if (player == null) {
+            if (login != null) {
+                services.views().getLoginBacklog().removeLogin();
+            }
             finishSession();
         } else {
             player.logOut(this::finishSession);
@@ -211,6 +214,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             } else {
                 firstFrame = authentication.firstFrame();
                 login = attempt;
+                services.views().getLoginBacklog().addLogin();
                 attempt.start();
             }
             connection.markAuthenticated();
@@ -240,6 +244,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         sender.applyHello(result.hello());
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
         player = activePlayer;
+        services.views().getLoginBacklog().removeLogin();
         movablePlayer = new ConnectedPlayer(
                 result.movement(), services.directory().isRedirectable(result.hello()), sender, this::disconnect);
         services.mover().addPlayer(movablePlayer);

@@ -27,6 +27,7 @@ public final class ViewService {
     private final ViewMetrics metrics;
     private final SnapshotBudget.Shared snapshotBudget;
     private final LoadScheduler loadScheduler;
+    private final LoginBacklog loginBacklog;
     private final Long2ObjectMap<PlayerEntry> playersById = new Long2ObjectOpenHashMap<>();
     private final Map<Integer, List<ChunkSquare.Offset>> loadOrdersByRadius = new HashMap<>();
 
@@ -41,6 +42,7 @@ public final class ViewService {
         chunkCache = new ChunkCache(context, settings, world, source);
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
+        loginBacklog = new LoginBacklog(context.loop());
         loadScheduler = new LoadScheduler(context.loop());
     }
 
@@ -77,6 +79,10 @@ public final class ViewService {
     public EffectReporter startEffectReports(PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
         player.effectReporter = new EffectReporter(source, player, earlyEffectSink);
         return player.effectReporter;
+    }
+
+    public LoginBacklog getLoginBacklog() {
+        return loginBacklog;
     }
 
     ChunkCache getChunkCache() {

@@ -31,9 +31,11 @@ public final class Viewer {
     private final SnapshotBudget budget;
     private final ViewAllowance allowance;
     private final LoadScheduler loadScheduler;
+    private final LoginBacklog loginBacklog;
     private final Runnable flushRequester;
     private final Runnable loadFlushRequester;
     private boolean isLoadScheduled;
+    private long deferralEndNanos;
     private boolean needsPlayerSnapshot = true;
 
     /** The player's snapshot waits until it includes this edit. */
@@ -66,6 +68,7 @@ public final class Viewer {
             Runnable flushRequester,
             Runnable loadFlushRequester) {
         this.loadFlushRequester = loadFlushRequester;
+        loginBacklog = service.getLoginBacklog();
         loadScheduler = service.getLoadScheduler();
         this.player = player;
         this.allowance = allowance;
@@ -92,6 +95,7 @@ public final class Viewer {
     /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
     public void addKnownChunks(List<ChunkVersion> knownChunks, ServerFrame.Builder welcome) {
         chunks.addKnownChunks(knownChunks, welcome);
+        deferralEndNanos = knownChunks.isEmpty() ? 0 : loginBacklog.computeDeferralEndNanos();
     }
 
     /** Records the client's answer to the last report of the view's area. Returns false if none is outstanding. */
@@ -186,7 +190,7 @@ public final class Viewer {
                     chunks.tryUpdateArea(service.createSquare(actor.position().getChunkId(), radiusChunks), frame);
             budget.refill(queuedBytes, nowNanos);
             budget.setLinkCapacity(hasHeldChanges ? 0 : link.getSnapshotCapacity());
-            if (allowance.hasRemaining()) {
+            if (allowance.hasRemaining() && !(nowNanos < deferralEndNanos && loginBacklog.hasBacklog(nowNanos))) {
                 chunks.loadChunks(frame, budget, nowNanos);
             }
             needsChunks = hasHeldChanges || !isAreaCurrent || chunks.getMissingCount() > 0;

@@ -51,7 +51,15 @@ final class ReloadingContext implements Supplier<SslContext> {
 
     @Override
     public synchronized SslContext get() {
-        var latestInputs = new Inputs(credential.get(), authorities.get());
+        return updateContext(new Inputs(credential.get(), authorities.get()));
+    }
+
+    /** Returns the context for the files as the monitor last polled them. It accesses no file. */
+    SslContext getPolledContext() {
+        return updateContext(new Inputs(credential.getLoadedValue(), authorities.getLoadedValue()));
+    }
+
+    private synchronized SslContext updateContext(Inputs latestInputs) {
         if (!latestInputs.equals(inputs)) {
             context = contextFactory.apply(latestInputs.credential(), latestInputs.authorities());
             inputs = latestInputs;

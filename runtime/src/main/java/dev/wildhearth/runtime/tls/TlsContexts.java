@@ -85,11 +85,11 @@ public record TlsContexts(
                 .clientAuth(clientAuth));
     }
 
-    /** Returns contexts for players, whose engines and proxies may lack TLS 1.3. */
+    /** Returns contexts for players, whose engines and proxies may lack TLS 1.3. They change when the monitor polls. */
     public Supplier<SslContext> createPlayerContexts() {
         return createContexts(credential -> SslContextBuilder.forServer(credential.privateKey(), credential.chain())
                 .protocols(TLS_VERSION, "TLSv1.2")
-                .ciphers(PLAYER_CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE));
+                .ciphers(PLAYER_CIPHER_SUITES, SupportedCipherSuiteFilter.INSTANCE))::getPolledContext;
     }
 
     /** Returns a context for the JDK's HTTP client and server. */
@@ -127,7 +127,7 @@ public record TlsContexts(
         }
     }
 
-    private Supplier<SslContext> createContexts(Function<Credential, SslContextBuilder> builderFactory) {
+    private ReloadingContext createContexts(Function<Credential, SslContextBuilder> builderFactory) {
         return new ReloadingContext(this, (credential, authorities) -> {
             try {
                 return builderFactory
