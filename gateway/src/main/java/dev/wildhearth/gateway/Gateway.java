@@ -11,6 +11,7 @@ import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.auth.TokenVerifier;
+import dev.wildhearth.runtime.Batches;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
@@ -22,7 +23,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Gatherers;
 
 /**
  * Connects players to the cluster: it authenticates them, routes their edits to workers, and shows them committed state
@@ -79,11 +79,12 @@ public final class Gateway implements Server {
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(
-                PlayerSession.CHECK_PERIOD, () -> List.copyOf(sessions).forEach(PlayerSession::checkTimeouts));
+                PlayerSession.CHECK_PERIOD,
+                () -> Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {}));
         loop.scheduleRepeating(REPORT_PERIOD, () -> {
             if (getState() == State.SERVING) {
                 boolean isOverloaded = settings.shedLoad() && flushDelay.isCongested();
-                placement.sendReport(services.mover().createReport(isOverloaded));
+                services.mover().reportPlayers(isOverloaded, placement::sendReport);
             }
         });
     }
@@ -130,13 +131,12 @@ public final class Gateway implements Server {
         isStopping = true;
         stopCallbacks.add(onStopped);
         long batchSize = Math.ceilDiv(sessions.size(), MAX_DRAIN_DURATION.dividedBy(DRAIN_INTERVAL));
-        Duration delay = Duration.ZERO;
-        for (List<PlayerSession> batch : sessions.stream()
-                .gather(Gatherers.windowFixed((int) Math.max(MIN_DRAIN_BATCH_SIZE, batchSize)))
-                .toList()) {
-            services.loop().schedule(delay, () -> batch.forEach(Gateway::disconnectForDrain));
-            delay = delay.plus(DRAIN_INTERVAL);
-        }
+        Batches.scheduleBatches(
+                services.loop(),
+                sessions,
+                (int) Math.max(MIN_DRAIN_BATCH_SIZE, batchSize),
+                DRAIN_INTERVAL,
+                Gateway::disconnectForDrain);
         completeStopIfIdle();
     }
 

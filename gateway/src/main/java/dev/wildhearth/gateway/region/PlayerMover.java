@@ -2,18 +2,20 @@ package dev.wildhearth.gateway.region;
 
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.runtime.Batches;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.BlockPosition;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.Gatherers;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,12 +97,20 @@ public final class PlayerMover {
     }
 
     /** Tells the planner where the players are. */
-    public PlacementProtocol.GatewayReport createReport(boolean isOverloaded) {
-        int[] slots = players.keySet().stream()
-                .filter(MovablePlayer::isRedirectable)
-                .mapToInt(player -> selector.getSlot(player.getPosition()))
-                .toArray();
-        return PlacementProtocol.GatewayReport.create(isOverloaded, players.size() - slots.length, slots);
+    public void reportPlayers(boolean isOverloaded, Consumer<PlacementProtocol.GatewayReport> onReport) {
+        int playerCount = players.size();
+        var slots = new IntArrayList(playerCount);
+        Consumer<MovablePlayer> collector = player -> {
+            if (player.isRedirectable()) {
+                slots.add(selector.getSlot(player.getPosition()));
+            }
+        };
+        Batches.scanItems(
+                context.loop(),
+                players.keySet(),
+                collector,
+                () -> onReport.accept(PlacementProtocol.GatewayReport.create(
+                        isOverloaded, playerCount - slots.size(), slots.toIntArray())));
     }
 
     /** Returns the address at which a player who is about to log in at {@code position} should do so instead. */
@@ -116,8 +126,9 @@ public final class PlayerMover {
         boolean isDisconnecting = mayDisconnect && !shedPlayers.haveMostReturned(players.keySet());
         var leavingPlayers = new ArrayList<MovablePlayer>();
         var misplacedPlayers = new ArrayList<MovablePlayer>();
-        players.forEach((player, progress) -> {
-            if (nowNanos < progress.nextRedirectNanos) {
+        Consumer<MovablePlayer> reviewer = player -> {
+            Progress progress = players.get(player);
+            if (progress == null || nowNanos < progress.nextRedirectNanos) {
                 return;
             }
             if (selector.mustLeave(player.getPlayerId())) {
@@ -127,7 +138,12 @@ public final class PlayerMover {
             } else if (player.isRedirectable() && isMisplaced(player, progress, nowNanos)) {
                 misplacedPlayers.add(player);
             }
-        });
+        };
+        Batches.scanItems(
+                context.loop(), players.keySet(), reviewer, () -> startMoves(leavingPlayers, misplacedPlayers));
+    }
+
+    private void startMoves(List<MovablePlayer> leavingPlayers, List<MovablePlayer> misplacedPlayers) {
         updateSheddingStart(leavingPlayers.size());
         scheduleMoves(
                 leavingPlayers, Math.max(MIN_MOVE_COUNT, Math.ceilDiv(sheddingStartCount, EVACUATION_REVIEW_COUNT)));
@@ -165,14 +181,12 @@ public final class PlayerMover {
     }
 
     private void scheduleMoves(List<MovablePlayer> duePlayers, int maxCount) {
-        Duration delay = Duration.ZERO;
-        for (List<MovablePlayer> batch : duePlayers.stream()
-                .limit(maxCount)
-                .gather(Gatherers.windowFixed(Math.ceilDiv(maxCount, BATCHES_PER_REVIEW)))
-                .toList()) {
-            context.loop().schedule(delay, () -> batch.forEach(this::movePlayer));
-            delay = delay.plus(REVIEW_PERIOD.dividedBy(BATCHES_PER_REVIEW));
-        }
+        Batches.scheduleBatches(
+                context.loop(),
+                duePlayers.subList(0, Math.min(maxCount, duePlayers.size())),
+                Math.ceilDiv(maxCount, BATCHES_PER_REVIEW),
+                REVIEW_PERIOD.dividedBy(BATCHES_PER_REVIEW),
+                this::movePlayer);
     }
 
     private void movePlayer(MovablePlayer player) {
