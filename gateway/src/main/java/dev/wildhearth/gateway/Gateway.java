@@ -39,7 +39,7 @@ public final class Gateway implements Server {
     /** With the logouts that follow, this fits the time that a node has to stop. */
     private static final Duration MAX_DRAIN_DURATION = Duration.ofSeconds(9);
 
-    private static final Duration REPORT_PERIOD = Duration.ofSeconds(1);
+    private static final Duration REPORT_PERIOD = Duration.ofMillis(500);
 
     private final GatewayServices services;
     private final PlacementView placement;

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import static dev.wildhearth.cluster.placement.GatewayPlan.Capacity.AVAILABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.placement.GatewayPlan;
@@ -10,6 +11,7 @@ import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.SlowNodes;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
@@ -82,7 +84,7 @@ class RedirectTest {
 
     @Test
     void keepsPlayerWhoseHomeIsDown() {
-        setShares(new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false));
+        setShares(new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, AVAILABLE));
         TestClient client = createRedirectableClient("1", 1);
         client.hello.setAcceptsLoginRedirect(true);
 
@@ -90,6 +92,24 @@ class RedirectTest {
         fixture.runMillis(10_000);
 
         assertThat(client.received.getRedirectAddress()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"FULL, false, false", "FULL, true, true", "CONGESTED, false, false", "CONGESTED, true, false"})
+    void sendsPlayersToFullGatewayOnlyFromSlowOneAndNeverToCongestedOne(
+            GatewayPlan.Capacity capacity, boolean isSlow, boolean isRedirectExpected) {
+        setShares(
+                new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, capacity),
+                new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, AVAILABLE));
+        TestClient client = createRedirectableClient("1", 1).logIn(1);
+        if (isSlow) {
+            var verdict = new SlowNodes.Verdict(SECOND_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 1_000_000, 0);
+            fixture.simulation.getNode(SECOND_GATEWAY).getContext().slowNodes().replaceVerdicts(List.of(verdict));
+        }
+
+        fixture.runMillis(10_000);
+
+        assertThat(client.received.getRedirectAddress()).isEqualTo(isRedirectExpected ? "gateway-0" : "");
     }
 
     @Test
@@ -154,7 +174,7 @@ class RedirectTest {
     @Test
     void disconnectsNobodyWithoutAnotherGatewayOrIfDisabled() {
         List<TestClient> clients = logInReleasedClients(20);
-        setShares(new GatewayPlan.Share(FIRST_GATEWAY, 0, true));
+        setShares(new GatewayPlan.Share(FIRST_GATEWAY, 0, true, AVAILABLE));
         fixture.runMillis(10_000);
         assertThat(clients).noneMatch(client -> client.isClosed);
 
@@ -180,15 +200,15 @@ class RedirectTest {
         fixture = new GatewayFixture(
                 1, 2, config -> config.withField(field, value).withField("gateway.idle_timeout", "1h"));
         setShares(
-                new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false),
-                new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false));
+                new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, AVAILABLE),
+                new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, AVAILABLE));
         return fixture;
     }
 
     private void setFirstGatewayShedding(int share) {
         setShares(
-                new GatewayPlan.Share(FIRST_GATEWAY, share, true),
-                new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false));
+                new GatewayPlan.Share(FIRST_GATEWAY, share, true, AVAILABLE),
+                new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, AVAILABLE));
     }
 
     private void setShares(GatewayPlan.Share... shares) {

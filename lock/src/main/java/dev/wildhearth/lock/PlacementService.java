@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
+import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.lock.planner.GatewayPlanner;
@@ -20,9 +21,12 @@ import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Runs the placement planner and serves the {@link PlacementProtocol}, for one leadership term. */
 final class PlacementService implements LockState.Observer {
+    private static final Logger LOG = LoggerFactory.getLogger(PlacementService.class);
     private static final Duration REVOCATION_RETENTION = Duration.ofSeconds(5);
 
     private final ReplicaContext context;
@@ -96,6 +100,7 @@ final class PlacementService implements LockState.Observer {
                 planner.planRegions(workerTable, topology.getNodes(Role.WORKER), nowNanos),
                 gatewayPlanner.planGateways(workerTable, topology.getNodes(Role.GATEWAY), nowNanos));
         if (!newRegions.equals(regions)) {
+            logChanges(newRegions);
             regions = newRegions;
             workerTable = createWorkerTable();
             context.proposeCommand(new LockCommand.ChangeRegions(regions));
@@ -120,6 +125,23 @@ final class PlacementService implements LockState.Observer {
         if (resourceId.isChunk()) {
             planner.recordHandover();
             revocationRates.addCount(AreaId.ofChunk(resourceId), 1, 0, context.getMonotonicNanos());
+        }
+    }
+
+    private void logChanges(Regions newRegions) {
+        GatewayPlan plan = newRegions.gatewayPlan();
+        if (!newRegions.workerRegions().equals(regions.workerRegions())) {
+            LOG.info(
+                    "moving regions of workers: regionCount={}",
+                    newRegions.workerRegions().size());
+        }
+        if (!plan.regions().equals(regions.gatewayPlan().regions())
+                || !plan.crowds().equals(regions.gatewayPlan().crowds())) {
+            LOG.info(
+                    "moving regions of gateways: regionCount={} crowds={} playerCounts={}",
+                    plan.regions().size(),
+                    plan.crowds(),
+                    gatewayPlanner.getPlayerCounts());
         }
     }
 

@@ -20,5 +20,13 @@ public record GatewayPlan(List<Region> regions, List<Crowd> crowds, List<Share> 
      *
      * @param isShedding whether players beyond the share must leave, instead of merely not being sent to it
      */
-    public record Share(NodeId gateway, int share, boolean isShedding) {}
+    public record Share(NodeId gateway, int share, boolean isShedding, Capacity capacity) {}
+
+    /** Which players may be sent to a gateway. Its actual load takes precedence over the regions. */
+    public enum Capacity {
+        AVAILABLE,
+        /** It has its part of all players, and takes only those of a slow gateway. */
+        FULL,
+        CONGESTED
+    }
 }

@@ -42,6 +42,12 @@ final class GatewaySelector {
     }
 
     private boolean isEligible(NodeId gateway) {
-        return !gateway.equals(nodeId) && !slowNodes.contains(gateway);
+        return !gateway.equals(nodeId)
+                && !slowNodes.contains(gateway)
+                && switch (placement.getGateways().getCapacity(gateway)) {
+                    case AVAILABLE -> true;
+                    case FULL -> slowNodes.contains(nodeId);
+                    case CONGESTED -> false;
+                };
     }
 }

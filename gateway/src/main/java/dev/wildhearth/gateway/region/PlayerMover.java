@@ -39,12 +39,12 @@ public final class PlayerMover {
     private static final int MAX_RETRY_DOUBLINGS = 6;
 
     // Moves between regions, per review. The stores serve a view for each, so the gateways share a total.
-    private static final double MOVED_FRACTION = 0.01;
-    private static final int MIN_MOVE_COUNT = 5;
+    private static final double MOVED_FRACTION = 0.005;
+    private static final int MIN_MOVE_COUNT = 10;
     private static final int MAX_CLUSTER_MOVE_COUNT = 500;
 
-    /** A slow gateway is empty after this many reviews. */
-    private static final int EVACUATION_REVIEW_COUNT = 6;
+    /** A slow gateway is empty after this many reviews, unless the others become congested. */
+    private static final int EVACUATION_REVIEW_COUNT = 10;
 
     private static final class Progress {
         /** Where the player last was while this gateway was its home. */

@@ -1,13 +1,17 @@
 package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.placement.GatewayPlan;
+import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.runtime.NodeId;
 import it.unimi.dsi.fastutil.longs.Long2DoubleMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Spreads the players of each crowded slot over several gateways. */
@@ -16,8 +20,8 @@ final class CrowdPlanner {
     private static final int MIN_PLAYERS_PER_GATEWAY = 25;
     /** A crowd loses a gateway only if the others then have at most this fraction of their limit. */
     private static final double SHRINK_FRACTION = 0.6;
-    /** A player in a crowd receives every neighbor's edits, and costs a gateway about this many others. */
-    private static final int PLAYER_WEIGHT = 3;
+    /** A player in a crowd gets a frame at every flush, about as many as this number of other players. */
+    private static final int PLAYER_WEIGHT = 2;
 
     private CrowdPlanner() {}
 
@@ -54,6 +58,16 @@ final class CrowdPlanner {
             }
         });
         return newCrowds;
+    }
+
+    /** Returns the number of players in {@code report}, where those in {@code crowds} count as several. */
+    static int computeLoad(PlacementProtocol.GatewayReport report, List<GatewayPlan.Crowd> crowds) {
+        Set<Long> crowdSlots = crowds.stream().map(crowd -> (long) crowd.slot()).collect(Collectors.toSet());
+        double meanWeight = Arrays.stream(report.sampledSlots())
+                .map(slot -> crowdSlots.contains(slot) ? PLAYER_WEIGHT : 1)
+                .average()
+                .orElse(1);
+        return report.fixedPlayerCount() + (int) (meanWeight * report.movablePlayerCount());
     }
 
     private static List<NodeId> selectGateways(

@@ -9,6 +9,7 @@ import dev.wildhearth.runtime.NodeId;
 import it.unimi.dsi.fastutil.longs.Long2DoubleOpenHashMap;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 
 /** Turns gateways' reports into a {@link GatewayPlan}. It runs on the leader, and takes time as a parameter. */
 public final class GatewayPlanner {
-    private static final double TOLERATED_FRACTION = 0.1;
+    private static final double TOLERATED_FRACTION = 0.03;
     private static final long BALANCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
     private static final long REPORT_TIMEOUT_NANOS = Duration.ofSeconds(3).toNanos();
     /** A gateway that starts fills gradually only if the others have this many players each. */
@@ -47,12 +48,22 @@ public final class GatewayPlanner {
 
     public void recordReport(NodeId gateway, PlacementProtocol.GatewayReport report, long nowNanos) {
         reports.put(gateway, new TimedReport(report, nowNanos));
-        long playerCount = reports.values().stream()
-                .mapToLong(timed -> (long) timed.report().fixedPlayerCount()
-                        + timed.report().movablePlayerCount())
-                .sum();
+        long playerCount =
+                getPlayerCounts().values().stream().mapToLong(count -> count).sum();
         boolean isBusy = playerCount >= (long) BUSY_GATEWAY_PLAYER_COUNT * reports.size();
-        shares.recordState(gateway, report.isOverloaded(), isBusy ? 0 : Shares.FULL, nowNanos);
+        shares.recordState(
+                gateway,
+                CrowdPlanner.computeLoad(report, crowds),
+                report.isOverloaded(),
+                isBusy ? 0 : Shares.FULL,
+                nowNanos);
+    }
+
+    public Map<NodeId, Integer> getPlayerCounts() {
+        var playerCounts = new TreeMap<NodeId, Integer>();
+        reports.forEach((gateway, timed) -> playerCounts.put(
+                gateway, timed.report().fixedPlayerCount() + timed.report().movablePlayerCount()));
+        return playerCounts;
     }
 
     /** Stops sending players to {@code gateway}, until it reports again. */

@@ -22,15 +22,21 @@ final class GatewayShares {
 
     private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(3).toNanos();
     /** Each overload that recurs doubles the delay before the share rises again, up to the maximum. */
-    private static final long MIN_RECOVERY_DELAY_NANOS = Duration.ofSeconds(10).toNanos();
+    private static final long MIN_RECOVERY_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
     private static final long MAX_RECOVERY_DELAY_NANOS = Duration.ofMinutes(5).toNanos();
     /** An overload whose cause is the route to the workers does not empty a gateway. */
     private static final int MIN_OVERLOADED_SHARE = Shares.FULL / 4;
 
+    // A gateway is full above its part of all load times the factor, plus the margin.
+    private static final double FULL_LOAD_FACTOR = 1.03;
+    private static final int FULL_LOAD_MARGIN = 25;
+
     private static final class Gateway {
         int share;
         boolean isShedding;
+        boolean isOverloaded;
+        int load;
         long nextRaiseNanos;
         long lastHealthyNanos;
         long lastLowerNanos;
@@ -54,8 +60,10 @@ final class GatewayShares {
     }
 
     /** Records that {@code gatewayId} is serving. If it is new, it gets {@code initialShare}. */
-    void recordState(NodeId gatewayId, boolean isOverloaded, int initialShare, long nowNanos) {
+    void recordState(NodeId gatewayId, int load, boolean isOverloaded, int initialShare, long nowNanos) {
         Gateway gateway = gateways.computeIfAbsent(gatewayId, _ -> new Gateway(initialShare, false, nowNanos));
+        gateway.load = load;
+        gateway.isOverloaded = isOverloaded;
         if (!isOverloaded) {
             gateway.lastHealthyNanos = nowNanos;
         }
@@ -67,23 +75,43 @@ final class GatewayShares {
 
     List<GatewayPlan.Share> planShares(long nowNanos) {
         List<Gateway> overloaded = gateways.values().stream()
-                .filter(gateway -> nowNanos - gateway.lastHealthyNanos >= MIN_OVERLOAD_NANOS)
+                .filter(gateway -> gateway.isOverloaded && nowNanos - gateway.lastHealthyNanos >= MIN_OVERLOAD_NANOS)
                 .toList();
-        boolean mayLower = overloaded.size() < gateways.size() && 3 * (overloaded.size() - 1) < gateways.size();
+        long congestedCount = gateways.values().stream()
+                .filter(gateway -> gateway.isOverloaded)
+                .count();
+        boolean mayLower = congestedCount < gateways.size() && 3 * (congestedCount - 1) < gateways.size();
         if (mayLower && nowNanos >= nextLowerNanos && !overloaded.isEmpty()) {
             nextLowerNanos = nowNanos + LOWER_INTERVAL_NANOS * overloaded.size();
             overloaded.forEach(gateway -> lowerShare(gateway, nowNanos));
         }
-        var shares = new ArrayList<GatewayPlan.Share>();
         gateways.forEach((gatewayId, gateway) -> {
             if (isSlow.test(gatewayId)) {
                 gateway.share = 0;
             } else if (nowNanos >= gateway.nextRaiseNanos && !(mayLower && overloaded.contains(gateway))) {
                 raiseShare(gateway, nowNanos);
             }
-            shares.add(new GatewayPlan.Share(gatewayId, gateway.share, gateway.isShedding));
         });
+        double loadPerStep =
+                gateways.values().stream().mapToDouble(gateway -> gateway.load).sum()
+                        / Math.max(
+                                1,
+                                gateways.values().stream()
+                                        .mapToInt(gateway -> gateway.share)
+                                        .sum());
+        var shares = new ArrayList<GatewayPlan.Share>();
+        gateways.forEach((gatewayId, gateway) -> shares.add(new GatewayPlan.Share(
+                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, loadPerStep * gateway.share))));
         return shares;
+    }
+
+    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fairLoad) {
+        if (gateway.isOverloaded) {
+            return GatewayPlan.Capacity.CONGESTED;
+        }
+        return gateway.load > FULL_LOAD_FACTOR * fairLoad + FULL_LOAD_MARGIN
+                ? GatewayPlan.Capacity.FULL
+                : GatewayPlan.Capacity.AVAILABLE;
     }
 
     private static void lowerShare(Gateway gateway, long nowNanos) {

@@ -15,10 +15,10 @@ import dev.wildhearth.runtime.Role;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
@@ -29,9 +29,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** Players follow the plan at once, and report where they are. */
+/** Players follow the plan at a limited rate, and report where they are. */
 class GatewayPlannerTest {
     private static final int SLOT_COUNT = 600_000;
+    private static final int MAX_MOVES_PER_SECOND = 60;
     private static final int TOWN_SLOT = 300_001;
 
     private final SplittableRandom random = new SplittableRandom(1);
@@ -54,10 +55,10 @@ class GatewayPlannerTest {
         startCluster(gatewayCount, workerCount);
         addPlayers(playerCount * 3 / 4, () -> random.nextInt(SLOT_COUNT));
         addPlayers(playerCount / 4, () -> random.nextInt(SLOT_COUNT / 4));
-        runSeconds(40);
+        runSeconds(90);
 
         assertThat(listedGateways).allSatisfy(gateway -> {
-            assertThat(countPlayers(gateway)).isCloseTo(playerCount / gatewayCount, withinPercentage(25));
+            assertThat(countPlayers(gateway)).isCloseTo(playerCount / gatewayCount, withinPercentage(20));
             assertThat(IntStream.range(0, playerCount)
                             .filter(index -> playerGateways.get(index).equals(gateway))
                             .mapToLong(
@@ -70,6 +71,20 @@ class GatewayPlannerTest {
         planner = new GatewayPlanner(plan, slowGateways::contains, nowNanos);
         runSeconds(20);
         assertThat(moveCount).as("also under a new leader").isZero();
+    }
+
+    @Test
+    void keepsGatewaysNearMeanWhileAllPlayersAreInOneRegion() {
+        startCluster(4, 60);
+        addPlayers(12_000, () -> random.nextInt(SLOT_COUNT / 5));
+
+        for (int second = 0; second < 90; second++) {
+            runSeconds(1);
+            assertThat(listedGateways).allMatch(gateway -> countPlayers(gateway) < 3300);
+        }
+        moveCount = 0;
+        runSeconds(10);
+        assertThat(moveCount).isZero();
     }
 
     @Test
@@ -152,7 +167,7 @@ class GatewayPlannerTest {
     }
 
     private void assertFillsGradually(NodeId gateway, int minPlayerCount) {
-        for (int second = 0; second < 45; second++) {
+        for (int second = 0; second < 50; second++) {
             int previousCount = countPlayers(gateway);
             runSeconds(1);
             assertThat(countPlayers(gateway) - previousCount).isLessThan(400);
@@ -163,7 +178,7 @@ class GatewayPlannerTest {
     private void startBusyCluster() {
         startCluster(4, 60);
         addPlayers(12_000, () -> random.nextInt(SLOT_COUNT));
-        runSeconds(10);
+        runSeconds(60);
         moveCount = 0;
     }
 
@@ -205,13 +220,22 @@ class GatewayPlannerTest {
     }
 
     private void movePlayers(GatewayTable table) {
+        var moveCounts = new HashMap<NodeId, Integer>();
         for (int index = 0; index < playerSlots.size(); index++) {
             NodeId current = playerGateways.get(index);
-            Optional<NodeId> target = table.findHome(playerSlots.get(index), index);
-            if (target.isEmpty() && slowGateways.contains(current)) {
-                target = table.findSubstitute(playerSlots.get(index), index, _ -> true);
+            NodeId target = table.findHome(playerSlots.get(index), index)
+                    .filter(home -> table.getCapacity(home) == GatewayPlan.Capacity.AVAILABLE)
+                    .orElse(current);
+            if (target.equals(current) && slowGateways.contains(current)) {
+                target = table.findSubstitute(playerSlots.get(index), index, _ -> true)
+                        .orElseThrow();
             }
-            moveCount += playerGateways.set(index, target.orElse(current)).equals(target.orElse(current)) ? 0 : 1;
+            if (!target.equals(current)
+                    && (slowGateways.contains(current)
+                            || moveCounts.merge(current, 1, Integer::sum) <= MAX_MOVES_PER_SECOND)) {
+                playerGateways.set(index, target);
+                moveCount++;
+            }
         }
     }
 
