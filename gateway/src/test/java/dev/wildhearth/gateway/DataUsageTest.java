@@ -116,6 +116,7 @@ class DataUsageTest {
         assertThat(player.view.nearbyPlayers).isEmpty();
 
         player.client.setViewRadiusChunks(1000);
+        player.waitForChunks(33 * 33);
         fixture.runMillis(3000);
         assertThat(player.view.received.getChunkSnapshotsCount()).isEqualTo(33 * 33);
         assertThat(player.view.nearbyPlayers).containsOnlyKeys(2L);
@@ -128,7 +129,7 @@ class DataUsageTest {
     }
 
     @Property(seed = "1", tries = 15)
-    void showsCurrentChunksThroughRandomMovesRestartsAndEvictions(@ForAll long seed) {
+    void showsCurrentChunksThroughRandomMovesRedirectsRestartsAndEvictions(@ForAll long seed) {
         fixture = new GatewayFixture(seed);
         cache.clear();
         RandomGenerator random = fixture.simulation.getRandom();
@@ -151,6 +152,7 @@ class DataUsageTest {
                     player.client.setViewRadiusChunks(radius);
                 }
                 case 5, 6, 7, 8, 9, 10 -> player.client.moveTo(WireValues.toPosition(drawPosition(random)));
+                case 11, 12 -> player.redirectTo(random.nextInt(2));
                 default -> fixture.log.setBlock(drawPosition(random), step);
             }
             fixture.runMillis(random.nextInt(150));
@@ -159,6 +161,7 @@ class DataUsageTest {
                 assertViewIsCurrent(player, radius);
             }
         }
+        assertThat(player.redirectCount).isPositive();
     }
 
     @Test

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway;
 
 import com.google.protobuf.ByteString;
 import dev.wildhearth.client.Action;
+import dev.wildhearth.client.AddressBook;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.ReceivedFrame;
@@ -17,10 +18,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 
 /** The real SDK behind a {@link ShapedLink}. It measures its replies and its traffic, and checks what it is shown. */
-final class ShapedPlayer implements Scheduler, Transport, ClientListener {
+final class ShapedPlayer implements Scheduler, Transport, AddressBook, ClientListener {
     private static final Duration EDIT_INTERVAL = Duration.ofMillis(47);
 
     /** The TLS record and WebSocket header around a message. */
@@ -45,10 +48,12 @@ final class ShapedPlayer implements Scheduler, Transport, ClientListener {
     int frameCount;
     int receiptCount;
     int connectionCount;
+    int redirectCount;
 
     private final GatewayFixture fixture;
     private final EventLoop loop;
     private final String token;
+    private Handler latestHandler;
     private List<Long> replyMillis = new ArrayList<>();
 
     ShapedPlayer(GatewayFixture fixture, String token, int bytesPerSecond, long roundTripMillis) {
@@ -90,6 +95,15 @@ final class ShapedPlayer implements Scheduler, Transport, ClientListener {
                     .build());
         }
         fixture.runMillis(1000);
+    }
+
+    /** Makes the client move to a gateway, as if its current one had asked for that. */
+    void redirectTo(int gatewayIndex) {
+        latestHandler.onFrame(
+                ServerFrame.newBuilder()
+                        .setRedirectAddress(getAddress(gatewayIndex))
+                        .build(),
+                0);
     }
 
     /** Returns the p99 of the replies to the edits that are submitted while {@code period} runs. */
@@ -138,8 +152,29 @@ final class ShapedPlayer implements Scheduler, Transport, ClientListener {
     }
 
     @Override
+    public Optional<AddressBook> findAddressBook() {
+        return Optional.of(this);
+    }
+
+    @Override
+    public String getAddress(int gatewayIndex) {
+        return Integer.toString(gatewayIndex);
+    }
+
+    @Override
+    public OptionalInt registerAddress(String address) {
+        return OptionalInt.of(Integer.parseInt(address));
+    }
+
+    @Override
+    public void onRedirected() {
+        redirectCount++;
+    }
+
+    @Override
     public Transport.Connection connect(int gatewayIndex, Handler handler) {
         connectionCount++;
+        latestHandler = handler;
         ConnectionHandler<byte[]> session = fixture.gateways.get(gatewayIndex).acceptPlayer(new GatewaySide(handler));
         execute(handler::onOpen);
         return new Transport.Connection() {
