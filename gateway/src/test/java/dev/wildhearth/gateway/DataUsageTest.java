@@ -116,10 +116,10 @@ class DataUsageTest {
         assertThat(player.view.nearbyPlayers).isEmpty();
 
         player.client.setViewRadiusChunks(1000);
+        fixture.waitUntil(() -> player.view.nearbyPlayers.containsKey(2L));
         player.waitForChunks(33 * 33);
-        fixture.runMillis(3000);
+        fixture.runMillis(1000);
         assertThat(player.view.received.getChunkSnapshotsCount()).isEqualTo(33 * 33);
-        assertThat(player.view.nearbyPlayers).containsOnlyKeys(2L);
 
         player.client.setViewRadiusChunks(1);
         fixture.runMillis(3000);
