@@ -82,6 +82,7 @@ final class GatewayConnector {
 
         private void updateState(ServerFrame frame) {
             isLoggedIn |= frame.hasWelcome();
+            hasLoginTimedOut &= !frame.hasWelcome();
             if (frame.getWelcome().hasRequestLimit()) {
                 pacer = new RequestPacer(frame.getWelcome().getRequestLimit());
             }
@@ -122,6 +123,9 @@ final class GatewayConnector {
 
     /** The attempts that timed out in their handshake since the last one that completed it. */
     private int handshakeTimeoutCount;
+
+    /** Whether an attempt has timed out since the last login. */
+    private boolean hasLoginTimedOut;
 
     GatewayConnector(
             Scheduler scheduler,
@@ -219,9 +223,12 @@ final class GatewayConnector {
             closeStandby();
         }
         if (!attempt.isLoggedIn) {
-            if (nowNanos - attempt.startNanos >= settings.loginTimeout().toNanos()) {
+            // An overloaded cluster would otherwise spend its time on logins that are all abandoned before their end.
+            Duration timeout = settings.loginTimeout().multipliedBy(hasLoginTimedOut && attempt.isOpen ? 2 : 1);
+            if (nowNanos - attempt.startNanos >= timeout.toNanos()) {
+                hasLoginTimedOut = true;
                 handshakeTimeoutCount += attempt.isOpen ? 0 : 1;
-                reconnect("no Welcome received: loginTimeout=" + settings.loginTimeout());
+                reconnect("no Welcome received: loginTimeout=" + timeout);
             }
         } else if (attempt.isPingOutstanding) {
             // A keepalive can be sent just after a frame has arrived, so its timeout alone proves no silence.

@@ -103,6 +103,19 @@ class WildhearthClientTest {
     }
 
     @Test
+    void doublesLoginTimeoutOfOpenConnectionAfterTimeout() {
+        connection.handler.onClose("reset");
+        network.waitForConnection().handler.onOpen();
+        network.waitForConnection().handler.onOpen();
+        long startNanos = network.getMonotonicNanos();
+
+        network.waitForConnection();
+
+        assertThat(Duration.ofNanos(network.getMonotonicNanos() - startNanos))
+                .isBetween(Duration.ofSeconds(10), Duration.ofSeconds(12));
+    }
+
+    @Test
     void resumesThroughAnotherGateway() {
         Hello firstHello = connection.frames.getFirst().getHello();
         connection.deliverFrame(ServerFrame.newBuilder()

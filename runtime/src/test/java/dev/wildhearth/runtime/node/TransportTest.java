@@ -24,6 +24,8 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterEach;
@@ -89,6 +91,22 @@ class TransportTest {
         server.close();
         assertThat(recorder.takeEvent()).isEqualTo(CLOSED);
         assertThat(exchangeGreeting(client, PROTOCOL)).isEqualTo(CLOSED);
+    }
+
+    @Test
+    void reportsRefusalOnlyOfClosedPort() {
+        assertThat(probePort(SERVER_ID)).isFalse();
+        assertThat(probePort(NodeId.parse("worker-99"))).isFalse();
+
+        server.close();
+
+        assertThat(probePort(SERVER_ID)).isTrue();
+    }
+
+    private boolean probePort(NodeId peer) {
+        var isRefused = new CompletableFuture<Boolean>();
+        client.getContext().loop().execute(() -> client.getContext().network().probePort(peer, isRefused::complete));
+        return isRefused.orTimeout(1, TimeUnit.MINUTES).join();
     }
 
     @Test
