@@ -1,19 +1,13 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.PageHasher.Page;
 import dev.wildhearth.chunkstore.comparison.ComparisonProtocol.Round;
 import dev.wildhearth.chunkstore.comparison.CopyDigest;
 import dev.wildhearth.chunkstore.comparison.ResourceHasher;
-import dev.wildhearth.chunkstore.storage.Row;
-import dev.wildhearth.chunkstore.storage.RowReader;
-import dev.wildhearth.chunkstore.storage.Table;
-import dev.wildhearth.cluster.store.ResourceDigest;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.Metrics;
-import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 
@@ -23,9 +17,6 @@ final class CopyHasher {
     private static final long ROUTINE_BYTES_PER_SECOND = 48 << 20;
 
     private static final int MAX_THREAD_COUNT = 4;
-
-    /** Each page starts new cursors, which read past its end. Only its digests stay in memory. */
-    private static final int PAGE_BYTES = 8 << 20;
 
     /** The hashing of one copy. */
     final class Job {
@@ -81,9 +72,6 @@ final class CopyHasher {
         }
     }
 
-    /** Consecutive resources. The first page of a copy also has the hash of its machine index. */
-    record Page(List<ResourceDigest> digests, long machineHash, long byteCount, Optional<Long> nextKey) {}
-
     private final StoreContext context;
     private final SnapshotRegistry snapshots;
     private final CopyThrottle throttle;
@@ -127,24 +115,12 @@ final class CopyHasher {
                 partition,
                 SnapshotRegistry.Kind.MARKER,
                 markerPosition,
-                rows -> hashRows(rows, partition.index, isExact, startKey),
+                rows -> new PageHasher(
+                                rows,
+                                partition.index,
+                                new ResourceHasher(
+                                        context.world(), context.settings().compactionBlockCount(), isExact))
+                        .hashPage(startKey),
                 callback);
-    }
-
-    private Page hashRows(RowReader rows, int partition, boolean isExact, long startKey) throws IOException {
-        var hasher = new ResourceHasher(context.world(), context.settings().compactionBlockCount(), isExact);
-        long machineHash = 0;
-        if (startKey == 0) {
-            for (Row row : rows.scanRows(Table.MACHINES, partition, 0, Integer.MAX_VALUE)) {
-                machineHash += hasher.hashRow(row.key(), row.value());
-            }
-        }
-        var digests = new ArrayList<ResourceDigest>();
-        var byteCount = new AtomicLong();
-        Optional<Long> nextKey = new PartitionScanner(rows, partition).visitResources(startKey, PAGE_BYTES, image -> {
-            digests.add(hasher.hashResource(image));
-            byteCount.addAndGet(image.getByteCount());
-        });
-        return new Page(digests, machineHash, byteCount.get(), nextKey);
     }
 }

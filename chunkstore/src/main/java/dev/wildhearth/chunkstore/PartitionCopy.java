@@ -3,6 +3,7 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,9 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One attempt to replace a partition's rows by a peer's snapshot, trying each peer once. The header is deleted first and
- * written last, so an interrupted attempt leaves no copy.
+ * written last, so an interrupted attempt leaves no copy. Content that an earlier copy has left is patched.
  */
 final class PartitionCopy {
+    private interface PatcherRead<T> {
+        T runOn(TablePatcher patcher) throws IOException;
+    }
+
     /** Generated tables are recomputed from the plan instead. */
     private static final List<Table> TABLES =
             EnumSet.complementOf(EnumSet.of(Table.IDENTITY, Table.HEADER, Table.GENERATION, Table.DAMAGE)).stream()
@@ -97,10 +102,7 @@ final class PartitionCopy {
         Transfer(NodeId peer) {
             this.peer = peer;
             writer = new TableWriter(
-                    context.storage(),
-                    patchExecutor,
-                    index,
-                    () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
+                    context.storage(), index, () -> scheduleStep(WRITE_RETRY_DELAY, PartitionCopy.this::start));
         }
 
         void requestSnapshot() {
@@ -110,27 +112,83 @@ final class PartitionCopy {
                     source -> context.storage()
                             .submitCommand(
                                     rows -> Partition.deleteAllButContent(rows, index),
-                                    guardStep(() -> requestPage(source, 0, 0))));
+                                    guardStep(() -> startTable(source, 0))));
+        }
+
+        private void startTable(PeerProtocol.CopyStarted source, int tableIndex) {
+            if (tableIndex == TABLES.size()) {
+                runAfterWrite(() -> finishCopy(source));
+            } else if (TABLES.get(tableIndex).isContent()) {
+                readOldRows(tableIndex, TablePatcher::hasRows, hasRows -> {
+                    if (hasRows) {
+                        requestChecksums(source, tableIndex, 0);
+                    } else {
+                        requestPage(source, tableIndex, 0);
+                    }
+                });
+            } else {
+                requestPage(source, tableIndex, 0);
+            }
+        }
+
+        private void requestChecksums(PeerProtocol.CopyStarted source, int tableIndex, long startKey) {
+            var request = new PeerProtocol.ReadChecksums(
+                    index, source.header().position(), TABLES.get(tableIndex), startKey, getPageBytes());
+            sendRequest(request, PeerProtocol.Rows.class, page -> {
+                Runnable nextStep = page.isLast()
+                        ? () -> startTable(source, tableIndex + 1)
+                        : () -> requestChecksums(
+                                source, tableIndex, page.rows().getLast().key() + 1);
+                readOldRows(
+                        tableIndex,
+                        patcher -> patcher.listDifferingKeys(startKey, page),
+                        keys -> keys.ifPresentOrElse(
+                                presentKeys -> patchRows(request, presentKeys, nextStep),
+                                () -> requestPage(source, tableIndex, startKey)));
+            });
+        }
+
+        private void patchRows(PeerProtocol.ReadChecksums range, List<Long> keys, Runnable nextStep) {
+            if (keys.isEmpty()) {
+                nextStep.run();
+                return;
+            }
+            var request = new PeerProtocol.ReadValues(index, range.position(), range.table(), keys);
+            sendRequest(
+                    request,
+                    PeerProtocol.Rows.class,
+                    page -> writer.writeRows(
+                            range.table(),
+                            page.rows(),
+                            () -> scheduleStep(copyPacer.reserveBytes(peer, page.getPayloadBytes()), nextStep)));
+        }
+
+        private <T> void readOldRows(int tableIndex, PatcherRead<T> read, Consumer<T> onResult) {
+            context.storage()
+                    .submitRead(
+                            patchExecutor,
+                            rows -> read.runOn(new TablePatcher(rows, TABLES.get(tableIndex), index)),
+                            result ->
+                                    guardStep(() -> result.ifPresent(onResult)).run());
         }
 
         private void requestPage(PeerProtocol.CopyStarted source, int tableIndex, long startKey) {
-            if (tableIndex == TABLES.size()) {
-                runAfterWrite(() -> finishCopy(source));
-                return;
-            }
             Table table = TABLES.get(tableIndex);
             var request = new PeerProtocol.ReadRows(index, source.header().position(), table, startKey, getPageBytes());
             sendRequest(
                     request,
                     PeerProtocol.Rows.class,
                     page -> runAfterWrite(() -> {
-                        int nextTableIndex = page.isLast() ? tableIndex + 1 : tableIndex;
-                        long nextKey = page.isLast() ? 0 : page.rows().getLast().key() + 1;
                         scheduleStep(
                                 copyPacer.reserveBytes(peer, page.getPayloadBytes()),
-                                () -> requestPage(source, nextTableIndex, nextKey));
+                                page.isLast()
+                                        ? () -> startTable(source, tableIndex + 1)
+                                        : () -> requestPage(
+                                                source,
+                                                tableIndex,
+                                                page.rows().getLast().key() + 1));
                         isWriting = true;
-                        writer.writePage(table, startKey, page, guardStep(this::finishWrite));
+                        writer.writePage(table, page, guardStep(this::finishWrite));
                     }));
         }
 

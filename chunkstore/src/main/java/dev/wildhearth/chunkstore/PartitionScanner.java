@@ -13,7 +13,6 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 
 /** Reads pages of one partition from a snapshot. It blocks. */
 record PartitionScanner(RowReader rows, int partition) {
@@ -38,29 +37,24 @@ record PartitionScanner(RowReader rows, int partition) {
 
     StoreAdminProtocol.ExportPage exportResources(long startKey) throws IOException {
         var images = new ArrayList<ResourceImage>();
-        Optional<Long> nextKey = visitResources(startKey, PAGE_BYTES, images::add);
-        return new StoreAdminProtocol.ExportPage(images, nextKey);
-    }
-
-    /** Passes about {@code maxBytes} of images to {@code visitor}, and returns the next key unless the scan is complete. */
-    Optional<Long> visitResources(long startKey, int maxBytes, Consumer<ResourceImage> visitor) throws IOException {
         var states = new RowCursor(rows, Table.STATE, partition);
         var terrains = new RowCursor(rows, Table.EDITED_TERRAIN, partition);
         var customData = new RowCursor(rows, Table.CUSTOM_DATA, partition);
         var changes = new RowCursor(rows, Table.CHANGES, partition);
+        Optional<Long> nextKey = Optional.of(startKey);
         long stateBytes = 0;
         long byteCount = 0;
-        for (Row state = states.findRow(startKey); state != null; state = states.findRowAfter(state)) {
-            if (stateBytes >= STATE_PAGE_BYTES || byteCount >= maxBytes) {
-                return Optional.of(state.key());
+        while (nextKey.isPresent() && stateBytes < STATE_PAGE_BYTES && byteCount < PAGE_BYTES) {
+            Row state = states.findRow(nextKey.get());
+            if (state == null) {
+                return new StoreAdminProtocol.ExportPage(images, Optional.empty());
             }
-            ResourceImage image =
-                    readImage(state, terrains.readValue(state.key()), customData.readValue(state.key()), changes);
-            visitor.accept(image);
+            images.add(readImage(state, terrains.readValue(state.key()), customData.readValue(state.key()), changes));
             stateBytes += state.value().length;
-            byteCount += image.getByteCount();
+            byteCount += images.getLast().getByteCount();
+            nextKey = findNextKey(List.of(state));
         }
-        return Optional.empty();
+        return new StoreAdminProtocol.ExportPage(images, nextKey);
     }
 
     /** Requires rows that include the query's end position. */

@@ -13,7 +13,7 @@ import java.util.List;
 /** Requests between chunk stores. Each gets one response, in order. */
 final class PeerProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-peer", 2, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-peer", 3, Request.class, Response.class, Role.CHUNKSTORE);
 
     private PeerProtocol() {}
 
@@ -32,6 +32,14 @@ final class PeerProtocol {
     /** Reads a page of the snapshot at {@code position}. Answered by {@link Rows}. */
     @Tag(3)
     record ReadRows(int partition, long position, Table table, long startKey, int maxBytes) implements Request {}
+
+    /** Like {@link ReadRows}, but the answer has checksums instead of values. */
+    @Tag(60)
+    record ReadChecksums(int partition, long position, Table table, long startKey, int maxBytes) implements Request {}
+
+    /** Reads rows of the snapshot at {@code position}. Answered by {@link Rows}, in which an absent row is empty. */
+    @Tag(61)
+    record ReadValues(int partition, long position, Table table, List<Long> keys) implements Request {}
 
     /** Reads a page of the flushed audit trail. Answered by {@link Records} or {@link BrokenTrail}. */
     @Tag(10)

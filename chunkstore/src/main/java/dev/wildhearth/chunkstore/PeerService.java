@@ -4,15 +4,18 @@ import dev.wildhearth.chunkstore.PeerProtocol.Response;
 import dev.wildhearth.chunkstore.audit.AuditReader;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowChecksums;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.ToIntFunction;
 
 /** Answers {@link PeerProtocol} requests. */
 final class PeerService {
@@ -61,7 +64,23 @@ final class PeerService {
                         rows -> new PeerProtocol.CopyStarted(
                                 new PartitionScanner(rows, index).readHeader(), plan, status));
             case PeerProtocol.ReadRows(int index, long position, Table table, long startKey, int maxBytes) ->
-                scanSnapshot(partition, position, responder, rows -> readRows(rows, index, table, startKey, maxBytes));
+                scanSnapshot(
+                        partition,
+                        position,
+                        responder,
+                        rows -> createPage(
+                                rows.scanRows(table, index, startKey, maxBytes), value -> value.length, maxBytes));
+            case PeerProtocol.ReadChecksums(int index, long position, Table table, long startKey, int maxBytes) ->
+                scanSnapshot(
+                        partition,
+                        position,
+                        responder,
+                        rows -> createPage(
+                                rows.scanChecksums(table, index, startKey, maxBytes),
+                                RowChecksums::getValueBytes,
+                                maxBytes));
+            case PeerProtocol.ReadValues read ->
+                scanSnapshot(partition, read.position(), responder, rows -> readValues(rows, read));
             case PeerProtocol.ReadRecords(int _, long afterPosition, int maxBytes) ->
                 readAuditTrail(
                         partition,
@@ -78,10 +97,18 @@ final class PeerService {
         }
     }
 
-    private static Response readRows(RowReader rows, int index, Table table, long startKey, int maxBytes)
-            throws IOException {
-        List<Row> page = rows.scanRows(table, index, startKey, maxBytes);
-        long valueBytes = page.stream().mapToLong(row -> row.value().length).sum();
+    private static Response readValues(RowReader rows, PeerProtocol.ReadValues request) throws IOException {
+        var page = new ArrayList<Row>();
+        for (long key : request.keys()) {
+            page.add(new Row(key, rows.readValue(request.table(), request.partition(), key)));
+        }
+        return new PeerProtocol.Rows(page, true);
+    }
+
+    private static Response createPage(List<Row> page, ToIntFunction<byte[]> storedSize, int maxBytes) {
+        long valueBytes = page.stream()
+                .mapToLong(row -> storedSize.applyAsInt(row.value()))
+                .sum();
         return new PeerProtocol.Rows(
                 page,
                 valueBytes < maxBytes || PartitionScanner.findNextKey(page).isEmpty());

@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,20 +14,29 @@ import org.jspecify.annotations.Nullable;
  */
 final class RowCursor {
     private static final int MIN_BATCH_BYTES = 1 << 10;
-    private static final int MAX_BATCH_BYTES = 256 << 10;
+    private static final int MAX_BATCH_BYTES = 512 << 10;
     private static final byte[] ABSENT = new byte[0];
 
-    private final RowReader rows;
-    private final Table table;
-    private final int partition;
+    private interface Scan {
+        List<Row> scanRows(long startKey, int maxBytes) throws IOException;
+    }
+
+    private final Scan scan;
     private final ArrayDeque<Row> batch = new ArrayDeque<>();
     private int batchBytes = MIN_BATCH_BYTES;
     private boolean isExhausted;
 
     RowCursor(RowReader rows, Table table, int partition) {
-        this.rows = rows;
-        this.table = table;
-        this.partition = partition;
+        this((startKey, maxBytes) -> rows.scanRows(table, partition, startKey, maxBytes));
+    }
+
+    private RowCursor(Scan scan) {
+        this.scan = scan;
+    }
+
+    /** Returns a cursor whose values are the rows' checksums. */
+    static RowCursor ofChecksums(RowReader rows, Table table, int partition) {
+        return new RowCursor((startKey, maxBytes) -> rows.scanChecksums(table, partition, startKey, maxBytes));
     }
 
     /** Returns the first row from {@code startKey}, which is at least that of every earlier call. */
@@ -36,7 +46,7 @@ final class RowCursor {
             batch.remove();
         }
         if (batch.isEmpty() && !isExhausted) {
-            batch.addAll(rows.scanRows(table, partition, startKey, batchBytes));
+            batch.addAll(scan.scanRows(startKey, batchBytes));
             batchBytes = Math.min(MAX_BATCH_BYTES, 4 * batchBytes);
             isExhausted = batch.isEmpty();
         }

@@ -5,15 +5,12 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
 import dev.wildhearth.chunkstore.storage.SortedFile;
 import dev.wildhearth.chunkstore.storage.Table;
-import dev.wildhearth.runtime.BlockingExecutor;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Stores the pages of one {@link PartitionCopy}, one page at a time: as patches where rows exist, and otherwise in sorted files that are ingested. */
+/** Stores the pages of one {@link PartitionCopy}, one page at a time, in sorted files that are ingested. */
 final class TableWriter {
     /** Bounds the data that one damaged file takes with it, and that one compaction has to rewrite. */
     private static final int FILE_BYTES = 64 << 20;
@@ -22,13 +19,9 @@ final class TableWriter {
     private static final int MIN_FILE_BYTES = 128 << 10;
 
     private final Storage storage;
-    private final BlockingExecutor patchExecutor;
     private final int partition;
     private final Runnable onFailure;
     private final List<RowChange> deferredChanges = new ArrayList<>();
-
-    /** The tables that have no old row in or after the next page. */
-    private final Set<Table> clearTables = EnumSet.noneOf(Table.class);
 
     /** The unfinished file, unless a write owns it. */
     private @Nullable SortedFile openFile;
@@ -37,41 +30,20 @@ final class TableWriter {
     private boolean isClosed;
 
     /** {@code onFailure} runs instead of a page's callback if a file cannot be written. */
-    TableWriter(Storage storage, BlockingExecutor patchExecutor, int partition, Runnable onFailure) {
-        this.patchExecutor = patchExecutor;
+    TableWriter(Storage storage, int partition, Runnable onFailure) {
         this.storage = storage;
         this.partition = partition;
         this.onFailure = onFailure;
     }
 
-    /** Stores the page that starts at {@code startKey}. Must not be called again before {@code onWritten} has run. */
-    void writePage(Table table, long startKey, PeerProtocol.Rows page, Runnable onWritten) {
-        if (!table.isContent() || clearTables.contains(table)) {
-            addPage(table, page, onWritten);
-            return;
-        }
-        storage.submitRead(
-                patchExecutor,
-                rows -> new TablePatcher(rows, table, partition).computeChanges(startKey, page),
-                result -> result.filter(_ -> !isClosed).ifPresent(patch -> {
-                    if (patch.isEmpty()) {
-                        clearTables.add(table);
-                        addPage(table, page, onWritten);
-                    } else if (patch.get().isEmpty()) {
-                        onWritten.run();
-                    } else {
-                        storage.submitCommand(rows -> rows.writeChanges(patch.get()), onWritten);
-                    }
-                }));
-    }
-
-    private void addPage(Table table, PeerProtocol.Rows page, Runnable onWritten) {
+    /** Must not be called again before {@code onWritten} has run. */
+    void writePage(Table table, PeerProtocol.Rows page, Runnable onWritten) {
         if (page.isLast() && openFile == null && page.getPayloadBytes() < MIN_FILE_BYTES) {
             deferredChanges.addAll(listChanges(table, page.rows()));
             onWritten.run();
         } else if (table.isAudit()) {
             // Written rows go to blob files, which no compaction rewrites. Those of a sorted file would be moved there.
-            storage.submitCommand(rows -> rows.writeChanges(listChanges(table, page.rows())), onWritten);
+            writeRows(table, page.rows(), onWritten);
         } else {
             SortedFile previousFile = openFile;
             openFile = null;
@@ -82,6 +54,11 @@ final class TableWriter {
                     file -> finishPage(file, isFileEnd, onWritten),
                     onFailure);
         }
+    }
+
+    /** Writes {@code newRows} through the write-ahead log. An empty value deletes its row. */
+    void writeRows(Table table, List<Row> newRows, Runnable onWritten) {
+        storage.submitCommand(rows -> rows.writeChanges(listChanges(table, newRows)), onWritten);
     }
 
     /** Returns the rows that the caller must still write. */

@@ -5,6 +5,8 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Mutation.SetBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -59,16 +61,17 @@ public final class Terrain {
 
     /** Returns a terrain with {@code blockChanges} applied. Only the sections that they touch are compressed again. */
     public Terrain withChanges(int[] blockChanges) {
-        var changedSections = new Int2ObjectOpenHashMap<int[]>();
+        var changesBySection = new Int2ObjectOpenHashMap<List<SetBlock>>();
         for (int blockChange : blockChanges) {
             SetBlock change = SetBlock.unpack(blockChange);
-            int[] blockTypes = changedSections.computeIfAbsent(
-                    change.blockIndex() / Section.BLOCK_COUNT,
-                    (int sectionIndex) -> getSection(sectionIndex).toBlockTypes());
-            blockTypes[change.blockIndex() % Section.BLOCK_COUNT] = change.blockType();
+            changesBySection
+                    .computeIfAbsent(change.blockIndex() / Section.BLOCK_COUNT, _ -> new ArrayList<>())
+                    .add(change);
         }
-        return ofEncodedSections(sectionIndex -> changedSections.containsKey(sectionIndex)
-                ? Section.ofBlockTypes(changedSections.get(sectionIndex)).encode()
+        return ofEncodedSections(sectionIndex -> changesBySection.containsKey(sectionIndex)
+                ? getSection(sectionIndex)
+                        .withChanges(changesBySection.get(sectionIndex))
+                        .encode()
                 : readEncodedSection(sectionIndex));
     }
 

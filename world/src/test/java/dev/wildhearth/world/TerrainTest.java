@@ -59,6 +59,12 @@ class TerrainTest {
             changes[index] = change.pack();
         }
 
+        // Copies compact at different times, and are compared by their encodings.
+        int splitIndex = changes.length / 2;
+        assertThat(terrain.withChanges(Arrays.copyOf(changes, splitIndex))
+                        .withChanges(Arrays.copyOfRange(changes, splitIndex, changes.length))
+                        .getEncoding())
+                .isEqualTo(terrain.withChanges(changes).getEncoding());
         assertThat(readBlocks(Terrain.wrap(terrain.withChanges(changes).getEncoding())))
                 .isEqualTo(expectedBlocks);
     }

@@ -23,7 +23,6 @@ import java.util.Arrays;
  */
 public final class ResourceHasher {
     private static final int BLOCK_COUNT = 1 << 16;
-    private static final byte[] ABSENT = new byte[0];
 
     private final TerrainGenerator generator;
     private final int compactionBlockCount;
@@ -41,9 +40,8 @@ public final class ResourceHasher {
         }
     }
 
-    /** Throws a {@link RuntimeException} if {@code image} cannot be decoded. Custom data has only one encoding. */
-    public ResourceDigest hashResource(ResourceImage image) {
-        Resource resource = new ResourceImage(image.resourceId(), image.state(), image.terrain(), ABSENT).toResource();
+    /** Ignores the custom data of {@code resource}. Throws a {@link RuntimeException} if its terrain cannot be decoded. */
+    public ResourceDigest hashResource(Resource resource, byte[] customDataChecksum) {
         if (resource instanceof Chunk chunk) {
             addBlocks(chunk);
             addPart(ResourceImage.encodeStateWithoutBlocks(chunk));
@@ -51,9 +49,9 @@ public final class ResourceHasher {
             addPart(ResourceImage.encodeState(resource));
         }
         return new ResourceDigest(
-                image.resourceId(),
+                resource.getId(),
                 resource.getVersion(),
-                hashRow(image.resourceId().value(), image.customData()));
+                hashRow(resource.getId().value(), customDataChecksum));
     }
 
     /** Returns the hash of the parts added so far, {@code key} and {@code value}. */

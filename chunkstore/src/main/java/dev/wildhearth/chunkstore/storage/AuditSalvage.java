@@ -63,7 +63,6 @@ record AuditSalvage(RocksDatabase database, Path directory, Table table, int par
     private boolean tryScan(long startKey, BiPredicate<byte[], byte[]> visitor) throws RocksDBException {
         try {
             database.scanRange(
-                    null,
                     RocksOptions.getFamilyIndex(table),
                     RowKeys.encodeKey(table, partition, startKey),
                     RowKeys.encodeKey(table, partition + 1, 0),

@@ -193,7 +193,6 @@ final class ContinuityChain {
     private List<Long> readNumbers(int partition, int family) throws RocksDBException {
         var numbers = new ArrayList<Long>();
         database.scanRange(
-                null,
                 family,
                 encodeKey(partition, ORIGIN_KEY),
                 encodeKey(partition + 1, 0),

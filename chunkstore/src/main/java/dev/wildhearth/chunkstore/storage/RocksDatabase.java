@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ColumnFamilyHandle;
 import org.rocksdb.FlushOptions;
@@ -20,6 +23,7 @@ import org.rocksdb.IngestExternalFileOptions;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
+import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
 import org.rocksdb.Snapshot;
 import org.rocksdb.WriteBatch;
@@ -30,6 +34,8 @@ final class RocksDatabase implements AutoCloseable {
     private static final long ROW_OVERHEAD_BYTES = 24;
     private static final long CHAIN_BYTES = 16 << 10;
     private static final byte[] ABSENT = new byte[0];
+
+    private static final ThreadLocal<byte[]> SCAN_BUFFER = ThreadLocal.withInitial(() -> new byte[256 << 10]);
 
     final ContinuityChain chain;
     final AuditFiles auditFiles;
@@ -87,44 +93,30 @@ final class RocksDatabase implements AutoCloseable {
 
     List<Row> scanRows(@Nullable Snapshot snapshot, Table table, int partition, long startKey, int maxBytes)
             throws RocksDBException {
-        var rows = new ArrayList<Row>();
-        long[] byteCount = {0};
-        scanRange(
+        return scanTable(snapshot, table, partition, startKey, maxBytes, RocksIterator::value, value -> value.length);
+    }
+
+    /** Reads every value into one buffer. Otherwise the garbage collector would cost as much as the scan. */
+    List<Row> scanChecksums(@Nullable Snapshot snapshot, Table table, int partition, long startKey, int maxBytes)
+            throws RocksDBException {
+        byte[] buffer = SCAN_BUFFER.get();
+        return scanTable(
                 snapshot,
-                RocksOptions.getFamilyIndex(table),
-                encodeKey(table, partition, startKey),
-                encodeKey(table, partition + 1, 0),
-                (key, value) -> {
-                    if (!RowKeys.isMarker(key)) {
-                        rows.add(new Row(RowKeys.decodeRowKey(key), value));
-                        byteCount[0] += value.length;
-                    }
-                    return byteCount[0] < maxBytes;
-                });
-        return rows;
+                table,
+                partition,
+                startKey,
+                maxBytes,
+                iterator -> {
+                    int length = iterator.value(buffer);
+                    return RowChecksums.computeChecksum(length <= buffer.length ? buffer : iterator.value(), length);
+                },
+                RowChecksums::getValueBytes);
     }
 
     /** Passes the keys and values below {@code endKey} to {@code visitor}, until it returns false. */
-    void scanRange(
-            @Nullable Snapshot snapshot,
-            int family,
-            byte[] startKey,
-            byte[] endKey,
-            BiPredicate<byte[], byte[]> visitor)
+    void scanRange(int family, byte[] startKey, byte[] endKey, BiPredicate<byte[], byte[]> visitor)
             throws RocksDBException {
-        try (var upperBound = new Slice(endKey);
-                // Scans of snapshots read whole partitions, and would displace the blocks that clients need.
-                var readOptions = new ReadOptions()
-                        .setSnapshot(snapshot)
-                        .setFillCache(snapshot == null)
-                        .setIterateUpperBound(upperBound);
-                var iterator = database.newIterator(getFamily(family), readOptions)) {
-            iterator.seek(startKey);
-            while (iterator.isValid() && visitor.test(iterator.key(), iterator.value())) {
-                iterator.next();
-            }
-            iterator.status();
-        }
+        iterateRange(null, family, startKey, endKey, iterator -> visitor.test(iterator.key(), iterator.value()));
     }
 
     void writeChanges(List<RowChange> changes) throws RocksDBException {
@@ -299,6 +291,51 @@ final class RocksDatabase implements AutoCloseable {
         families.forEach(ColumnFamilyHandle::close);
         database.close();
         options.close();
+    }
+
+    private List<Row> scanTable(
+            @Nullable Snapshot snapshot,
+            Table table,
+            int partition,
+            long startKey,
+            int maxBytes,
+            Function<RocksIterator, byte[]> valueReader,
+            ToIntFunction<byte[]> storedSize)
+            throws RocksDBException {
+        var rows = new ArrayList<Row>();
+        long[] byteCount = {0};
+        iterateRange(
+                snapshot,
+                RocksOptions.getFamilyIndex(table),
+                encodeKey(table, partition, startKey),
+                encodeKey(table, partition + 1, 0),
+                iterator -> {
+                    byte[] key = iterator.key();
+                    if (!RowKeys.isMarker(key)) {
+                        rows.add(new Row(RowKeys.decodeRowKey(key), valueReader.apply(iterator)));
+                        byteCount[0] += storedSize.applyAsInt(rows.getLast().value());
+                    }
+                    return byteCount[0] < maxBytes;
+                });
+        return rows;
+    }
+
+    private void iterateRange(
+            @Nullable Snapshot snapshot, int family, byte[] startKey, byte[] endKey, Predicate<RocksIterator> visitor)
+            throws RocksDBException {
+        try (var upperBound = new Slice(endKey);
+                // Scans of snapshots read whole partitions, and would displace the blocks that clients need.
+                var readOptions = new ReadOptions()
+                        .setSnapshot(snapshot)
+                        .setFillCache(snapshot == null)
+                        .setIterateUpperBound(upperBound);
+                var iterator = database.newIterator(getFamily(family), readOptions)) {
+            iterator.seek(startKey);
+            while (iterator.isValid() && visitor.test(iterator)) {
+                iterator.next();
+            }
+            iterator.status();
+        }
     }
 
     private boolean hasRows(Table table, int partition) throws RocksDBException {

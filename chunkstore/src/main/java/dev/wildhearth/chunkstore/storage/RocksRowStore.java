@@ -105,6 +105,12 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
+    public List<Row> scanChecksums(Table table, int partition, long startKey, int maxBytes) throws IOException {
+        return runOnRows(
+                table, new int[] {partition}, open -> open.scanChecksums(null, table, partition, startKey, maxBytes));
+    }
+
+    @Override
     public void writeChanges(List<RowChange> changes) throws IOException {
         runCommand(open -> open.writeChanges(changes));
     }
@@ -364,6 +370,14 @@ public final class RocksRowStore implements RowStore {
                     table,
                     new int[] {partition},
                     open -> open.scanRows(snapshot, table, partition, startKey, maxBytes));
+        }
+
+        @Override
+        public List<Row> scanChecksums(Table table, int partition, long startKey, int maxBytes) throws IOException {
+            return readSnapshot(
+                    table,
+                    new int[] {partition},
+                    open -> open.scanChecksums(snapshot, table, partition, startKey, maxBytes));
         }
 
         @Override

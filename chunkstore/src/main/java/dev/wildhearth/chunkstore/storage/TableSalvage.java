@@ -82,7 +82,7 @@ final class TableSalvage implements AutoCloseable {
             var values = new ArrayList<byte[]>();
             long limitBytes = copiedBytes + BATCH_BYTES;
             try {
-                database.scanRange(null, family, pageStartKey, endKey, (key, value) -> {
+                database.scanRange(family, pageStartKey, endKey, (key, value) -> {
                     keys.add(key);
                     values.add(value);
                     copiedBytes += key.length + value.length;
