@@ -51,10 +51,17 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         command.add("-Xmx" + heapMib + "m");
         command.addAll(getCollectorOptions(settings.collector()));
         int collectorThreadCount = Math.clamp(heapMib / HEAP_MIB_PER_COLLECTOR_THREAD, 2, 4);
-        command.add("-XX:ConcGCThreads=" + collectorThreadCount);
+        // A gateway's cycles delay its replies through a burst of collector threads, and through class unloading. A
+        // single
+        // thread keeps up wherever it has a core. See journal/gateway-memory.md.
+        boolean isGateway = nodeId.role() == Role.GATEWAY;
+        command.add("-XX:ConcGCThreads=" + (isGateway && !isCrowded() ? 1 : collectorThreadCount));
+        if (isGateway) {
+            command.add("-XX:-ClassUnloadingWithConcurrentMark");
+        }
         command.add("-XX:ParallelGCThreads=" + collectorThreadCount);
         command.addAll(BackgroundThreads.getJvmOptions());
-        if (nodeId.role() == Role.GATEWAY || nodeId.role() == Role.CHUNKSTORE) {
+        if (isGateway || nodeId.role() == Role.CHUNKSTORE) {
             // These carry the full load only once they are compiled, so a backlog grows while their compilers wait.
             command.add("-XX:CompilerThreadPriority=0");
         }
@@ -115,9 +122,12 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     }
 
     private boolean shouldPinEventLoops() {
-        return settings.pinEventLoops()
-                && settings.countCores() >= MIN_PINNING_CORE_COUNT
-                && 2 * machineNodes.size() > settings.countCores();
+        return settings.pinEventLoops() && settings.countCores() >= MIN_PINNING_CORE_COUNT && isCrowded();
+    }
+
+    /** Returns whether the nodes have fewer than two cores each. */
+    private boolean isCrowded() {
+        return 2 * machineNodes.size() > settings.countCores();
     }
 
     private long computeHeapMib(NodeId nodeId) {

@@ -76,6 +76,20 @@ class NodeCommandLineTest {
         assertThat(computeHeapsMib(0, nodeIds).getFirst()).isBetween(expectedMib, expectedMib + 1);
     }
 
+    @Test
+    void givesGatewayOneCollectorThreadUnlessNodesShareCores() {
+        var settings = new JvmSettings(100L << 30, "0-3", JvmSettings.Collector.SHENANDOAH, true, Map.of());
+        var gatewayId = new NodeId(Role.GATEWAY, 0);
+
+        assertThat(Stream.of(List.of(gatewayId), ONE_NODE_PER_ROLE))
+                .map(nodeIds -> new NodeCommandLine(directory, settings, nodeIds)
+                        .createCommand(gatewayId).stream()
+                                .filter(option -> option.startsWith("-XX:ConcGCThreads="))
+                                .toList()
+                                .getLast())
+                .containsExactly("-XX:ConcGCThreads=1", "-XX:ConcGCThreads=4");
+    }
+
     private static List<NodeId> createNodeIds(Role role, int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> new NodeId(role, index))
