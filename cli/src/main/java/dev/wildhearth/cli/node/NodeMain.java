@@ -68,6 +68,7 @@ public final class NodeMain {
         var runtime = new NodeRuntime(
                 directory,
                 node.id(),
+                node.id().role() == Role.GATEWAY ? settings.gateway().readInterval() : Duration.ZERO,
                 newConfig -> ClusterSettings.validateConfig(directory, newConfig),
                 failureHandler);
         runtime.getFileMonitor()

@@ -49,18 +49,20 @@ public final class NodeRuntime implements Closeable {
 
     /** Creates a runtime that accepts every version of the cluster file that parses. */
     public NodeRuntime(ClusterDirectory directory, NodeId nodeId, Consumer<Throwable> failureHandler) {
-        this(directory, nodeId, _ -> {}, failureHandler);
+        this(directory, nodeId, Duration.ZERO, _ -> {}, failureHandler);
     }
 
     /**
      * Creates a context that can connect but does not listen yet. A server's caller must hold its data directory.
      *
+     * @param readInterval how long a busy event loop may defer its input, to wake up less often
      * @param configValidator throws for a version of the cluster file that the node must not use
      * @param failureHandler receives an exception that escapes a callback; no callback runs afterwards
      */
     public NodeRuntime(
             ClusterDirectory directory,
             NodeId nodeId,
+            Duration readInterval,
             Consumer<ClusterConfig> configValidator,
             Consumer<Throwable> failureHandler) {
         this.directory = directory;
@@ -76,7 +78,7 @@ public final class NodeRuntime implements Closeable {
                         .getSettings(TestingSettings.SECTION, TestingSettings.DEFAULTS)
                         .faultInjection();
         NetworkPartition partition = injectsFaults ? new NetworkPartition() : null;
-        loop = new NettyEventLoop(nodeId.toString(), failureHandler);
+        loop = new NettyEventLoop(nodeId.toString(), readInterval, failureHandler);
         network = new NettyNetwork(
                 loop,
                 topology.getConfig().getWorldInstanceId(),

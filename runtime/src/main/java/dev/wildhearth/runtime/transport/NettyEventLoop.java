@@ -42,11 +42,18 @@ public final class NettyEventLoop implements EventLoop, Closeable {
 
     /** {@code failureHandler} receives the first exception that escapes a callback. */
     public NettyEventLoop(String threadName, Consumer<Throwable> failureHandler) {
+        this(threadName, Duration.ZERO, failureHandler);
+    }
+
+    /** While the loop is busy, its input and other threads' tasks wait for a timer, or at most {@code readInterval}. */
+    public NettyEventLoop(String threadName, Duration readInterval, Consumer<Throwable> failureHandler) {
         this.failureHandler = failureHandler;
         nettyLoop = new SingleThreadIoEventLoop(
                 null,
                 affinityGroup.createThreadFactory(threadName),
-                NativeTransport.createIoHandlerFactory(),
+                readInterval.isZero()
+                        ? NativeTransport.createIoHandlerFactory()
+                        : PacedIoHandler.createDeferringFactory(readInterval),
                 Integer.MAX_VALUE,
                 RejectedExecutionHandlers.reject(),
                 TASK_QUANTUM.toMillis());

@@ -3,12 +3,13 @@ package dev.wildhearth.runtime.transport;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import java.net.InetAddress;
 import java.net.SocketAddress;
 import java.nio.channels.SocketChannel;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -16,8 +17,7 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class PacedIoHandlerTest {
-    private final MultiThreadIoEventLoopGroup group =
-            new MultiThreadIoEventLoopGroup(1, PacedIoHandler.createFactory(Duration.ofHours(1)));
+    private MultiThreadIoEventLoopGroup group;
 
     @AfterEach
     void stopThread() {
@@ -26,17 +26,7 @@ class PacedIoHandlerTest {
 
     @Test
     void runsTasksAndTimersDuringReadInterval() throws Exception {
-        var acceptedConnections = new Semaphore(0);
-        SocketAddress address = new ServerBootstrap()
-                .group(group)
-                .channel(NativeTransport.getServerChannelClass())
-                .childHandler(NativeTransport.createInitializer(_ -> acceptedConnections.release()))
-                .bind(InetAddress.getLoopbackAddress(), 0)
-                .sync()
-                .channel()
-                .localAddress();
-        SocketChannel.open(address).close();
-        acceptedConnections.acquire();
+        startReadInterval(PacedIoHandler.createFactory(Duration.ofHours(1)));
 
         // An idle loop wakes up once a second, so lost wake-ups would exceed the timeout.
         for (int index = 0; index < 200; index++) {
@@ -44,5 +34,35 @@ class PacedIoHandlerTest {
             assertThat(group.schedule(() -> "timer", 1, TimeUnit.MILLISECONDS).get())
                     .isEqualTo("timer");
         }
+    }
+
+    @Test
+    void defersTaskUntilEndOfReadInterval() throws Exception {
+        Duration interval = Duration.ofMillis(300);
+        long endNanos = System.nanoTime() + interval.toNanos();
+        Thread thread = startReadInterval(PacedIoHandler.createDeferringFactory(interval));
+        while (thread.getState() != Thread.State.TIMED_WAITING && System.nanoTime() - endNanos < 0) {
+            Thread.onSpinWait();
+        }
+
+        long runNanos = group.submit(() -> System.nanoTime()).get();
+
+        assertThat(runNanos - endNanos).isNotNegative();
+    }
+
+    /** Returns the loop's thread, once that has read the input that starts the interval. */
+    private Thread startReadInterval(IoHandlerFactory factory) throws Exception {
+        group = new MultiThreadIoEventLoopGroup(1, factory);
+        var acceptingThread = new CompletableFuture<Thread>();
+        SocketAddress address = new ServerBootstrap()
+                .group(group)
+                .channel(NativeTransport.getServerChannelClass())
+                .childHandler(NativeTransport.createInitializer(_ -> acceptingThread.complete(Thread.currentThread())))
+                .bind(InetAddress.getLoopbackAddress(), 0)
+                .sync()
+                .channel()
+                .localAddress();
+        SocketChannel.open(address).close();
+        return acceptingThread.get();
     }
 }
