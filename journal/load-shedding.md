@@ -1,7 +1,7 @@
 # Load shedding
 
 On separate machines, a gateway that lost a fifth of its CPU time to steal stayed congested for minutes, while the others
-had capacity. Nothing made its players leave. The [rules](../docs/gateway.md#load-shedding) reuse the drain's paced
+had capacity. Nothing made its players leave. The [rules](../docs/regions.md#gateways) reuse the drain's paced
 disconnect, which released clients already follow. Refusing new players was rejected, because a client may know only one
 gateway. Reports have their own protocol, so that `presence` keeps working between versions.
 

@@ -95,15 +95,15 @@ class RedirectTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FULL, false, false", "FULL, true, true", "CONGESTED, false, false", "CONGESTED, true, false"})
-    void sendsPlayersToFullGatewayOnlyFromSlowOneAndNeverToCongestedOne(
-            GatewayPlan.Capacity capacity, boolean isSlow, boolean isRedirectExpected) {
+    @CsvSource({"FULL, 0, false", "FULL, 26, false", "FULL, 75, true", "CONGESTED, 0, false", "CONGESTED, 75, false"})
+    void sendsPlayersToFullGatewayOnlyFromVerySlowOneAndNeverToCongestedOne(
+            GatewayPlan.Capacity capacity, long delayMillis, boolean isRedirectExpected) {
         setShares(
                 new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, capacity),
                 new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, AVAILABLE));
         TestClient client = createRedirectableClient("1", 1).logIn(1);
-        if (isSlow) {
-            var verdict = new SlowNodes.Verdict(SECOND_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 1_000_000, 0);
+        if (delayMillis > 0) {
+            var verdict = new SlowNodes.Verdict(SECOND_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 1000 * delayMillis, 7000);
             fixture.simulation.getNode(SECOND_GATEWAY).getContext().slowNodes().replaceVerdicts(List.of(verdict));
         }
 

@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
+import dev.wildhearth.cluster.placement.Evacuation;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.WorkerTable;
@@ -47,8 +48,10 @@ final class PlacementService implements LockState.Observer {
         workerTable = createWorkerTable();
         planner = new PlacementPlanner(
                 context.settings().placement(), context.world().sideChunks(), table.getOverrides(), nowNanos);
-        gatewayPlanner =
-                new GatewayPlanner(regions.gatewayPlan(), context.node().slowNodes()::contains, nowNanos);
+        gatewayPlanner = new GatewayPlanner(
+                regions.gatewayPlan(),
+                gateway -> Evacuation.isRequired(context.node().slowNodes(), gateway),
+                nowNanos);
     }
 
     ConnectionHandler<PlacementProtocol.Request> acceptConnection(Connection<PlacementProtocol.Update> connection) {

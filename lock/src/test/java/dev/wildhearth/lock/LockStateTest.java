@@ -5,9 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.placement.GatewayPlan;
+import dev.wildhearth.cluster.placement.Region;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.lock.planner.Regions;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SplittableRandom;
@@ -32,6 +38,24 @@ class LockStateTest {
                 copy.restoreSnapshot(encodeSnapshot(state));
             }
         }
+    }
+
+    @Test
+    void snapshotKeepsRegionsAndReleasedSnapshotHasNone() {
+        Session session = openSession();
+        var regions = new Regions(List.of(new Region(0, 0), new Region(9, 1)), GatewayPlan.EMPTY);
+        applyCommand(state, new LockCommand.ChangeRegions(regions));
+        var parts = new ArrayList<>(encodeSnapshot(state));
+        var copy = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
+        copy.restoreSnapshot(parts);
+        assertThat(copy.placement.getRegions()).isEqualTo(regions);
+
+        Codec<LockState.SnapshotHeader> codec = Codecs.derive(LockState.SnapshotHeader.class);
+        parts.set(0, codec.encode(((LockState.HeaderWithRegions) codec.decode(parts.getFirst())).header()));
+        copy.restoreSnapshot(parts);
+
+        assertThat(copy.placement.getRegions()).isEqualTo(Regions.EMPTY);
+        assertThat(copy.placement.getUpdatesAfter(0).getFirst().sessions()).contains(List.of(session.placement));
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway.region;
 
+import dev.wildhearth.cluster.placement.Evacuation;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.GatewayTable;
 import dev.wildhearth.runtime.NodeContext;
@@ -27,7 +28,8 @@ final class GatewaySelector {
 
     /** Returns whether this gateway is slow, or so overloaded that this player must leave it. */
     boolean mustLeave(long playerId) {
-        return slowNodes.contains(nodeId) || placement.getGateways().isShed(nodeId, playerId);
+        return Evacuation.isRequired(slowNodes, nodeId)
+                || placement.getGateways().isShed(nodeId, playerId);
     }
 
     boolean isHome(int slot, long playerId) {
@@ -46,7 +48,7 @@ final class GatewaySelector {
                 && !slowNodes.contains(gateway)
                 && switch (placement.getGateways().getCapacity(gateway)) {
                     case AVAILABLE -> true;
-                    case FULL -> slowNodes.contains(nodeId);
+                    case FULL -> Evacuation.isRequired(slowNodes, nodeId);
                     case CONGESTED -> false;
                 };
     }
