@@ -54,11 +54,18 @@ final class SlowNodeJudge {
     /** Of the machines that carry load, one in this many may be slow, and always one. */
     private static final int MACHINES_PER_SLOW_MACHINE = 5;
 
+    /** The baseline follows a lasting rise of the round trips by this much per round: 6 ms in a minute. */
+    private static final long BASELINE_RISE_MICROS = 25;
+
     private final Role role;
     private final Topology topology;
     private final Map<NodeId, NodeRecord> records = new TreeMap<>();
     private final Cooldown cooldown = new Cooldown();
     private Set<NodeId> answeringNodes = Set.of();
+    private long typicalRoundTripMicros;
+
+    /** The typical round trip while nothing queues. */
+    private long baselineMicros = Integer.MAX_VALUE;
 
     SlowNodeJudge(Role role, Topology topology) {
         this.role = role;
@@ -119,6 +126,8 @@ final class SlowNodeJudge {
         });
         if (!measurements.isEmpty()) {
             Measurement typical = Measurement.computeMedians(measurements);
+            typicalRoundTripMicros = typical.roundTripMicros();
+            baselineMicros = Math.min(baselineMicros + BASELINE_RISE_MICROS, typicalRoundTripMicros);
             measurements.forEach(measurement -> compareMeasurement(measurement, typical));
         }
     }
@@ -140,12 +149,15 @@ final class SlowNodeJudge {
 
     /** Returns the node's delay divided by the lowest delay of an outlier. */
     private double computeExcess(Verdict evidence) {
-        long thresholdMicros = switch (evidence.signal()) {
+        return (double) evidence.delayMicros()
+                / Math.max(getThresholdMicros(evidence.signal()), OUTLIER_FACTOR * evidence.typicalDelayMicros());
+    }
+
+    private long getThresholdMicros(Signal signal) {
+        return switch (signal) {
             case LOOP_LAG -> LAG_THRESHOLD_MICROS;
             case ROUND_TRIP, WRITE_AGE -> role == Role.GATEWAY ? GATEWAY_THRESHOLD_MICROS : THRESHOLD_MICROS;
         };
-        return (double) evidence.delayMicros()
-                / Math.max(thresholdMicros, OUTLIER_FACTOR * evidence.typicalDelayMicros());
     }
 
     /** Returns verdicts on the nodes of at most one machine. */
@@ -154,13 +166,23 @@ final class SlowNodeJudge {
                 .flatMap(record -> record.findNewVerdict().stream()
                         .filter(verdict -> cooldown.allowsVerdict(verdict.nodeId(), record.getSuspectedRoundCount())))
                 .toList();
-        if (candidates.isEmpty() || !areFew(listLastingOutliers())) {
+        if (candidates.isEmpty() || isRoleCongested() || !areFew(listLastingOutliers())) {
             return List.of();
         }
         String host = topology.getHost(candidates.getFirst().nodeId());
         return candidates.stream()
                 .filter(verdict -> topology.getHost(verdict.nodeId()).equals(host))
                 .toList();
+    }
+
+    /** Returns whether most nodes already queue, so that they should take no more work. Replicas take none. */
+    private boolean isRoleCongested() {
+        return !isReplicaRole()
+                && 2 * (typicalRoundTripMicros - baselineMicros) > getThresholdMicros(Signal.ROUND_TRIP);
+    }
+
+    private boolean isReplicaRole() {
+        return role == Role.LOCK || role == Role.COMMITLOG;
     }
 
     private List<NodeId> listLastingOutliers() {
@@ -176,12 +198,14 @@ final class SlowNodeJudge {
         if (2 * slowNodes.size() > answeringNodes.size()) {
             return false;
         }
-        return role == Role.LOCK
-                || role == Role.COMMITLOG
+        return isReplicaRole()
                 || countMachines(slowNodes) <= Math.max(1, countMachines(answeringNodes) / MACHINES_PER_SLOW_MACHINE);
     }
 
+    /** Each gateway counts as a machine, since it is sized to fill one. */
     private long countMachines(Collection<NodeId> nodes) {
-        return nodes.stream().map(topology::getHost).distinct().count();
+        return role == Role.GATEWAY
+                ? nodes.size()
+                : nodes.stream().map(topology::getHost).distinct().count();
     }
 }

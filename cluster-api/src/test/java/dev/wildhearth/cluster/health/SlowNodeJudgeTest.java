@@ -66,6 +66,27 @@ class SlowNodeJudgeTest {
     }
 
     @Test
+    void waitsWhileTheOtherNodesAreCongested() {
+        listWorkers(4, 1);
+        runRounds(1, _ -> 2);
+
+        runRounds(30, index -> index == 0 ? 300 : 25);
+        assertThat(verdicts).isEmpty();
+        runRounds(1, index -> index == 0 ? 300 : 3);
+
+        assertThat(listSlowIndexes()).containsExactly(0);
+    }
+
+    @Test
+    void judgesOutlierAmongNodesThatAreAlwaysDistant() {
+        listWorkers(4, 1);
+
+        runRounds(3, index -> index == 0 ? 300 : 25);
+
+        assertThat(listSlowIndexes()).containsExactly(0);
+    }
+
+    @Test
     void ignoresPausesThatEachNodeHasInTurn() {
         listWorkers(4, 1);
 
