@@ -35,8 +35,8 @@ final class SlowNodeJudge {
     /** An edit passes a replica, worker or store up to five times, so this adds up to 60 ms. */
     private static final long THRESHOLD_MICROS = 12_000;
 
-    /** An edit passes its gateway twice, and moving players costs the most. */
-    private static final long GATEWAY_THRESHOLD_MICROS = 20_000;
+    /** An edit has only one round trip from its gateway, and moving players costs the most. */
+    private static final long GATEWAY_THRESHOLD_MICROS = 40_000;
 
     /** A stall of this length in each second delays 4% of the node's edits, and so sets their p99. */
     private static final long LAG_THRESHOLD_MICROS = 40_000;
@@ -53,6 +53,9 @@ final class SlowNodeJudge {
 
     /** Of the machines that carry load, one in this many may be slow, and always one. */
     private static final int MACHINES_PER_SLOW_MACHINE = 5;
+
+    /** A typical round trip that exceeds its baseline by this much shows that most nodes have a queue. */
+    private static final long CONGESTION_MICROS = 8000;
 
     /** The baseline follows a lasting rise of the round trips by this much per round: 6 ms in a minute. */
     private static final long BASELINE_RISE_MICROS = 25;
@@ -177,8 +180,7 @@ final class SlowNodeJudge {
 
     /** Returns whether most nodes already queue, so that they should take no more work. Replicas take none. */
     private boolean isRoleCongested() {
-        return !isReplicaRole()
-                && 2 * (typicalRoundTripMicros - baselineMicros) > getThresholdMicros(Signal.ROUND_TRIP);
+        return !isReplicaRole() && typicalRoundTripMicros - baselineMicros > CONGESTION_MICROS;
     }
 
     private boolean isReplicaRole() {
