@@ -9,7 +9,6 @@ import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.protocol.Position;
-import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
@@ -33,7 +32,8 @@ import java.util.random.RandomGenerator;
  * Measures lease handovers between 60 production workers in simulated time. Callbacks take no time and the network has no
  * queues, so the results count round trips, fsyncs and timers only. See journal/handover.md.
  *
- * <p>Arguments: the seed, and the mean delay from an offer to its acceptance in milliseconds.
+ * <p>Arguments: the seed; the mean delay from an offer to its acceptance in milliseconds; the number of gateways in
+ * use, 1 or 2. With one, every worker has a main gateway, as with regional gateways.
  */
 public final class HandoverBenchmark {
     private static final int WORKER_COUNT = 60;
@@ -67,12 +67,14 @@ public final class HandoverBenchmark {
     private final SimulatedCluster cluster;
     private final RandomGenerator random;
     private final Duration acceptanceDelay;
+    private final int gatewayCount;
     private final List<Player> players = new ArrayList<>();
     private final Map<EditClass, LongArrayList> latenciesByClass = new EnumMap<>(EditClass.class);
     private boolean isMeasuring;
     private long unsavedCount;
 
-    private HandoverBenchmark(long seed, Duration acceptanceDelay) {
+    private HandoverBenchmark(long seed, Duration acceptanceDelay, int gatewayCount) {
+        this.gatewayCount = gatewayCount;
         this.acceptanceDelay = acceptanceDelay;
         simulation = new Simulation(seed);
         random = simulation.getRandom();
@@ -80,7 +82,10 @@ public final class HandoverBenchmark {
     }
 
     public static void main(String[] arguments) {
-        new HandoverBenchmark(Long.parseLong(arguments[0]), Duration.ofMillis(Long.parseLong(arguments[1])))
+        new HandoverBenchmark(
+                        Long.parseLong(arguments[0]),
+                        Duration.ofMillis(Long.parseLong(arguments[1])),
+                        Integer.parseInt(arguments[2]))
                 .runBenchmark();
     }
 
@@ -118,10 +123,8 @@ public final class HandoverBenchmark {
 
     private void logInPlayers(RunEvidence evidence) {
         for (int index = 0; index < TRADER_COUNT + BACKGROUND_PLAYER_COUNT + EXPLORER_COUNT; index++) {
-            ClientSettings settings = ClientSettings.DEFAULTS
-                    .withoutViews()
-                    .withInitialGatewayIndex(
-                            random.nextInt(cluster.getNodeIds(Role.GATEWAY).size()));
+            ClientSettings settings =
+                    ClientSettings.DEFAULTS.withoutViews().withInitialGatewayIndex(random.nextInt(gatewayCount));
             players.add(
                     new Player(index, new PlayerClient(cluster, evidence.getHistory(), index + 1, settings, false)));
             simulation.runFor(Duration.ofMillis(1));
