@@ -9,6 +9,7 @@ import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -34,12 +35,16 @@ public final class CommitPipeline {
     /** With more batches in flight, commits are slow, and further ones would slow them more. */
     private static final int MAX_BATCH_COUNT_FOR_EARLY_CLOSE = 3;
 
+    /** Across machines, three batches are often in flight although the log is healthy. */
+    private static final int MAX_BATCH_COUNT_FOR_DIRECT_BATCH = 8;
+
     private final ArrayDeque<PendingBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
     private final WorkerContext worker;
     private final SessionLeases leases;
     private final ProbeTracker probes;
     private final BatchTimer timer;
+    private final EarlyReleaser earlyReleaser;
     private final BatchBuilder openBatch;
     private final BatchBuilder directBatch;
     private long lastBatchNumber;
@@ -55,6 +60,7 @@ public final class CommitPipeline {
         this.worker = worker;
         this.leases = leases;
         probes = new ProbeTracker(worker.lockSession(), worker.settings().partitionCheck());
+        earlyReleaser = new EarlyReleaser(leases, submittedBatches);
         openBatch = new BatchBuilder(worker, leases, () -> ++lastBatchNumber);
         directBatch = new BatchBuilder(worker, leases, () -> ++lastBatchNumber);
         timer = new BatchTimer(worker, () -> {
@@ -116,6 +122,11 @@ public final class CommitPipeline {
         }
     }
 
+    /** Follows {@link SessionLeases#onRevocationRequested}. */
+    public void onRevocationRequested(ResourceId resourceId) {
+        earlyReleaser.onRevocationRequested(resourceId, worker.loop().getMonotonicNanos());
+    }
+
     /** Adds an edit that has just run. */
     public void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
         // A machine step is numbered by its index in the open batch.
@@ -172,7 +183,9 @@ public final class CommitPipeline {
             submittedBatches.add(batch);
             batch.submitNanos = worker.loop().getMonotonicNanos();
             worker.metrics().probeLatency.recordNanos(batch.submitNanos - batch.closeNanos);
+            batch.id = worker.commitStream().getNextBatchId();
             worker.commitStream().submitBatch(batch.takeBatch(worker.loop().getWallClockMillis()));
+            earlyReleaser.releaseLeases(batch.submitNanos);
         }
     }
 
@@ -216,7 +229,7 @@ public final class CommitPipeline {
             return false;
         }
         if (directBatch.isEmpty()) {
-            if (!mayCloseEarly() || !timer.tryReserveExtraBatch()) {
+            if (countUncommittedBatches() >= MAX_BATCH_COUNT_FOR_DIRECT_BATCH || !timer.tryReserveExtraBatch()) {
                 return false;
             }
             worker.loop().execute(this::submitBatches);

@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.lease;
 
+import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.engine.ResourceSet;
@@ -9,6 +10,7 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One request for, and then one grant of, a resource. A later grant of the same resource is another object. */
@@ -188,11 +190,11 @@ public final class Lease {
     }
 
     /**
-     * Returns what the next holder may use instead of a read. Requires a lease that is not busy. Chunks are never carried:
+     * Returns what the next holder may use instead of a read. Chunks are never carried:
      * stores fill them in bulk loads without a lease, and most edits on them also need a read of their terrain.
      */
     @Nullable
-    CarriedImage captureImage() {
+    CarriedImage captureImage(Optional<BatchId> pendingBatch) {
         if (!(resource instanceof PlayerRecord player)
                 || !isContended
                 || !isFenced()
@@ -200,7 +202,7 @@ public final class Lease {
             return null;
         }
         ResourceImage image = ResourceImage.of(player);
-        return image.getByteCount() > CarriedImage.MAX_BYTES ? null : new CarriedImage(getToken(), image);
+        return image.getByteCount() > CarriedImage.MAX_BYTES ? null : new CarriedImage(getToken(), image, pendingBatch);
     }
 
     boolean isBusy() {

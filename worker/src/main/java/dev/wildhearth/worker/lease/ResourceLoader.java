@@ -1,6 +1,7 @@
 package dev.wildhearth.worker.lease;
 
 import dev.wildhearth.cluster.lock.CarriedImage;
+import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.world.Chunk;
@@ -44,7 +45,12 @@ final class ResourceLoader {
             readMissingParts(lease);
         } else {
             worker.metrics().carriedImages.increment();
-            worker.commitStream().transferFence(lease.resourceId, lease.getToken(), carried.token());
+            CommitStream log = worker.commitStream();
+            carried.pendingBatch()
+                    .ifPresentOrElse(
+                            batchId -> log.transferFenceAfterBatch(
+                                    lease.resourceId, lease.getToken(), carried.token(), batchId),
+                            () -> log.transferFence(lease.resourceId, lease.getToken(), carried.token()));
             lease.resource = carried.image().toResource();
             onLoaded.accept(lease);
         }
