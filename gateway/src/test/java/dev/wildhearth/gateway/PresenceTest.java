@@ -88,6 +88,23 @@ class PresenceTest {
     }
 
     @Test
+    void forgetsPlayersWhoLeaveWhileRoundsTakeSeveralBatches() {
+        var others = new ArrayList<TestClient>();
+        for (int index = 0; index < 600; index++) {
+            others.add(logInAt(100 + index, offsetSpawn(index % 8)));
+        }
+        fixture.waitUntil(() -> !observer.nearbyPlayers.isEmpty());
+
+        for (TestClient other : others) {
+            other.moveTo(offsetSpawn(9));
+            other.closeConnection();
+            fixture.runMillis(1);
+        }
+
+        fixture.waitUntil(observer.nearbyPlayers::isEmpty);
+    }
+
+    @Test
     void updatesDistantPlayersLessOften() {
         TestClient near = logInAt(2, SPAWN);
         TestClient distant = logInAt(3, offsetSpawn(70));

@@ -8,7 +8,10 @@ import java.util.function.Consumer;
 /** Spreads work on many items over time, so that input does not wait for all of it. */
 public final class Batches {
     /** About a quarter of a millisecond, if each item is a few cache misses. */
-    private static final int SCAN_BATCH_SIZE = 256;
+    private static final int MIN_SCAN_BATCH_SIZE = 256;
+
+    /** A scan of any size ends within about 20 ms, so that it can repeat often. */
+    private static final int MAX_SCAN_BATCH_COUNT = 10;
 
     private static final Duration SCAN_INTERVAL = Duration.ofMillis(2);
 
@@ -34,7 +37,8 @@ public final class Batches {
 
     private static <T> void scanSuffix(
             EventLoop loop, List<T> items, int startIndex, Consumer<T> action, Runnable onFinished) {
-        int endIndex = Math.min(items.size(), startIndex + SCAN_BATCH_SIZE);
+        int batchSize = Math.max(MIN_SCAN_BATCH_SIZE, Math.ceilDiv(items.size(), MAX_SCAN_BATCH_COUNT));
+        int endIndex = Math.min(items.size(), startIndex + batchSize);
         items.subList(startIndex, endIndex).forEach(action);
         if (endIndex == items.size()) {
             onFinished.run();

@@ -102,6 +102,8 @@ final class LocationPublisher {
 
         @Override
         public void onMessage(InterestChange change) {
+            // A round may be in progress, and its moves must precede the removals below.
+            flushBatch();
             for (long areaCode : change.removedAreas()) {
                 if (areas.remove(areaCode)) {
                     removeFromArea(areaCode);

@@ -40,7 +40,7 @@ final class NearbyPlayerView {
     /** One row for each shown player. Its slot is {@code NO_SLOT} once that player has left. */
     private long[] rows = {};
 
-    private LongArrayList areaCodes = new LongArrayList();
+    private final LongArrayList areaCodes = new LongArrayList();
     private long updateNumber;
 
     NearbyPlayerView(LocationIndex index, LocationSubscriber subscriber, int radiusChunks, int maxPlayerCount) {
@@ -168,8 +168,10 @@ final class NearbyPlayerView {
         frame.finishMessageUnlessEmpty(playerOffset);
     }
 
+    /** The result is scratch space. */
     private LongArrayList computeAreas(BlockPosition center) {
-        var areas = new LongArrayList();
+        LongArrayList areas = index.candidates;
+        areas.clear();
         for (int areaZ = toArea(center.z() - rangeBlocks); areaZ <= toArea(center.z() + rangeBlocks); areaZ++) {
             for (int areaX = toArea(center.x() - rangeBlocks); areaX <= toArea(center.x() + rangeBlocks); areaX++) {
                 ResourceId firstChunk = ResourceId.ofChunk(areaX * AreaId.SIDE_CHUNKS, areaZ * AreaId.SIDE_CHUNKS);
@@ -183,7 +185,8 @@ final class NearbyPlayerView {
         if (!newAreaCodes.equals(areaCodes)) {
             newAreaCodes.forEach(subscriber::retainArea);
             areaCodes.forEach(subscriber::releaseArea);
-            areaCodes = newAreaCodes;
+            areaCodes.clear();
+            areaCodes.addAll(newAreaCodes);
         }
     }
 

@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway.presence;
 
+import dev.wildhearth.runtime.Batches;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.Actor;
@@ -12,6 +14,7 @@ import java.util.OptionalInt;
 /** Lets players see each other, also across gateways. It works in rounds, two per update interval. */
 public final class PresenceService {
     private final NodeId nodeId;
+    private final EventLoop loop;
     private final PresenceSettings settings;
 
     /** This gateway's players, and other gateways' players in subscribed areas. */
@@ -25,13 +28,15 @@ public final class PresenceService {
     private final LongSet departedPlayerIds = new LongOpenHashSet();
 
     private long roundNumber;
+    private boolean isRoundRunning;
 
     public PresenceService(NodeContext context, PresenceSettings settings) {
         this.nodeId = context.nodeId();
+        this.loop = context.loop();
         this.settings = settings;
         publisher = new LocationPublisher(context);
         subscriber = new LocationSubscriber(context, visiblePlayers);
-        context.loop().scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
+        loop.scheduleRepeating(settings.updateInterval().dividedBy(2), this::runRound);
     }
 
     /**
@@ -66,20 +71,31 @@ public final class PresenceService {
     }
 
     private void runRound() {
+        if (isRoundRunning) {
+            return;
+        }
+        isRoundRunning = true;
         roundNumber++;
         for (long playerId : departedPlayerIds.toLongArray()) {
             visiblePlayers.removePlayer(playerId, nodeId);
             publisher.publishLocation(playerId, null);
         }
         departedPlayerIds.clear();
-        for (PlayerPresence player : playersById.values()) {
-            PlayerLocation location = player.pollMove();
-            if (location != null) {
-                visiblePlayers.putLocation(location, nodeId);
-                publisher.publishLocation(location.playerId(), location);
-            }
-            player.startRound(roundNumber);
+        Batches.scanItems(loop, playersById.values(), this::updatePlayer, this::finishRound);
+    }
+
+    /** If {@code player} has left during this round, the next one removes its location again. */
+    private void updatePlayer(PlayerPresence player) {
+        PlayerLocation location = player.pollMove();
+        if (location != null) {
+            visiblePlayers.putLocation(location, nodeId);
+            publisher.publishLocation(location.playerId(), location);
         }
+        player.startRound(roundNumber);
+    }
+
+    private void finishRound() {
+        isRoundRunning = false;
         publisher.flushBatches();
         subscriber.flushInterest();
     }

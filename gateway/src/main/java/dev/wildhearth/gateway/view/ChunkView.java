@@ -77,7 +77,8 @@ final class ChunkView {
             if (retained.contains(known.getChunkX(), known.getChunkZ()) && known.getVersion() >= 0) {
                 clientVersions[getCell(known.getChunkX(), known.getChunkZ())] = known.getVersion();
             } else {
-                welcome.addUnloadedChunks(createChunkVersion(known.getChunkX(), known.getChunkZ(), 0));
+                welcome.addUnloadedChunks(
+                        ChunkVersion.newBuilder().setChunkX(known.getChunkX()).setChunkZ(known.getChunkZ()));
             }
         }
     }
@@ -133,7 +134,6 @@ final class ChunkView {
         ChunkSquare previouslyRetained = view.withMargin(MARGIN_CHUNKS);
         view = newView;
         ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
-        ServerFrame.Builder unloads = ServerFrame.newBuilder();
         previouslyRetained.forEachChunk((chunkX, chunkZ) -> {
             if (view.contains(chunkX, chunkZ)) {
                 return;
@@ -142,12 +142,11 @@ final class ChunkView {
             stopDeltas(cell);
             if (!retained.contains(chunkX, chunkZ)) {
                 if (clientVersions[cell] != NO_COPY) {
-                    unloads.addUnloadedChunks(createChunkVersion(chunkX, chunkZ, 0));
+                    writeChunkVersion(frame, ServerFrame.UNLOADED_CHUNKS_FIELD_NUMBER, chunkX, chunkZ, 0);
                 }
                 clearCell(cell);
             }
         });
-        frame.append(unloads.build());
         if (retained.radius() != previouslyRetained.radius()) {
             resizeCells(previouslyRetained, retained);
         }
@@ -207,9 +206,8 @@ final class ChunkView {
             return false;
         }
         if (clientVersions[cell] == entry.getBlockVersion()) {
-            frame.append(ServerFrame.newBuilder()
-                    .addConfirmedChunks(createChunkVersion(chunkX, chunkZ, entry.getBlockVersion()))
-                    .build());
+            writeChunkVersion(
+                    frame, ServerFrame.CONFIRMED_CHUNKS_FIELD_NUMBER, chunkX, chunkZ, entry.getBlockVersion());
             service.getMetrics().confirmations().increment();
         } else {
             ChunkContents contents = cache.findContents(entry);
@@ -296,11 +294,13 @@ final class ChunkView {
         return (chunkZ % side) * side + chunkX % side;
     }
 
-    private static ChunkVersion createChunkVersion(int chunkX, int chunkZ, long version) {
-        return ChunkVersion.newBuilder()
-                .setChunkX(chunkX)
-                .setChunkZ(chunkZ)
-                .setVersion(version)
-                .build();
+    private static void writeChunkVersion(FrameBuilder frame, int fieldNumber, int chunkX, int chunkZ, long version) {
+        int contentOffset = frame.startMessage(fieldNumber);
+        frame.appendVarint(ChunkVersion.CHUNK_X_FIELD_NUMBER, chunkX);
+        frame.appendVarint(ChunkVersion.CHUNK_Z_FIELD_NUMBER, chunkZ);
+        if (version != 0) {
+            frame.appendVarint(ChunkVersion.VERSION_FIELD_NUMBER, version);
+        }
+        frame.finishMessageUnlessEmpty(contentOffset);
     }
 }
