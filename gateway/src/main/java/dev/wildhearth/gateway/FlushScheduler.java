@@ -17,6 +17,9 @@ final class FlushScheduler {
 
     private static final int MAX_DELAYED_FLUSHES_PER_ROUND = 384;
 
+    /** Such a flush moves a view or adds snapshots, which takes tens of microseconds. */
+    private static final int MAX_LOAD_FLUSHES_PER_ROUND = 32;
+
     /** Keeps the loop from spinning on a saturated I/O thread if the round interval is zero. */
     private static final long MIN_WAIT_NANOS = Duration.ofMillis(1).toNanos();
 
@@ -52,6 +55,29 @@ final class FlushScheduler {
         }
     }
 
+    /** Flushes all senders that have replies, and then some of those that only load their views. */
+    private void flushImmediateSenders(long nowNanos) {
+        for (int count = immediateSenders.size(); count > 0; count--) {
+            if (immediateSenders.getFirst().hasUrgentReplies()) {
+                flushFirstImmediateSender(nowNanos);
+            } else {
+                immediateSenders.addLast(immediateSenders.removeFirst());
+            }
+        }
+        for (int count = Math.min(immediateSenders.size(), MAX_LOAD_FLUSHES_PER_ROUND); count > 0; count--) {
+            flushFirstImmediateSender(nowNanos);
+        }
+        if (!immediateSenders.isEmpty()) {
+            roundPacer.requestRun();
+        }
+    }
+
+    private void flushFirstImmediateSender(long nowNanos) {
+        FrameSender sender = immediateSenders.removeFirst();
+        sender.isImmediateFlushRequested = false;
+        flushSender(sender, nowNanos);
+    }
+
     void requestDelayedFlush(FrameSender sender) {
         if (sender.delayStartNanos == 0) {
             if (delayedFlushes.isEmpty()) {
@@ -73,11 +99,7 @@ final class FlushScheduler {
 
     private void runRound() {
         long nowNanos = loop.getMonotonicNanos();
-        while (!immediateSenders.isEmpty()) {
-            FrameSender sender = immediateSenders.removeFirst();
-            sender.isImmediateFlushRequested = false;
-            flushSender(sender, nowNanos);
-        }
+        flushImmediateSenders(nowNanos);
 
         int remainingCount = MAX_DELAYED_FLUSHES_PER_ROUND;
         while (!delayedFlushes.isEmpty()) {

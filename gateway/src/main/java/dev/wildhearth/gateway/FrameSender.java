@@ -130,6 +130,10 @@ final class FrameSender {
         }
     }
 
+    boolean hasUrgentReplies() {
+        return hasUrgentReplies;
+    }
+
     boolean isWriterSaturated() {
         return connection.isWriterSaturated();
     }

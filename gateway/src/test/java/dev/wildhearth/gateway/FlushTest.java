@@ -3,9 +3,13 @@ package dev.wildhearth.gateway;
 import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.world.Mutation;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class FlushTest {
@@ -28,6 +32,24 @@ class FlushTest {
         editor.isWriterSaturated = false;
         fixture.runMillis(5);
         client.assertChunkIsCurrent(SPAWN.getChunkId());
+    }
+
+    @Test
+    void answersBeforeItHasMovedAllViews() {
+        List<TestClient> movers = IntStream.range(100, 200)
+                .mapToObj(playerId -> fixture.logIn(playerId + " teleport"))
+                .toList();
+        LongSupplier movedCount = () -> movers.stream()
+                .filter(mover -> mover.received.getUnloadedChunksCount() > 0)
+                .count();
+
+        movers.forEach(mover -> mover.moveTo(GatewayFixture.offsetSpawn(500)));
+        client.sendFrame(ClientFrame.newBuilder().setPing(true));
+        fixture.waitUntil(() -> client.received.getPong());
+
+        assertThat(movedCount.getAsLong()).isLessThan(movers.size() / 2);
+        fixture.runMillis(10);
+        assertThat(movedCount.getAsLong()).isEqualTo(movers.size());
     }
 
     @Test
