@@ -95,21 +95,32 @@ class RedirectTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"FULL, 0, false", "FULL, 26, false", "FULL, 75, true", "CONGESTED, 0, false", "CONGESTED, 75, false"})
-    void sendsPlayersToFullGatewayOnlyFromVerySlowOneAndNeverToCongestedOne(
-            GatewayPlan.Capacity capacity, long delayMillis, boolean isRedirectExpected) {
+    @CsvSource({"AVAILABLE, true, true", "CONGESTED, true, false", "FULL, false, false"})
+    void sendsOnlyLoginsToCongestedGatewayAndNothingToFullOne(
+            GatewayPlan.Capacity capacity, boolean takesLogins, boolean takesMoves) {
         setShares(
                 new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, capacity),
                 new GatewayPlan.Share(SECOND_GATEWAY, Shares.FULL, false, AVAILABLE));
-        TestClient client = createRedirectableClient("1", 1).logIn(1);
-        if (delayMillis > 0) {
-            var verdict = new SlowNodes.Verdict(SECOND_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 1000 * delayMillis, 7000);
-            fixture.simulation.getNode(SECOND_GATEWAY).getContext().slowNodes().replaceVerdicts(List.of(verdict));
-        }
+        TestClient connectedClient = createRedirectableClient("1", 1).logIn(1);
+        TestClient newClient = createRedirectableClient("2", 1);
+        newClient.hello.setAcceptsLoginRedirect(true);
 
+        assertThat(newClient.tryLogIn(1)).isEqualTo(!takesLogins);
         fixture.runMillis(10_000);
 
-        assertThat(client.received.getRedirectAddress()).isEqualTo(isRedirectExpected ? "gateway-0" : "");
+        assertThat(connectedClient.received.getRedirectAddress()).isEqualTo(takesMoves ? "gateway-0" : "");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"26, false", "75, true"})
+    void emptiesSlowGatewayOnlyIfOthersAreMuchFaster(long delayMillis, boolean isRedirectExpected) {
+        TestClient client = createRedirectableClient("1", 0).logIn(0);
+        var verdict = new SlowNodes.Verdict(FIRST_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 1000 * delayMillis, 7000);
+
+        fixture.simulation.getNode(FIRST_GATEWAY).getContext().slowNodes().replaceVerdicts(List.of(verdict));
+        fixture.runMillis(2000);
+
+        assertThat(client.received.getRedirectAddress()).isEqualTo(isRedirectExpected ? "gateway-1" : "");
     }
 
     @Test
@@ -156,6 +167,21 @@ class RedirectTest {
         TestClient returnedClient = shedClients.getFirst().logIn(0);
         fixture.runMillis(10_000);
         assertThat(returnedClient.isClosed).isFalse();
+    }
+
+    @Test
+    void keepsRateOfSheddingWhileEventLoopStalls() {
+        List<TestClient> clients = logInReleasedClients(300);
+        setFirstGatewayShedding(0);
+
+        for (int step = 0; step < 3; step++) {
+            fixture.simulation.getNode(FIRST_GATEWAY).pause();
+            fixture.runMillis(1490);
+            fixture.simulation.getNode(FIRST_GATEWAY).resume();
+            fixture.runMillis(10);
+        }
+
+        assertThat(clients).allMatch(client -> client.isClosed);
     }
 
     @Test

@@ -25,8 +25,9 @@ public record GatewayPlan(List<Region> regions, List<Crowd> crowds, List<Share> 
     /** Which players may be sent to a gateway. Its actual load takes precedence over the regions. */
     public enum Capacity {
         AVAILABLE,
-        /** It has its part of all players, and takes only those of a slow gateway. */
-        FULL,
-        CONGESTED
+        /** It takes logins, which some gateway must serve, but no moves. */
+        CONGESTED,
+        /** It has its part of all players. */
+        FULL
     }
 }

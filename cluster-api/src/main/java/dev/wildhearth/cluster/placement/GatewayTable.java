@@ -36,10 +36,10 @@ public final class GatewayTable {
                 .map(GatewayPlan.Share::gateway);
     }
 
-    /** Returns {@code CONGESTED} also for a gateway that is not serving. */
+    /** Returns {@code FULL} also for a gateway that is not serving. */
     public GatewayPlan.Capacity getCapacity(NodeId gateway) {
         GatewayPlan.Share share = sharesByIndex.get(gateway.index());
-        return share == null ? GatewayPlan.Capacity.CONGESTED : share.capacity();
+        return share == null ? GatewayPlan.Capacity.FULL : share.capacity();
     }
 
     /** Returns whether the player must leave {@code gateway}, even if it has no home. */

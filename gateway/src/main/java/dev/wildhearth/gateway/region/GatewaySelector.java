@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.region;
 
 import dev.wildhearth.cluster.placement.Evacuation;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
+import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.GatewayTable;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -9,6 +10,7 @@ import dev.wildhearth.runtime.SlowNodes;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Decides at which gateway a player belongs, from the placement and the verdicts on slow nodes. */
 final class GatewaySelector {
@@ -26,30 +28,36 @@ final class GatewaySelector {
         return placement.getSlot(AreaId.ofChunk(position.getChunkId()));
     }
 
+    boolean isEvacuating() {
+        return Evacuation.isRequired(slowNodes, nodeId);
+    }
+
     /** Returns whether this gateway is slow, or so overloaded that this player must leave it. */
     boolean mustLeave(long playerId) {
-        return Evacuation.isRequired(slowNodes, nodeId)
-                || placement.getGateways().isShed(nodeId, playerId);
+        return isEvacuating() || placement.getGateways().isShed(nodeId, playerId);
     }
 
     boolean isHome(int slot, long playerId) {
         return nodeId.equals(placement.getGateways().findHome(slot, playerId).orElse(null));
     }
 
-    /** Returns the other gateway that should serve a player in {@code slot}. A player without a home stays if it may. */
-    Optional<NodeId> findTarget(int slot, long playerId) {
-        GatewayTable gateways = placement.getGateways();
-        Optional<NodeId> home = gateways.findHome(slot, playerId).filter(this::isEligible);
-        return home.isEmpty() && mustLeave(playerId) ? gateways.findSubstitute(slot, playerId, this::isEligible) : home;
+    /** Returns the other gateway at which a player in {@code slot} should log in. */
+    Optional<NodeId> findLoginTarget(int slot, long playerId) {
+        return findTarget(slot, playerId, capacity -> capacity != GatewayPlan.Capacity.FULL);
     }
 
-    private boolean isEligible(NodeId gateway) {
-        return !gateway.equals(nodeId)
+    /** Returns the other gateway to which a connected player in {@code slot} should move. */
+    Optional<NodeId> findMoveTarget(int slot, long playerId) {
+        return findTarget(slot, playerId, capacity -> capacity == GatewayPlan.Capacity.AVAILABLE);
+    }
+
+    /** A player whose home does not take it stays, if it may. */
+    private Optional<NodeId> findTarget(int slot, long playerId, Predicate<GatewayPlan.Capacity> isSufficient) {
+        GatewayTable gateways = placement.getGateways();
+        Predicate<NodeId> isEligible = gateway -> !gateway.equals(nodeId)
                 && !slowNodes.contains(gateway)
-                && switch (placement.getGateways().getCapacity(gateway)) {
-                    case AVAILABLE -> true;
-                    case FULL -> Evacuation.isRequired(slowNodes, nodeId);
-                    case CONGESTED -> false;
-                };
+                && isSufficient.test(gateways.getCapacity(gateway));
+        Optional<NodeId> home = gateways.findHome(slot, playerId).filter(isEligible);
+        return home.isEmpty() && mustLeave(playerId) ? gateways.findSubstitute(slot, playerId, isEligible) : home;
     }
 }

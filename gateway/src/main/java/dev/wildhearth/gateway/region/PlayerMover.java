@@ -43,8 +43,8 @@ public final class PlayerMover {
     private static final int MIN_MOVE_COUNT = 10;
     private static final int MAX_CLUSTER_MOVE_COUNT = 500;
 
-    /** A slow gateway is empty after this many reviews, unless the others become congested. */
-    private static final int EVACUATION_REVIEW_COUNT = 10;
+    /** A slow gateway is empty after this time, unless the others become congested. */
+    private static final long EVACUATION_NANOS = Duration.ofSeconds(3).toNanos();
 
     private static final class Progress {
         /** Where the player last was while this gateway was its home. */
@@ -73,6 +73,8 @@ public final class PlayerMover {
     /** The number of players when shedding began, or 0. */
     private int sheddingStartCount;
 
+    private long lastReviewNanos;
+
     /** Without {@code mayDisconnect}, clients that follow no redirect always stay. */
     public PlayerMover(
             NodeContext context, GatewayPlacementView placement, GatewayDirectory directory, boolean mayDisconnect) {
@@ -85,6 +87,7 @@ public final class PlayerMover {
                 context.metrics().getCounter("gateway_redirects_total", "Players asked to use another gateway");
         shedCounter = context.metrics()
                 .getCounter("gateway_shed_players_total", "Players moved off a slow or overloaded gateway");
+        lastReviewNanos = context.loop().getMonotonicNanos();
         context.loop().scheduleRepeating(REVIEW_PERIOD, this::reviewPlayers);
     }
 
@@ -116,7 +119,7 @@ public final class PlayerMover {
     /** Returns the address at which a player who is about to log in at {@code position} should do so instead. */
     public Optional<String> redirectLogin(long playerId, BlockPosition position) {
         Optional<String> address =
-                selector.findTarget(selector.getSlot(position), playerId).flatMap(directory::findAddress);
+                selector.findLoginTarget(selector.getSlot(position), playerId).flatMap(directory::findAddress);
         address.ifPresent(_ -> redirectCounter.increment());
         return address;
     }
@@ -139,27 +142,44 @@ public final class PlayerMover {
                 misplacedPlayers.add(player);
             }
         };
-        Batches.scanItems(
-                context.loop(), players.keySet(), reviewer, () -> startMoves(leavingPlayers, misplacedPlayers));
+        if (selector.isEvacuating()) {
+            // Each batch would wait for the backlog of a starved event loop.
+            players.keySet().forEach(reviewer);
+            startMoves(leavingPlayers, misplacedPlayers);
+        } else {
+            Batches.scanItems(
+                    context.loop(), players.keySet(), reviewer, () -> startMoves(leavingPlayers, misplacedPlayers));
+        }
     }
 
     private void startMoves(List<MovablePlayer> leavingPlayers, List<MovablePlayer> misplacedPlayers) {
-        updateSheddingStart(leavingPlayers.size());
-        scheduleMoves(
-                leavingPlayers, Math.max(MIN_MOVE_COUNT, Math.ceilDiv(sheddingStartCount, EVACUATION_REVIEW_COUNT)));
+        long nowNanos = context.loop().getMonotonicNanos();
+        shedLeavingPlayers(leavingPlayers, nowNanos - lastReviewNanos);
+        lastReviewNanos = nowNanos;
         int gatewayCount = Math.max(1, context.topology().getNodes(Role.GATEWAY).size());
         int moveCount = Math.min((int) (MOVED_FRACTION * players.size()), MAX_CLUSTER_MOVE_COUNT / gatewayCount);
         scheduleMoves(misplacedPlayers, Math.max(MIN_MOVE_COUNT, moveCount));
     }
 
-    private void updateSheddingStart(int leavingCount) {
-        if (leavingCount > 0 && sheddingStartCount == 0) {
+    /** A starved event loop runs reviews and timers late, so a late review makes up for the delay at once. */
+    private void shedLeavingPlayers(List<MovablePlayer> leavingPlayers, long elapsedNanos) {
+        if (leavingPlayers.isEmpty()) {
+            sheddingStartCount = 0;
+            return;
+        }
+        if (sheddingStartCount == 0) {
             LOG.warn(
                     "slow or overloaded; shedding players: playerCount={} leavingCount={}",
                     players.size(),
-                    leavingCount);
+                    leavingPlayers.size());
         }
-        sheddingStartCount = leavingCount == 0 ? 0 : Math.max(sheddingStartCount, leavingCount);
+        sheddingStartCount = Math.max(sheddingStartCount, leavingPlayers.size());
+        long periodNanos = REVIEW_PERIOD.toNanos();
+        int overdueCount = Math.clamp(
+                sheddingStartCount * (elapsedNanos - periodNanos) / EVACUATION_NANOS, 0, leavingPlayers.size());
+        leavingPlayers.subList(0, overdueCount).forEach(this::movePlayer);
+        scheduleMoves(leavingPlayers.subList(overdueCount, leavingPlayers.size()), Math.max(MIN_MOVE_COUNT, (int)
+                Math.ceilDiv(sheddingStartCount * periodNanos, EVACUATION_NANOS)));
     }
 
     /** The margin applies only while the regions have not changed, so they rebalance however small they are. */
@@ -177,7 +197,7 @@ public final class PlayerMover {
                 && selector.isHome(selector.getSlot(homePosition), player.getPlayerId());
         return !isWithinMargin
                 && nowNanos - progress.lastHomeNanos >= DWELL_NANOS
-                && selector.findTarget(slot, player.getPlayerId()).isPresent();
+                && selector.findMoveTarget(slot, player.getPlayerId()).isPresent();
     }
 
     private void scheduleMoves(List<MovablePlayer> duePlayers, int maxCount) {
@@ -195,7 +215,7 @@ public final class PlayerMover {
         if (progress == null || nowNanos < progress.nextRedirectNanos) {
             return;
         }
-        NodeId target = selector.findTarget(selector.getSlot(player.getPosition()), player.getPlayerId())
+        NodeId target = selector.findMoveTarget(selector.getSlot(player.getPosition()), player.getPlayerId())
                 .orElse(null);
         if (target == null) {
             return;

@@ -92,11 +92,11 @@ public final class GatewayPlanner {
         List<NodeId> availableGateways =
                 reports.keySet().stream().filter(isSlow.negate()).toList();
         Set<NodeId> memberGateways = members.updateMembers(availableGateways, listedGateways, regions, nowNanos);
-        // While a member is away, its players are in transit and the counts are not those of the lasting state.
-        if (availableGateways.isEmpty() || memberGateways.size() > availableGateways.size()) {
+        if (memberGateways.isEmpty()) {
             return;
         }
         var baseLoads = new TreeMap<NodeId, Double>();
+        memberGateways.forEach(gateway -> baseLoads.put(gateway, 0.0));
         var playerCounts = new Long2DoubleOpenHashMap();
         reports.forEach((gateway, timedReport) -> {
             PlacementProtocol.GatewayReport report = timedReport.report();

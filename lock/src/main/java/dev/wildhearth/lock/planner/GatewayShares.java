@@ -28,8 +28,8 @@ final class GatewayShares {
     /** An overload whose cause is the route to the workers does not empty a gateway. */
     private static final int MIN_OVERLOADED_SHARE = Shares.FULL / 4;
 
-    // A gateway is full above its part of all load times the factor, plus the margin.
-    private static final double FULL_LOAD_FACTOR = 1.03;
+    // A gateway is full above the mean load times the factor, plus the margin.
+    private static final double FULL_LOAD_FACTOR = 1.04;
     private static final int FULL_LOAD_MARGIN = 25;
 
     private static final class Gateway {
@@ -74,6 +74,7 @@ final class GatewayShares {
     }
 
     List<GatewayPlan.Share> planShares(long nowNanos) {
+        double loadPerStep = computeMeanLoad() / Shares.FULL;
         List<Gateway> overloaded = gateways.values().stream()
                 .filter(gateway -> gateway.isOverloaded && nowNanos - gateway.lastHealthyNanos >= MIN_OVERLOAD_NANOS)
                 .toList();
@@ -83,7 +84,10 @@ final class GatewayShares {
         boolean mayLower = congestedCount < gateways.size() && 3 * (congestedCount - 1) < gateways.size();
         if (mayLower && nowNanos >= nextLowerNanos && !overloaded.isEmpty()) {
             nextLowerNanos = nowNanos + LOWER_INTERVAL_NANOS * overloaded.size();
-            overloaded.forEach(gateway -> lowerShare(gateway, nowNanos));
+            // A lower share would not relieve a gateway that has fewer players already, and would delay its refill.
+            overloaded.stream()
+                    .filter(gateway -> gateway.load >= loadPerStep * (gateway.share - 1))
+                    .forEach(gateway -> lowerShare(gateway, nowNanos));
         }
         gateways.forEach((gatewayId, gateway) -> {
             if (isSlow.test(gatewayId)) {
@@ -92,26 +96,24 @@ final class GatewayShares {
                 raiseShare(gateway, nowNanos);
             }
         });
-        double loadPerStep =
-                gateways.values().stream().mapToDouble(gateway -> gateway.load).sum()
-                        / Math.max(
-                                1,
-                                gateways.values().stream()
-                                        .mapToInt(gateway -> gateway.share)
-                                        .sum());
+        double meanLoad = computeMeanLoad();
         var shares = new ArrayList<GatewayPlan.Share>();
         gateways.forEach((gatewayId, gateway) -> shares.add(new GatewayPlan.Share(
-                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, loadPerStep * gateway.share))));
+                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, meanLoad))));
         return shares;
     }
 
-    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fairLoad) {
-        if (gateway.isOverloaded) {
-            return GatewayPlan.Capacity.CONGESTED;
+    /** The players of a slow gateway count toward the others. */
+    private double computeMeanLoad() {
+        return gateways.values().stream().mapToDouble(gateway -> gateway.load).sum()
+                / Math.max(1, gateways.keySet().stream().filter(isSlow.negate()).count());
+    }
+
+    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double meanLoad) {
+        if (gateway.load > FULL_LOAD_FACTOR * meanLoad + FULL_LOAD_MARGIN) {
+            return GatewayPlan.Capacity.FULL;
         }
-        return gateway.load > FULL_LOAD_FACTOR * fairLoad + FULL_LOAD_MARGIN
-                ? GatewayPlan.Capacity.FULL
-                : GatewayPlan.Capacity.AVAILABLE;
+        return gateway.isOverloaded ? GatewayPlan.Capacity.CONGESTED : GatewayPlan.Capacity.AVAILABLE;
     }
 
     private static void lowerShare(Gateway gateway, long nowNanos) {

@@ -43,7 +43,7 @@ final class RegionBalancer {
         double noise = NOISE_DEVIATION_COUNT * Math.sqrt(fairLoad + 1);
         double tolerance = toleratedFraction * fairLoad + noise;
         // A load that cannot be divided displaces all other load of its node, and is then no imbalance.
-        double maxIndivisibleLoad = fairLoad + (noise + tolerance) / 2;
+        double maxIndivisibleLoad = fairLoad + (noise + 3 * tolerance) / 4;
         var layout = new RegionLayout(regions, new LoadProfile(loads, maxIndivisibleLoad), fairLoad);
         baseLoads.forEach((nodeIndex, load) -> layout.addNode(nodeIndex, Math.min(load, maxIndivisibleLoad)));
         double maxDeficit = Math.min(2 * tolerance, fairLoad / 2 + noise);
@@ -58,29 +58,30 @@ final class RegionBalancer {
         }
         double budget =
                 TOTAL_FRACTION_PER_STEP * fairLoad * baseLoads.size() + EXCESS_FRACTION_PER_STEP * layout.sumExcess();
-        moveExcess(layout, budget, noise + tolerance / 4, maxDeficit);
-        layout.limitRegionCount(MAX_REGIONS_PER_NODE * baseLoads.size());
-        List<Region> newRegions = layout.toRegions();
-        if (newRegions.equals(regions)) {
+        if (moveExcess(layout, budget, (noise + tolerance) / 2, maxDeficit)) {
+            // Further steps would only follow the noise.
             imbalancedStepCount = 0;
         }
-        return newRegions;
+        layout.limitRegionCount(MAX_REGIONS_PER_NODE * baseLoads.size());
+        return layout.toRegions();
     }
 
-    private static void moveExcess(RegionLayout layout, double budget, double maxExcess, double maxDeficit) {
+    /** Returns whether {@code budget} was enough. */
+    private static boolean moveExcess(RegionLayout layout, double budget, double maxExcess, double maxDeficit) {
         double movedLoad = 0;
         while (movedLoad <= budget) {
             Optional<Integer> donor = layout.findDonor(maxExcess);
             if (donor.isPresent()) {
                 movedLoad += layout.moveExcess(donor.get());
             } else if (layout.getMaxDeficit() > maxDeficit
-                    && layout.findDonor(-maxExcess).isPresent()) {
+                    && layout.findDonor(0).isPresent()) {
                 // The others' excess is too thinly spread to collect without scattering the regions.
-                movedLoad += layout.shareLoad(layout.findDonor(-maxExcess).orElseThrow());
+                movedLoad += layout.shareLoad(layout.findDonor(0).orElseThrow());
             } else {
-                return;
+                return true;
             }
         }
+        return false;
     }
 
     /** Returns the mean load, where a key or a base load counts at most as much as that mean. */

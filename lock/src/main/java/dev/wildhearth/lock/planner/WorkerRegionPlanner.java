@@ -18,7 +18,9 @@ import java.util.stream.IntStream;
 
 /** Divides the world equally among the workers at first, and then by the edits that they report. */
 final class WorkerRegionPlanner {
-    private static final double TOLERATED_FRACTION = 0.2;
+    /** A move costs a handover for each lease, and may move players, whereas a worker has much spare capacity. */
+    private static final double TOLERATED_FRACTION = 0.4;
+
     private static final int MAX_SAMPLES_PER_SIDE = 128;
 
     // A window of reports ends between these ages, once it has this many edits per worker.

@@ -147,6 +147,19 @@ class GatewayPlannerTest {
     }
 
     @Test
+    void keepsShareOfCongestedGatewayThatHasFewPlayers() {
+        startCluster(4, 12);
+        NodeId gateway = listedGateways.getFirst();
+        addPlayers(1200, () -> random.nextInt(SLOT_COUNT));
+        Collections.replaceAll(playerGateways, gateway, listedGateways.getLast());
+
+        overloadedGateways.add(gateway);
+        runSeconds(20);
+
+        assertThat(getShare(gateway)).isEqualTo(Shares.FULL);
+    }
+
+    @Test
     void waitsLongerAfterEachRecurringOverload() {
         startCluster(4, 12);
         NodeId gateway = listedGateways.getFirst();

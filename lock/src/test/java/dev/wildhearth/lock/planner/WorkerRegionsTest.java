@@ -40,7 +40,7 @@ class WorkerRegionsTest {
         rates.remove(owners.get(town.getFirst()));
         // A worker with at most four areas has only one home, which cannot be divided.
         rates.keySet().removeIf(worker -> Collections.frequency(owners.values(), worker) <= 4);
-        assertThat(rates.values()).allMatch(rate -> rate > 0.4 * meanRate && rate < 1.35 * meanRate);
+        assertThat(rates.values()).allMatch(rate -> rate > 0.3 * meanRate && rate < 1.5 * meanRate);
         assertThat(fixture.regions).hasSizeLessThan(3 * workerCount);
         fixture.runSeconds(30);
         assertThat(fixture.listMovedAreas(owners)).hasSizeLessThan(owners.size() / 200);
