@@ -8,20 +8,13 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
-import dev.wildhearth.runtime.Role;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 
 /** The ordered stream of events to one gateway. */
 final class ViewSender {
-    private static final Duration MIN_SEND_INTERVAL = Duration.ofMillis(4);
-
-    /** Limits the messages that a gateway receives from all stores, however many there are. See journal/scale.md. */
-    private static final Duration SEND_INTERVAL_PER_STORE = Duration.ofNanos(200_000);
-
     private static final int MAX_MESSAGE_BYTES = 128 << 10;
 
     private final EventLoop loop;
@@ -42,21 +35,13 @@ final class ViewSender {
     private long lastDeltaPosition;
     private long unacknowledgedBytes;
 
-    ViewSender(StoreContext context, Connection<ViewProtocol.Update> connection) {
+    /** {@code sendPacer} calls {@link #sendChanges} of all senders. */
+    ViewSender(StoreContext context, Connection<ViewProtocol.Update> connection, Pacer sendPacer) {
+        this.sendPacer = sendPacer;
         this.connection = connection;
         loop = context.getLoop();
         partitions = context.partitions();
         sentWatermarks = new long[context.world().partitionCount()];
-        int storeCount = context.node().topology().getNodes(Role.CHUNKSTORE).size();
-        long intervalNanos = Math.clamp(
-                SEND_INTERVAL_PER_STORE.toNanos() * storeCount,
-                MIN_SEND_INTERVAL.toNanos(),
-                ViewProtocol.HEARTBEAT_INTERVAL.toNanos() / 2);
-        sendPacer = new Pacer(context.getLoop(), Duration.ofNanos(intervalNanos), this::sendChanges).withName("view");
-    }
-
-    void requestSend() {
-        sendPacer.requestRun();
     }
 
     void addPartition(int partition) {
@@ -104,7 +89,7 @@ final class ViewSender {
         unacknowledgedBytes -= byteCount;
     }
 
-    private void sendChanges() {
+    void sendChanges() {
         finishDeltas();
         long[] watermarks = collectWatermarks();
         if (!events.isEmpty() || watermarks.length > 0) {

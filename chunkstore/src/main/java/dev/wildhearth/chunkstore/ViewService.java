@@ -3,6 +3,7 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.Chunk;
 import java.time.Duration;
 import java.util.LinkedHashSet;
@@ -10,11 +11,14 @@ import java.util.Set;
 
 /** Accepts {@link ViewProtocol} connections, and routes each delta to the connections that subscribe to it. */
 final class ViewService implements PartitionTable.Listener {
-    /** Watermarks leave with every update, and at this interval if there is nothing else to send. */
-    private static final Duration WATERMARK_INTERVAL = Duration.ofMillis(10);
+    /** Deltas and watermarks of all gateways leave in one iteration of the loop, so they share its wake-up. */
+    private static final Duration MIN_SEND_INTERVAL = Duration.ofMillis(8);
+
+    /** Limits the messages that a gateway receives from all stores, however many there are. See journal/scale.md. */
+    private static final Duration SEND_INTERVAL_PER_STORE = Duration.ofNanos(200_000);
 
     private final Set<ViewSession> sessions = new LinkedHashSet<>();
-    private final Pacer watermarkPacer;
+    private final Pacer sendPacer;
 
     private final SubscriberTable fullSubscribers;
     private final SubscriberTable blockSubscribers;
@@ -22,15 +26,23 @@ final class ViewService implements PartitionTable.Listener {
     ViewService(StoreContext context, ResourceCache cache, ResourceLoader loader) {
         fullSubscribers = new SubscriberTable(context.world().partitionCount());
         blockSubscribers = new SubscriberTable(context.world().partitionCount());
-        watermarkPacer = new Pacer(
-                context.getLoop(), WATERMARK_INTERVAL, () -> sessions.forEach(session -> session.sender.requestSend()));
+        int storeCount = context.node().topology().getNodes(Role.CHUNKSTORE).size();
+        long intervalNanos = Math.clamp(
+                SEND_INTERVAL_PER_STORE.toNanos() * storeCount,
+                MIN_SEND_INTERVAL.toNanos(),
+                ViewProtocol.HEARTBEAT_INTERVAL.toNanos() / 2);
+        sendPacer = new Pacer(
+                        context.getLoop(),
+                        Duration.ofNanos(intervalNanos),
+                        () -> sessions.forEach(session -> session.sender.sendChanges()))
+                .withName("view");
         context.getLoop()
                 .scheduleRepeating(
                         ViewProtocol.HEARTBEAT_INTERVAL,
                         () -> sessions.forEach(session -> session.sender.sendHeartbeat()));
         context.partitions().addListener(this);
         context.node().network().listen(ViewProtocol.PROTOCOL, connection -> {
-            var session = new ViewSession(context, cache, loader, this, connection);
+            var session = new ViewSession(context, cache, loader, this, new ViewSender(context, connection, sendPacer));
             sessions.add(session);
             session.sender.sendHeartbeat();
             return session;
@@ -51,7 +63,7 @@ final class ViewService implements PartitionTable.Listener {
 
     void publishPosition() {
         if (getSubscriptionCount() > 0) {
-            watermarkPacer.requestRun();
+            sendPacer.requestRun();
         }
     }
 

@@ -3,7 +3,6 @@ package dev.wildhearth.chunkstore;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.ViewProtocol;
-import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.Chunk;
@@ -58,16 +57,12 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
     private final Int2ObjectMap<Long2ObjectMap<PendingRequest>> pendingRequests = new Int2ObjectOpenHashMap<>();
 
     ViewSession(
-            StoreContext context,
-            ResourceCache cache,
-            ResourceLoader loader,
-            ViewService service,
-            Connection<ViewProtocol.Update> connection) {
+            StoreContext context, ResourceCache cache, ResourceLoader loader, ViewService service, ViewSender sender) {
         this.context = context;
         this.cache = cache;
         this.loader = loader;
         this.service = service;
-        sender = new ViewSender(context, connection);
+        this.sender = sender;
         admissionQueue = new AdmissionQueue<>(MAX_LOADING_REQUESTS, sender::canSendSnapshot, this::loadResource);
         snapshots = context.getMetrics().getCounter("store_snapshots_total", "Snapshots sent to gateways");
     }
