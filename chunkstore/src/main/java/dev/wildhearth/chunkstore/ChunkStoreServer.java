@@ -100,6 +100,11 @@ public final class ChunkStoreServer implements Server {
     }
 
     @Override
+    public long countUnverifiedCopies() {
+        return comparisons.countUnverifiedCopies();
+    }
+
+    @Override
     public void stop(Runnable onStopped) {
         isStopping = true;
         comparisons.stop();

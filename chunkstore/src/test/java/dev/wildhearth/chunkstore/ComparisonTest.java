@@ -202,6 +202,7 @@ class ComparisonTest {
         cluster.simulation.runFor(Duration.ofSeconds(10));
         assertThat(store.getFlushedPosition()).isPositive();
         assertThat(CopyStatus.readFrom(store.rows, PARTITION).isVerified()).isFalse();
+        assertThat(store.server.countUnverifiedCopies()).isEqualTo(PARTITION_COUNT);
         assertThat(store.getMetric("store_comparisons_total")).isEqualTo(PARTITION_COUNT);
 
         thirdStore.restartOn(thirdStore.rows);

@@ -81,7 +81,8 @@ final class NodeObserver implements Closeable {
                 List.of(),
                 Optional.empty(),
                 Optional.empty(),
-                ProcessLock.isHeld(directory.getRestartLockFile(nodeId)));
+                ProcessLock.isHeld(directory.getRestartLockFile(nodeId)),
+                0);
     }
 
     private synchronized OperationsClient getOperationsClient() {

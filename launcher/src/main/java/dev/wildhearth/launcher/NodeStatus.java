@@ -24,7 +24,8 @@ public record NodeStatus(
         List<String> warnings,
         Optional<String> version,
         Optional<Instant> certificateExpiration,
-        boolean restarting) {
+        boolean restarting,
+        long unverifiedCopyCount) {
     /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */

@@ -78,7 +78,8 @@ final class OperationsClient implements Closeable {
                     Optional.of(status.path("version").asText(UNREPORTED_VERSION)),
                     Optional.ofNullable(status.path("certificate_expiration").textValue())
                             .map(Instant::parse),
-                    status.path("restarting").asBoolean());
+                    status.path("restarting").asBoolean(),
+                    status.path("unverified_copy_count").asLong());
         } catch (IOException e) {
             throw new ClusterException("malformed status: body=" + json, e);
         }

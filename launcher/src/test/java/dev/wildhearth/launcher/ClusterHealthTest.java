@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -24,6 +25,24 @@ class ClusterHealthTest {
                         observeHealth().listReplicationDefects(),
                         observeHealth().listWarnings()))
                 .allMatch(List::isEmpty);
+    }
+
+    @Test
+    void reportsServingStoreWithUnverifiedCopyAsDefect() {
+        var store = new NodeStatus(
+                NodeId.parse("chunkstore-0"),
+                OptionalLong.empty(),
+                NodeStatus.State.SERVING,
+                false,
+                List.of(),
+                List.of(),
+                Optional.empty(),
+                Optional.empty(),
+                false,
+                2);
+
+        assertThat(new ClusterHealth(config, List.of(store), Optional.empty()).listReplicationDefects())
+                .containsExactly("chunkstore-0 has copies that no comparison has verified yet: copy_count=2");
     }
 
     @Test

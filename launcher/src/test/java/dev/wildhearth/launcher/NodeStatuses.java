@@ -20,6 +20,7 @@ final class NodeStatuses {
                 List.of(),
                 Optional.of(version),
                 Optional.empty(),
-                isRestarting);
+                isRestarting,
+                0);
     }
 }

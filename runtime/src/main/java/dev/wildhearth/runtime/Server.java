@@ -41,6 +41,11 @@ public interface Server {
         return 0;
     }
 
+    /** Returns the number of this node's copies that have not matched an independent copy. */
+    default long countUnverifiedCopies() {
+        return 0;
+    }
+
     /** Hands over leadership, leases or players, then calls {@code onStopped}. Safety never depends on this. */
     void stop(Runnable onStopped);
 }

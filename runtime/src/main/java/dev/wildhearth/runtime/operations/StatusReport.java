@@ -25,7 +25,8 @@ public record StatusReport(
         List<String> warnings,
         String version,
         Instant certificateExpiration,
-        boolean restarting) {
+        boolean restarting,
+        long unverifiedCopyCount) {
     boolean isReady() {
         return state == Server.State.SERVING && problems.isEmpty();
     }
@@ -39,7 +40,7 @@ public record StatusReport(
     String toJson() {
         return """
 {"id": "%s", "role": "%s", "pid": %s, "state": "%s", "leader": %s, "problems": %s, "warnings": %s, \
-"version": %s, "certificate_expiration": "%s", "restarting": %s}""".formatted(
+"version": %s, "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s}""".formatted(
                         id,
                         id.role(),
                         ProcessHandle.current().pid(),
@@ -49,7 +50,8 @@ public record StatusReport(
                         warnings.stream().map(StatusReport::quoteText).toList(),
                         quoteText(version),
                         certificateExpiration,
-                        restarting);
+                        restarting,
+                        unverifiedCopyCount);
     }
 
     private String getStateName() {

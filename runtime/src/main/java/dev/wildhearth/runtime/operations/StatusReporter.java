@@ -41,7 +41,8 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         listWarnings(),
                         VERSION,
                         Collections.min(files.getExpirations().values()),
-                        isRestarting),
+                        isRestarting,
+                        server.countUnverifiedCopies()),
                 loop::execute);
     }
 
