@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.link;
 
 import java.time.Duration;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Estimates a link's rate, and its round trip without a queue, from the times of receipts.
@@ -27,6 +28,9 @@ final class LinkEstimator {
     /** Afterwards, each confirmed byte can add this many to the window. */
     private static final int FAST_GROWTH_FACTOR = 4;
 
+    /** Just after a queue, receipts without one more likely show a shaper's refilled burst than a faster link. */
+    private static final double SLOW_GROWTH_FACTOR = 0.25;
+
     private static final long MIN_TRANSMISSION_NANOS = Duration.ofMillis(1).toNanos();
 
     /** A delay that lasts this long may be another flow's queue or a longer route, which sending less cannot remove. */
@@ -35,6 +39,8 @@ final class LinkEstimator {
 
     private static final int MAX_HISTORY_SIZE = 8;
 
+    private record Receipt(long offset, long arrivalNanos) {}
+
     /** The latest probes that were answered. */
     private final ArrayDeque<Probe> history = new ArrayDeque<>(MAX_HISTORY_SIZE);
 
@@ -42,6 +48,13 @@ final class LinkEstimator {
 
     /** What limited flushes have delivered since a probe last met a queue. */
     private long unqueuedBytes;
+
+    private boolean hasMetQueue;
+
+    /** The first of the latest receipts that all met a queue, between which the link was never idle. */
+    private @Nullable Receipt busyStart;
+
+    private long lastReceiptNanos;
 
     private long baseRoundTripNanos;
 
@@ -93,28 +106,51 @@ final class LinkEstimator {
             history.removeFirst();
         }
         history.addLast(probe);
-        double provenRate = MIN_BYTES_PER_SECOND;
+        double provenRate = 0;
         for (Probe earlier : history) {
             long transmissionNanos = nowNanos - baseRoundTripNanos - earlier.sendNanos();
             provenRate =
                     Math.max(provenRate, computeRate(probe.endOffset() - earlier.startOffset(), transmissionNanos));
         }
         if (queueNanos > TARGET_QUEUE_NANOS) {
-            bytesPerSecond = provenRate;
+            double maxRate = Math.max(bytesPerSecond, INITIAL_BYTES_PER_SECOND);
+            bytesPerSecond =
+                    Math.clamp(Math.min(provenRate, measureBusyRate(probe, nowNanos)), MIN_BYTES_PER_SECOND, maxRate);
             unqueuedBytes = 0;
-        } else if (probe.isLimited()) {
-            long growthBytes =
-                    (unqueuedBytes < MAX_SHAPER_BURST_BYTES ? 1 : FAST_GROWTH_FACTOR) * probe.getFlushBytes();
-            unqueuedBytes += probe.getFlushBytes();
-            raiseRate(Math.min(
-                    provenRate, bytesPerSecond + computeRate(growthBytes, baseRoundTripNanos + TARGET_QUEUE_NANOS)));
+            hasMetQueue = true;
         } else {
-            raiseRate(Math.min(provenRate, INITIAL_BYTES_PER_SECOND));
+            busyStart = null;
+            double maxRate = INITIAL_BYTES_PER_SECOND;
+            if (probe.isLimited()) {
+                double addedRate = computeRate(probe.getFlushBytes(), baseRoundTripNanos + TARGET_QUEUE_NANOS);
+                maxRate = Math.max(maxRate, bytesPerSecond + selectGrowthFactor() * addedRate);
+                unqueuedBytes += probe.getFlushBytes();
+            }
+            bytesPerSecond = Math.max(bytesPerSecond, Math.min(provenRate, maxRate));
         }
+        lastReceiptNanos = nowNanos;
     }
 
-    private void raiseRate(double minBytesPerSecond) {
-        bytesPerSecond = Math.max(bytesPerSecond, minBytesPerSecond);
+    /**
+     * Returns the rate of receipts while the link has been busy without a gap, or infinity if that is too short. Unlike
+     * the bounds, it includes no burst of a shaper.
+     */
+    private double measureBusyRate(Probe probe, long nowNanos) {
+        if (busyStart == null || probe.sendNanos() + baseRoundTripNanos > lastReceiptNanos) {
+            busyStart = new Receipt(probe.endOffset(), nowNanos);
+        }
+        long busyNanos = nowNanos - busyStart.arrivalNanos();
+        return busyNanos > TARGET_QUEUE_NANOS
+                ? computeRate(probe.endOffset() - busyStart.offset(), busyNanos)
+                : Double.POSITIVE_INFINITY;
+    }
+
+    /** Returns how many bytes each confirmed byte may add to the window. */
+    private double selectGrowthFactor() {
+        if (unqueuedBytes >= MAX_SHAPER_BURST_BYTES) {
+            return FAST_GROWTH_FACTOR;
+        }
+        return hasMetQueue && unqueuedBytes < MAX_SHAPER_BURST_BYTES / 2 ? SLOW_GROWTH_FACTOR : 1;
     }
 
     private static double computeRate(long byteCount, long durationNanos) {

@@ -39,6 +39,7 @@ public final class Workload {
     private final List<PlayerClient> clients = new ArrayList<>();
 
     private final Map<PlayerClient, PredictedView> predictedViews = new LinkedHashMap<>();
+    private final SimulatedChunkCache chunkCache = new SimulatedChunkCache();
     private boolean isStopped;
 
     public Workload(SimulatedCluster cluster, HistoryRecorder history) {
@@ -184,6 +185,9 @@ public final class Workload {
 
     private void startClient(long playerId) {
         var settings = ClientSettings.DEFAULTS.withViewRadiusChunks(choices.drawEvent(0.7) ? 1 : 0);
+        if (playerId % 2 == 0) {
+            settings = settings.withChunkCache(chunkCache);
+        }
         boolean followsRedirects = playerId % 4 != 0;
         PlayerClient client;
         // A prediction in a chunk outside the view lasts until the player returns, so only a full view predicts.
