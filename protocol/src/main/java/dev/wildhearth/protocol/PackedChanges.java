@@ -61,14 +61,14 @@ public final class PackedChanges {
         /** Cells are numbered in the order of their block indexes. */
         int getCell(int blockIndex) {
             int offset = blockIndex - corner;
-            return ((offset >> 8) * ((extent >> 4 & 15) + 1) + (offset >> 4 & 15)) * ((extent & 15) + 1)
+            return ((offset >> 8) * (((extent >> 4) & 15) + 1) + ((offset >> 4) & 15)) * ((extent & 15) + 1)
                     + (offset & 15);
         }
 
         int getBlockIndex(int cell) {
             int sizeX = (extent & 15) + 1;
-            int sizeZ = (extent >> 4 & 15) + 1;
-            return corner + (cell / sizeX / sizeZ << 8 | cell / sizeX % sizeZ << 4 | cell % sizeX);
+            int sizeZ = ((extent >> 4) & 15) + 1;
+            return corner + (((cell / sizeX / sizeZ) << 8) | ((cell / sizeX % sizeZ) << 4) | (cell % sizeX));
         }
     }
 
@@ -189,7 +189,7 @@ public final class PackedChanges {
         int bitCount = 0;
         for (byte cell : cells) {
             if (cell != 0) {
-                bits |= (1 | (cell - 1) << 1) << bitCount;
+                bits |= (1 | ((cell - 1) << 1)) << bitCount;
                 bitCount += indexBits;
             }
             if (++bitCount >= Byte.SIZE) {
