@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Passes the results of repairs from the writing thread to the event loop. Thread-safe. */
-final class DamageLog {
+public final class DamageLog {
     private final List<Damage> unreportedDamage = new ArrayList<>();
     private long repairCount;
 

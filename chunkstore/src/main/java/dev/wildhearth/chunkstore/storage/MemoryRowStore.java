@@ -175,13 +175,8 @@ public final class MemoryRowStore implements RowStore {
     }
 
     @Override
-    public long getRepairCount() {
-        return damageLog.getRepairCount();
-    }
-
-    @Override
-    public List<Damage> drainDamage() {
-        return damageLog.drainDamage();
+    public DamageLog getDamageLog() {
+        return damageLog;
     }
 
     @Override

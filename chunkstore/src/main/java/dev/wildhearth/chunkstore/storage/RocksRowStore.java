@@ -220,13 +220,8 @@ public final class RocksRowStore implements RowStore {
     }
 
     @Override
-    public long getRepairCount() {
-        return damageLog.getRepairCount();
-    }
-
-    @Override
-    public List<Damage> drainDamage() {
-        return damageLog.drainDamage();
+    public DamageLog getDamageLog() {
+        return damageLog;
     }
 
     @Override

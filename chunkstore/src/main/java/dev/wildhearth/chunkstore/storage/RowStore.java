@@ -83,10 +83,16 @@ public interface RowStore extends RowReader, Closeable {
      * Returns the number of repairs, including those while opening or reopening the database. It rises before any read
      * can observe a loss. It does not block.
      */
-    long getRepairCount();
+    default long getRepairCount() {
+        return getDamageLog().getRepairCount();
+    }
 
     /** Returns the losses that repairs have recorded since the last call. It does not block. */
-    List<Damage> drainDamage();
+    default List<Damage> drainDamage() {
+        return getDamageLog().drainDamage();
+    }
+
+    DamageLog getDamageLog();
 
     /** Does not block. */
     boolean hasQuarantine();

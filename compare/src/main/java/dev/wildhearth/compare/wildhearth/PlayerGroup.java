@@ -1,5 +1,6 @@
 package dev.wildhearth.compare.wildhearth;
 
+import dev.wildhearth.client.Action;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
@@ -31,6 +32,7 @@ import java.util.stream.Stream;
 final class PlayerGroup {
     private static final int PLAYER_HEIGHT_BLOCKS = 128;
     private static final int CHUNKS_PER_INITIALIZATION = 64;
+    private static final int MAX_INITIALIZATION_ATTEMPTS = 100;
 
     private record Member(int playerIndex, WildhearthClient client) {}
 
@@ -81,9 +83,14 @@ final class PlayerGroup {
                     .limit(CHUNKS_PER_INITIALIZATION)
                     .toArray();
             var edit = new ChunkEdit(chunkIndexes, new byte[ChunkEdit.DATA_BYTES]);
-            EditResult result = client.submitAsync(
-                            ComparePlugin.createAction(ComparePlugin.INITIALIZE_ACTION_ID, workload, edit))
-                    .join();
+            Action action = ComparePlugin.createAction(ComparePlugin.INITIALIZE_ACTION_ID, workload, edit);
+            EditResult result = client.submitAsync(action).join();
+            // Workers that have just started may shed these large edits, which are not measured.
+            for (int count = 1;
+                    result.status() == EditResult.Status.EXPIRED && count < MAX_INITIALIZATION_ATTEMPTS;
+                    count++) {
+                result = client.submitAsync(action).join();
+            }
             if (!result.isSaved()) {
                 throw createUnsavedException(result);
             }
