@@ -1,0 +1,70 @@
+# The tail of a handover, and why there are no loans
+
+After the [overlapped handover](handover.md), a distant trade on separate machines still waited 11 to 16 ms for its lease, and
+25 to 33 ms when the lock replicas' machines had steal time. Its breakdown also showed 1 to 2.5 ms of batch timer and 1.5 to
+6 ms of probe in the median, where a direct batch has neither.
+
+`HandoverBenchmark` reproduced that once its one-way delays were 1.2 to 2.2 ms, as on those machines. With one gateway and seed 1;
+p50, p90 and p99 in ms, each row on top of the previous one:
+
+| | Offer | Acceptance at once | Offers without a direct batch | Messages per edit |
+|---|---|---|--:|--:|
+| Before | 31.8, 40.1, 47.1 | 31.8, 38.6, 45.8 | 25% | 6.26 |
+| Direct batches with more than three in flight | 30.8, 33.7, 43.1 | 30.5, 33.9, 42.1 | 1% | 6.27 |
+| Twice the budget of direct batches; not adopted | 30.8, 33.7, 43.5 | 30.7, 33.9, 42.8 | 0% | 6.28 |
+| Release at submission | 30.8, 33.5, 39.1 | 30.5, 33.6, 37.4 | 0% | 6.27 |
+
+An edit that waits for nothing has 23.6, 27.0 and 28.8. With acceptances 1.5 to 4.5 s after the offer, the p99 is 42.4 for offers and
+39.9 for acceptances. No batch was refused in any run.
+
+## Direct batches
+
+Three uncommitted batches were taken as a sign of a slow log. Across machines, probe and commit take 11 to 13 ms, so a healthy worker
+often has three. The limit is now eight, and the budget alone bounds the rate.
+
+## Release at submission
+
+A record is in an uncommitted batch for 3% of the time, so the p99 of trades contained most of a commit. The holder now releases when
+that batch is submitted. The batch needs one hop to the log, and the next holder's fence needs three and a Raft round, so
+the fence is rarely first. If it is, the log refuses it and the next holder's uncommitted edits are retried.
+
+The first plan made the fence conditional on the image's version. That forks the history: a holder that read an old version
+from a damaged store, and wrote once, has an image with the log's current version and other contents, while its batch is refused.
+The fence therefore names the batch itself, by session, stream and number. It is a new command, so released verdicts are unchanged.
+
+During a failover of the log, resends race. Releases are early only while the oldest submitted batch is under 40 ms old, so
+only the handovers of an outage's first 40 ms can be refused. A holder whose own fence is unanswered does not release early.
+
+| Rule | Test |
+|---|---|
+| The commit overlaps the handover | `HandoverTest.holderReleasesBeforeItLearnsOfItsCommit` |
+| The fence depends on the batch | `HandoverTest.transferThatOvertakesHoldersBatchIsRefused`, `BrokenRuleTest.detectsTransferAheadOfHoldersBatch` |
+| No early release while the log is slow | `HandoverTest.imageOfRefusedBatchIsNotCarried` |
+
+SEEDRESULT
+
+## Loans
+
+Loans were not built. Their gain is bounded by stages that were measured on separate machines, with 12 workers: a round trip, which is
+the probe, took 3.6 ms, and the wait for a lease 11.2 to 12.4 ms. That is two round trips through the lock leader, and 4 to 5 ms for
+its Raft round.
+
+A loan replaces the Raft round by the lender's probe, which P5 requires and which can start only when the request arrives.
+
+| Design | Path | Wait, ms |
+|---|---|--:|
+| Handover | 2 round trips and a Raft round | 11.2-12.4 |
+| Loan through the lock leader | 2 round trips and a probe | 10.8 |
+| Loan whose answer goes straight to the borrower | 1.5 round trips and a probe | 9.0 |
+
+The best case gains 2 to 3.4 ms, for 1,770 connections between workers. A lender lends only committed state, so at p99 it would give
+back the 4 ms that release at submission gained. Nor would cores fall by a tenth: lease traffic is 0.33 of 3.0 server messages per
+edit, and a loan with its probe and return needs 8 messages, as the two handovers that it replaces do.
+
+The next step would be to reserve the waiter's token when it joins the queue. The leader could then forward a release before that
+commits, which hides about one round trip. It changes what the lease journal proves, and was not built.
+
+## Acquiring ahead in another worker's area
+
+Not built. With placement by hash, 2.7% of explorers' edits waited for a lease. EXPLORERRESULT A player who
+changes worker must also wait for their own record, which cannot be acquired ahead, and the chunk's grant overlaps that wait.
