@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 public final class SessionLeases {
     /** Receives the events that let waiting edits continue. */
     public interface Listener {
-        /** The lease's waiters may pin it now, even if it is already surrendered. */
+        /** The lease's waiters may pin it now, even if its release is already pending. */
         void onLeaseGranted(Lease lease);
 
         /** The lease was loaded or released. */
@@ -194,7 +194,7 @@ public final class SessionLeases {
         }
     }
 
-    /** Releases a surrendered lease that nothing uses any more, and returns whether it did. */
+    /** Releases a lease whose release is pending and that nothing uses any more, and returns whether it did. */
     private boolean releaseIfDue(Lease lease) {
         if (!lease.isReleasePending || lease.isBusy() || !isHeld(lease)) {
             return false;

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers each edit's resources by pinning their leases in ascending order, then executes it. Waits point only to
- * higher resources, an unpinned lease is always surrendered on request, and the lock service's queues are FIFO, so
+ * higher resources, an unpinned lease is always released on request, and the lock service's queues are FIFO, so
  * there is no deadlock or starvation. An edit whose resources are all usable runs without pinning.
  */
 public final class EditScheduler implements SessionLeases.Listener {
@@ -54,7 +54,7 @@ public final class EditScheduler implements SessionLeases.Listener {
         }
     }
 
-    /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be surrendered again. */
+    /** Starts acquiring and loading {@code resources}. Nothing is pinned, so any of them may be released again. */
     public void requestResources(ResourceSet resources) {
         for (int index = 0; index < resources.size(); index++) {
             leases.requestLease(resources, index);
@@ -222,7 +222,7 @@ public final class EditScheduler implements SessionLeases.Listener {
 
     /**
      * Returns how many leading pins are still loading. They survive a timeout, or else workers that contend for a slow
-     * resource would each surrender it before its load ends.
+     * resource would each release it before its load ends.
      */
     private static int countLoadingPins(PendingEdit edit) {
         return (int) edit.pins.stream().takeWhile(Lease::isLoading).count();
