@@ -17,8 +17,7 @@ public record BatchAdvice(int intervalMicros, long urgentActionBits) {
     }
 
     public boolean mayDelay(PlayerRequest request) {
-        return intervalMicros > 0
-                && request instanceof PlayerRequest.Edit edit
+        return request instanceof PlayerRequest.Edit edit
                 && (urgentActionBits >>> getBitIndex(edit.actionId()) & 1) == 0;
     }
 }

@@ -37,6 +37,10 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private final RequestRouter router;
     private final NodeId workerId;
     private final SlotTimer slotTimer;
+
+    /** Usually idle, unlike the router's timer, which all links share. */
+    private final SlotTimer urgentTimer;
+
     private BatchAdvice advice = BatchAdvice.NONE;
     private List<PlayerRequest> batch = new ArrayList<>();
     private @Nullable Connection<EditProtocol.Requests> connection;
@@ -55,6 +59,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         this.router = router;
         this.workerId = workerId;
         slotTimer = new SlotTimer(router.getContext().loop(), this::sendBatch);
+        urgentTimer = new SlotTimer(router.getContext().loop(), this::sendBatch);
     }
 
     boolean isLive() {
@@ -76,8 +81,13 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void send(PlayerRequest request) {
-        if (advice.mayDelay(request) && batch.size() < MAX_DELAYED_REQUESTS) {
-            slotTimer.requestRun(TimeUnit.MICROSECONDS.toNanos(advice.intervalMicros()));
+        long intervalNanos = TimeUnit.MICROSECONDS.toNanos(advice.intervalMicros());
+        if (intervalNanos > 0) {
+            if (advice.mayDelay(request) && batch.size() < MAX_DELAYED_REQUESTS) {
+                slotTimer.requestRun(intervalNanos);
+            } else {
+                urgentTimer.requestRun(intervalNanos / 2);
+            }
         } else if (!isFlushRequested) {
             isFlushRequested = true;
             router.requestFlush(this);
