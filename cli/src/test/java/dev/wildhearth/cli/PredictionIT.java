@@ -33,7 +33,6 @@ class PredictionIT {
         final Set<Position> flickeringBlocks = new HashSet<>();
         final List<EditResult> results = new ArrayList<>();
         int wrongInventoryCount;
-        int singleFrameCount;
 
         private final List<Position> placedBlocks = new ArrayList<>();
         private boolean isViewComplete;
@@ -51,7 +50,6 @@ class PredictionIT {
                     .filter(position -> view.getBlock(position).orElseThrow() != STONE)
                     .forEach(flickeringBlocks::add);
             wrongInventoryCount += view.countInventoryItems(STONE) == BLOCK_COUNT - placedBlocks.size() ? 0 : 1;
-            singleFrameCount += frame.getEditRepliesCount() > 0 && view.getPredictedEditCount() == 0 ? 1 : 0;
             if (placedBlocks.size() == BLOCK_COUNT && view.getPredictedEditCount() == 0) {
                 isViewComplete = true;
                 completeIfDone();
@@ -103,7 +101,6 @@ class PredictionIT {
             assertThat(builder.results).hasSize(BLOCK_COUNT).allMatch(EditResult::isSaved);
             assertThat(builder.flickeringBlocks).isEmpty();
             assertThat(builder.wrongInventoryCount).isZero();
-            System.out.println("SINGLE " + builder.singleFrameCount);
         }
     }
 }
