@@ -28,7 +28,7 @@ record EditEffects(
         }
     }
 
-    void applyReply(PlayerReply.Completed completed, EditReply.Builder reply) {
+    void applyReply(PlayerReply.Completed completed, EditReply.Builder reply, long nowNanos) {
         if (viewer != null && reporter != null) {
             reporter.completeReply(reply, completed.deltas());
             if (completed.deltas().isEmpty() && completed.outcome().status() == Outcome.Status.SAVED) {
@@ -36,6 +36,6 @@ record EditEffects(
                 viewer.reloadView(completed.position(), reply.getSequenceNumber());
             }
         }
-        views.offerDeltas(completed.deltas(), completed.position());
+        views.offerDeltas(completed.deltas(), completed.position(), nowNanos);
     }
 }

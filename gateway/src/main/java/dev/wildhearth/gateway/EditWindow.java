@@ -222,7 +222,7 @@ final class EditWindow {
                     createReply(sequenceNumber, completed.outcome()).setLockWaitMicros(completed.lockWaitMicros());
             long elapsedNanos = services.loop().getMonotonicNanos() - arrivalNanos;
             completed.trace().ifPresent(trace -> reply.setTrace(convertTrace(trace, elapsedNanos)));
-            effects.applyReply(completed, reply);
+            effects.applyReply(completed, reply, arrivalNanos + elapsedNanos);
             sender.startReply(completed.position()).addEditReplies(reply);
             services.metrics().countEdit(reply.getOutcome());
             services.metrics().acknowledgementLatency.recordNanos(elapsedNanos);

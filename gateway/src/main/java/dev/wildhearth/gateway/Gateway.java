@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.gateway.view.CommitClock;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
@@ -59,6 +60,7 @@ public final class Gateway implements Server {
         var flushDelay = new FlushDelay(settings.views(), context.metrics());
         new RoundTripProbe(context, placement, flushDelay::recordRoundTrip).start();
         var directory = new GatewayDirectory(context, settings.redirects());
+        var commitClock = new CommitClock();
         services = new GatewayServices(
                 loop,
                 settings,
@@ -73,9 +75,9 @@ public final class Gateway implements Server {
                         settings.routing(),
                         settings.batchInterval(),
                         () -> List.copyOf(sessions).forEach(Gateway::disconnectForIsolation)),
-                new ViewService(context, settings.views(), world, viewSourceFactory),
+                new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
-                new FlushScheduler(loop, settings.readInterval(), flushDelay),
+                new FlushScheduler(loop, settings.readInterval(), flushDelay, commitClock),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
         loop.scheduleRepeating(

@@ -24,6 +24,7 @@ public final class ViewService {
     private final WorldSettings world;
     private final ViewSource source;
     private final ChunkCache chunkCache;
+    private final CommitClock commitClock;
     private final ViewMetrics metrics;
     private final SnapshotBudget.Shared snapshotBudget;
     private final LoadScheduler loadScheduler;
@@ -35,7 +36,9 @@ public final class ViewService {
             NodeContext context,
             ViewSettings settings,
             WorldSettings world,
-            Function<ViewSource.Listener, ViewSource> sourceFactory) {
+            CommitClock commitClock,
+Function<ViewSource.Listener, ViewSource> sourceFactory) {
+this.commitClock = commitClock;
         this.settings = settings;
         this.world = world;
         source = sourceFactory.apply(new EventDispatcher());
@@ -71,8 +74,9 @@ public final class ViewService {
     }
 
     /** Applies an edit's {@code deltas} if they continue this gateway's copies, without waiting for the stores. */
-    public void offerDeltas(List<CommittedDelta> deltas, long position) {
+    public void offerDeltas(List<CommittedDelta> deltas, long position, long nowNanos) {
         source.offerEdit(deltas, position);
+        commitClock.recordReply(position, nowNanos);
     }
 
     /** Starts reporting the effects of {@code player}'s edits, until the {@link Viewer} that gets the result is closed. */
@@ -123,12 +127,14 @@ public final class ViewService {
 
         @Override
         public void onDelta(ResourceDelta delta, long position) {
+            commitClock.startDelta(position);
             if (delta.resourceId().isChunk()) {
                 chunkCache.applyDelta(delta, position);
                 reportEffect(delta);
             } else {
                 playersById.get(delta.resourceId().getPlayerId()).applyDelta(delta, position);
             }
+            commitClock.finishDelta();
         }
 
         private void reportEffect(ResourceDelta delta) {
