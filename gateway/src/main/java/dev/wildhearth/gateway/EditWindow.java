@@ -14,6 +14,7 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.EditTrace;
 import dev.wildhearth.protocol.limit.RequestLimits;
+import dev.wildhearth.runtime.Variants;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
@@ -195,7 +196,12 @@ final class EditWindow {
                     routingChunk,
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed,
-                    effects.hasView());
+                    effects.hasView()
+                            && Variants.CURRENT.selectNanos(
+                                            "reply_deltas",
+                                            services.loop().getWallClockMillis(),
+                                            Long.getLong("replyDeltas", 1))
+                                    > 0);
         }
 
         @Override

@@ -80,6 +80,10 @@ final class ViewRoute {
         return Objects.equals(link, candidate);
     }
 
+    long getLinkWatermark() {
+        return watermark;
+    }
+
     boolean hasLink() {
         return link != null;
     }
