@@ -232,10 +232,11 @@ export class PlayerClient {
   }
 
   private applyFrame(frame: ServerFrame): void {
-    this.silentTickCount = 0;
     frame.chunkDeltas.push(...frame.packedChunkDeltas.splice(0).map(decodePackedDelta));
     this.cachedView?.applyFrame(frame);
     if (frame.welcome) this.applyWelcome(frame.welcome);
+    // Until the welcome, the count is the login's timeout.
+    if (this.state === "connected") this.silentTickCount = 0;
     this.view.applyFrame(frame);
     this.predictedView.applyFrame(frame);
     if (frame.stampUnixMillis && this.options.maxEditAgeMillis)

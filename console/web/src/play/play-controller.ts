@@ -21,7 +21,7 @@ import { SlotGrid } from "./slot-grid";
 
 const CHUNK_CACHE_BYTES = 32 << 20;
 const PLAY_SCALE = 24;
-const MAX_EDIT_AGE_MILLIS = 10_000;
+const MAX_EDIT_AGE_MILLIS = 60_000;
 const DIRECTIONS = [
   { keys: ["KeyW", "ArrowUp"], x: 0, z: -1 },
   { keys: ["KeyA", "ArrowLeft"], x: -1, z: 0 },

@@ -118,3 +118,15 @@ test("resumes with its pending edit after its token has expired", async (context
 
   assert.deepEqual(await statuses, ["saved"]);
 });
+
+test("abandons a login that gets frames but no welcome", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.advanceSeconds(1);
+
+  for (let index = 0; index < 8; index++) {
+    if (gateway.handler) gateway.sendFrame({ stampUnixMillis: 1n });
+    await gateway.advanceSeconds(1);
+  }
+
+  assert.equal(gateway.attemptIndexes.length, 2);
+});
