@@ -14,7 +14,6 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.EditTrace;
 import dev.wildhearth.protocol.limit.RequestLimits;
-import dev.wildhearth.runtime.Variants;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
@@ -196,12 +195,7 @@ final class EditWindow {
                     routingChunk,
                     wasRedirected,
                     wasUnanswered() || sequenceNumber <= lastResumed,
-                    effects.hasView()
-                            && Variants.CURRENT.selectNanos(
-                                            "reply_deltas",
-                                            services.loop().getWallClockMillis(),
-                                            Long.getLong("replyDeltas", 1))
-                                    > 0);
+                    effects.hasView());
         }
 
         @Override

@@ -3,7 +3,6 @@ package dev.wildhearth.gateway;
 import dev.wildhearth.gateway.view.CommitClock;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
-import dev.wildhearth.runtime.Variants;
 import java.time.Duration;
 import java.util.ArrayDeque;
 
@@ -42,9 +41,6 @@ final class FlushScheduler {
 
     /** The time of the input that the loop is processing, or 0 if it has not been read. */
     private long inputNanos;
-
-    private boolean backdates;
-    private long extraNanos;
 
     FlushScheduler(EventLoop loop, Duration roundInterval, FlushDelay delay, CommitClock commitClock) {
         this.loop = loop;
@@ -90,7 +86,7 @@ final class FlushScheduler {
             return;
         }
         long commitNanos = commitClock.getDeltaCommitNanos();
-        if (commitNanos == 0 || !backdates) {
+        if (commitNanos == 0) {
             otherFlushes.addSender(sender, getInputNanos());
         } else {
             // The changes of a lagging store still share frames.
@@ -102,10 +98,6 @@ final class FlushScheduler {
     private long getInputNanos() {
         if (inputNanos == 0) {
             inputNanos = loop.getMonotonicNanos();
-            backdates = Variants.CURRENT.selectNanos("backdate", loop.getWallClockMillis(), Long.getLong("backdate", 1))
-                    > 0;
-            extraNanos = Variants.CURRENT.selectNanos(
-                    "extra_flush", loop.getWallClockMillis(), Long.getLong("extraFlush", 0));
             loop.execute(() -> inputNanos = 0);
         }
         return inputNanos;
@@ -142,7 +134,7 @@ final class FlushScheduler {
             while (!flushes.isEmpty()) {
                 DelayedFlush next = flushes.getFirst();
                 if (next.sender().delayStartNanos == next.startNanos()) {
-                    long waitNanos = next.startNanos() + extraNanos + delay.getDelayNanos() - nowNanos;
+                    long waitNanos = next.startNanos() + delay.getDelayNanos() - nowNanos;
                     if (waitNanos > 0 || remainingCount-- == 0 || next.sender().isWriterSaturated()) {
                         scheduleRound(Math.max(waitNanos, MIN_WAIT_NANOS));
                         return;

@@ -128,15 +128,6 @@ public final class StoreViewClient implements ViewSource {
         return getRoute(resourceId).getWatermark(resourceId);
     }
 
-    @Override
-    public long getCompletePosition() {
-        long position = Long.MAX_VALUE;
-        for (ViewRoute route : routes) {
-            position = route.isEmpty() ? position : Math.min(position, route.getLinkWatermark());
-        }
-        return position;
-    }
-
     public void close() {
         healthTimer.cancel();
         links.close();

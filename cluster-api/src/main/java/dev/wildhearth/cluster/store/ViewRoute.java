@@ -80,10 +80,6 @@ final class ViewRoute {
         return Objects.equals(link, candidate);
     }
 
-    long getLinkWatermark() {
-        return watermark;
-    }
-
     boolean hasLink() {
         return link != null;
     }

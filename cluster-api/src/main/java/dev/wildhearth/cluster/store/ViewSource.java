@@ -51,11 +51,6 @@ public interface ViewSource {
      */
     default void offerEdit(List<CommittedDelta> deltas, long position) {}
 
-    /** Returns the lowest watermark of all subscriptions. */
-    default long getCompletePosition() {
-        return Long.MAX_VALUE;
-    }
-
     /** Ends a subscription. No further event of it is delivered. */
     void unsubscribe(ResourceId resourceId);
 

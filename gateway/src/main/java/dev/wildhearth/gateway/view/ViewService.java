@@ -37,11 +37,11 @@ public final class ViewService {
             ViewSettings settings,
             WorldSettings world,
             CommitClock commitClock,
-            Function<ViewSource.Listener, ViewSource> sourceFactory) {
-        this.commitClock = commitClock;
+Function<ViewSource.Listener, ViewSource> sourceFactory) {
+this.commitClock = commitClock;
         this.settings = settings;
         this.world = world;
-        source = new WholeEditSource(context, sourceFactory, new EventDispatcher());
+        source = sourceFactory.apply(new EventDispatcher());
         chunkCache = new ChunkCache(context, settings, world, source);
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
