@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway;
 
-import dev.wildhearth.gateway.view.CommitClock;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
@@ -8,6 +7,7 @@ import dev.wildhearth.gateway.presence.PresenceService;
 import dev.wildhearth.gateway.region.GatewayDirectory;
 import dev.wildhearth.gateway.region.PlayerMover;
 import dev.wildhearth.gateway.routing.RequestRouter;
+import dev.wildhearth.gateway.view.CommitClock;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
 import dev.wildhearth.protocol.Disconnect;

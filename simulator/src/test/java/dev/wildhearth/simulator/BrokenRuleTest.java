@@ -140,11 +140,7 @@ class BrokenRuleTest {
         assertViolation(BrokenAssemblies::breakViewCursor, Invariant.MONOTONIC_VIEWS, cluster -> {
             List<NodeId> chunkStores =
                     cluster.listInitialStores(new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId());
-            PlayerClient player = cluster.logIn(LongStream.range(2, 100)
-                    .filter(playerId ->
-                            !chunkStores.containsAll(cluster.listInitialStores(ResourceId.ofPlayer(playerId))))
-                    .findFirst()
-                    .orElseThrow());
+            PlayerClient player = cluster.logIn(cluster.findPlayerOnOtherStores(chunkStores));
             cluster.startClient(1, 1);
             cluster.runMillis(200);
             // The second gateway keeps an old copy of the chunk, but can still read the player's record for the login.

@@ -46,9 +46,9 @@ final class PredictingPlayer implements ClientListener {
     private final Map<Position, Integer> chestCounts = new LinkedHashMap<>();
     private int inventoryCount = INITIAL_STONE_COUNT;
 
-    /** Logs in as player 1, installs and opens the chests, and waits for a complete view. */
-    PredictingPlayer(TestCluster cluster, ClientSettings settings) {
-        client = cluster.startClient(1, settings, view, this);
+    /** Logs in, installs and opens the chests, and waits for a complete view. */
+    PredictingPlayer(TestCluster cluster, long playerId, ClientSettings settings) {
+        client = cluster.startClient(playerId, settings, view, this);
         cluster.saveEdit(client, Actions.grantItems(List.of(createStone(INITIAL_STONE_COUNT)), 0, 0));
         for (Position chest : CHESTS) {
             cluster.saveEdit(

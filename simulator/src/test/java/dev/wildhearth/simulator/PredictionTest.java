@@ -46,7 +46,7 @@ class PredictionTest {
     @MethodSource("listSeeds")
     void viewEqualsTheModelUnderStallsFailoversAndReconnects(long seed) {
         try (var cluster = new TestCluster(new Simulation(seed), SimulationSettings.DEFAULTS, ServerAssembly::new)) {
-            var player = new PredictingPlayer(cluster, SETTINGS.withMaxFrameBytes(seed % 2 == 0 ? 1024 : 0));
+            var player = new PredictingPlayer(cluster, 1, SETTINGS.withMaxFrameBytes(seed % 2 == 0 ? 1024 : 0));
             PlayerClient neighbor = cluster.startClient(2, 1);
             cluster.saveEdit(neighbor, Actions.grantItems(List.of(Actions.createItems(DIRT, 500)), 0, 0));
             Choices choices = cluster.servers.getChoices();
@@ -71,7 +71,7 @@ class PredictionTest {
     @Test
     void replyBlockAndInventoryArriveInOneFrame() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
 
             for (int index = 0; index < 200; index++) {
                 player.toggleBlock(BLOCKS.get(index % BLOCKS.size()));
@@ -90,7 +90,7 @@ class PredictionTest {
     @Test
     void replyNeverShowsHalfOfATransfer() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
             PlayerClient neighbor = cluster.startClient(2, 1);
             cluster.waitUntil(neighbor.getSdk()::isConnected);
             cluster.saveEdit(neighbor, Town.changeAllChunks());
@@ -117,7 +117,7 @@ class PredictionTest {
     @Test
     void effectThatPrecedesItsReplyIsCountedOnce() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
             Fault replyLoss = cluster.links.blockOneWay(
                     cluster.servers.getNodeIds(Role.WORKER), cluster.servers.getNodeIds(Role.GATEWAY));
 
@@ -137,7 +137,7 @@ class PredictionTest {
     @Test
     void snapshotThatIncludesAnUnansweredEditWaitsForTheReply() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
             Position chest = Town.createPosition(40, 240, 0);
             cluster.saveEdit(player.client, Town.installChest(chest, 1, 0));
             Fault replyLoss = cluster.links.blockOneWay(
@@ -158,7 +158,7 @@ class PredictionTest {
     @Test
     void viewIsReloadedAfterAnotherWorkerRepeatsTheOutcome() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
             NodeId owner = cluster.findOwner(CHESTS.getFirst());
             Fault replyLoss = cluster.links.blockOneWay(List.of(owner), cluster.servers.getNodeIds(Role.GATEWAY));
 
@@ -172,9 +172,36 @@ class PredictionTest {
     }
 
     @Test
+    void nextGatewayConfirmsNoChunkThatLacksAnEditFromTheLostConnection() {
+        try (var cluster = new TestCluster()) {
+            Position block = BLOCKS.getFirst();
+            List<NodeId> chunkStores =
+                    cluster.listInitialStores(TestCluster.toBlockPosition(block).getChunkId());
+            var player = new PredictingPlayer(cluster, cluster.findPlayerOnOtherStores(chunkStores), SETTINGS);
+            cluster.startClient(1, 1);
+            cluster.runMillis(500);
+
+            // The second gateway keeps an old copy of the chunk, which is as recent as the client's cursor.
+            var lag = cluster.links.blockOneWay(chunkStores, List.of(new NodeId(Role.GATEWAY, 1)));
+            var loss =
+                    cluster.links.blockOneWay(List.of(new NodeId(Role.GATEWAY, 0)), List.of(player.client.getHostId()));
+            player.toggleBlock(block);
+            cluster.runMillis(100);
+            player.client.getSdk().reconnect();
+            cluster.waitUntil(() -> player.client.getSdk().getPendingEditCount() == 0);
+            cluster.runMillis(300);
+            lag.reversal().run();
+            loss.reversal().run();
+
+            cluster.waitUntil(() -> player.view.getPredictedEditCount() == 0);
+            assertThat(player.mismatches).isEmpty();
+        }
+    }
+
+    @Test
     void rejectedEditIsRolledBack() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
             Position block = Town.createPosition(3, Town.BUILDING_HEIGHT, 3);
             List<Items> inventory = player.view.getInventory();
 
@@ -199,7 +226,7 @@ class PredictionTest {
     @Test
     void moveReplyNamesTheLastMoveAlsoAfterAReconnect() {
         try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, SETTINGS);
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
             var sdk = player.client.getSdk();
             for (int offset = 0; offset < 6; offset++) {
                 Position target = Town.createPosition(offset / 2, 200, 0);

@@ -43,6 +43,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** A serving simulated cluster for scripted scenarios, whose history the checker can verify. */
 final class TestCluster implements AutoCloseable {
@@ -197,6 +198,14 @@ final class TestCluster implements AutoCloseable {
                 .assignments()
                 .get(world.getPartition(resourceId))
                 .servingStores();
+    }
+
+    /** Returns a player id above 1 whose record has a copy outside {@code stores}. */
+    long findPlayerOnOtherStores(List<NodeId> stores) {
+        return LongStream.range(2, 100)
+                .filter(playerId -> !stores.containsAll(listInitialStores(ResourceId.ofPlayer(playerId))))
+                .findFirst()
+                .orElseThrow();
     }
 
     NodeId findOwner(Position position) {

@@ -37,8 +37,8 @@ public final class ViewService {
             ViewSettings settings,
             WorldSettings world,
             CommitClock commitClock,
-Function<ViewSource.Listener, ViewSource> sourceFactory) {
-this.commitClock = commitClock;
+            Function<ViewSource.Listener, ViewSource> sourceFactory) {
+        this.commitClock = commitClock;
         this.settings = settings;
         this.world = world;
         source = sourceFactory.apply(new EventDispatcher());
