@@ -53,6 +53,25 @@ class FlushTest {
     }
 
     @Test
+    void countsTheFlushDelayFromTheCommitThatAReplyHasDated() {
+        TestClient editor = fixture.logIn("2");
+        fixture.runMillis(1000);
+        FakeViewSource store = fixture.viewSources.getFirst();
+        store.maxChunkPosition = fixture.log.getPosition();
+        fixture.log.setBlock(SPAWN, 7);
+        editor.sendEdit(1, SPAWN);
+        fixture.waitUntil(() -> editor.received.getEditRepliesCount() == 1);
+
+        fixture.runMillis(20);
+        store.maxChunkPosition = Long.MAX_VALUE;
+        fixture.runMillis(20);
+        assertThat(client.received.getChunkDeltasList()).isEmpty();
+        fixture.runMillis(15);
+
+        assertThat(client.received.getChunkDeltasList()).hasSize(1);
+    }
+
+    @Test
     void sendsFewerFramesOnlyWhileNetworkHasStandingQueue() {
         assertThat(countDeltasInOneSecond()).isBetween(16, 20);
 
