@@ -34,6 +34,13 @@ class ClusterOperationsIT {
                 runCommand("cluster restart --host local-0");
                 player.waitForProgress();
 
+                for (String replica : List.of("lock-2", "lock-1", "commitlog-2", "commitlog-1")) {
+                    runCommand("cluster transfer-leadership --id " + replica);
+                    assertThat(cluster.fetchStatus(NodeId.parse(replica)).leader())
+                            .isTrue();
+                    player.waitForProgress();
+                }
+
                 for (Role role : List.of(Role.WORKER, Role.CHUNKSTORE, Role.LOCK, Role.COMMITLOG)) {
                     runCommand("cluster add --host local-0 --role " + role);
                     runCommand("cluster remove --timeout 3m --id " + new NodeId(role, 0));
