@@ -111,16 +111,15 @@ class RedirectTest {
         assertThat(connectedClient.received.getRedirectAddress()).isEqualTo(takesMoves ? "gateway-0" : "");
     }
 
-    @ParameterizedTest
-    @CsvSource({"26, false", "75, true"})
-    void emptiesSlowGatewayOnlyIfOthersAreMuchFaster(long delayMillis, boolean isRedirectExpected) {
+    @Test
+    void emptiesSlowGateway() {
         TestClient client = createRedirectableClient("1", 0).logIn(0);
-        var verdict = new SlowNodes.Verdict(FIRST_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 1000 * delayMillis, 7000);
+        var verdict = new SlowNodes.Verdict(FIRST_GATEWAY, SlowNodes.Signal.ROUND_TRIP, 75_000, 7000);
 
         fixture.simulation.getNode(FIRST_GATEWAY).getContext().slowNodes().replaceVerdicts(List.of(verdict));
         fixture.runMillis(2000);
 
-        assertThat(client.received.getRedirectAddress()).isEqualTo(isRedirectExpected ? "gateway-1" : "");
+        assertThat(client.received.getRedirectAddress()).isEqualTo("gateway-1");
     }
 
     @Test

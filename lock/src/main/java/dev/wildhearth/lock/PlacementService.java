@@ -2,7 +2,6 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
-import dev.wildhearth.cluster.placement.Evacuation;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.WorkerTable;
@@ -48,10 +47,8 @@ final class PlacementService implements LockState.Observer {
         workerTable = createWorkerTable();
         planner = new PlacementPlanner(
                 context.settings().placement(), context.world().sideChunks(), table.getOverrides(), nowNanos);
-        gatewayPlanner = new GatewayPlanner(
-                regions.gatewayPlan(),
-                gateway -> Evacuation.isRequired(context.node().slowNodes(), gateway),
-                nowNanos);
+        gatewayPlanner =
+                new GatewayPlanner(regions.gatewayPlan(), context.node().slowNodes()::contains, nowNanos);
     }
 
     ConnectionHandler<PlacementProtocol.Request> acceptConnection(Connection<PlacementProtocol.Update> connection) {

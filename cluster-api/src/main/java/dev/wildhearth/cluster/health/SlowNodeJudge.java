@@ -43,6 +43,9 @@ final class SlowNodeJudge {
 
     private static final int OUTLIER_FACTOR = 3;
 
+    /** Below this multiple, the other gateways are nearly as loaded, and could not carry all players. */
+    private static final int GATEWAY_OUTLIER_FACTOR = 6;
+
     /** A gateway with this many times the typical players, plus the margin, needs to lose only the excess. */
     private static final double OVERFULL_FACTOR = 1.2;
 
@@ -152,8 +155,9 @@ final class SlowNodeJudge {
 
     /** Returns the node's delay divided by the lowest delay of an outlier. */
     private double computeExcess(Verdict evidence) {
+        int factor = role == Role.GATEWAY ? GATEWAY_OUTLIER_FACTOR : OUTLIER_FACTOR;
         return (double) evidence.delayMicros()
-                / Math.max(getThresholdMicros(evidence.signal()), OUTLIER_FACTOR * evidence.typicalDelayMicros());
+                / Math.max(getThresholdMicros(evidence.signal()), factor * evidence.typicalDelayMicros());
     }
 
     private long getThresholdMicros(Signal signal) {

@@ -154,13 +154,13 @@ class SlowNodeJudgeTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"5200, 0", "3300, 1"})
-    void leavesOverfullGatewayToTheLoadBalancing(int playerCount, int expectedCount) {
+    @CsvSource({"5200, 90, 0", "3300, 90, 1", "3300, 26, 0", "3300, 41, 0"})
+    void leavesOverfullOrMildlySlowGatewayToTheLoadBalancing(int playerCount, long delayMillis, int expectedCount) {
         var gatewayJudge = new SlowNodeJudge(Role.GATEWAY, topology);
         List<Measurement> measurements = IntStream.range(0, 4)
                 .mapToObj(index -> new Measurement(
                         new NodeId(Role.GATEWAY, index),
-                        index == 0 ? 90_000 : 4000,
+                        index == 0 ? 1000 * delayMillis : 7000,
                         0,
                         0,
                         index == 0 ? playerCount : 3000))

@@ -1,6 +1,5 @@
 package dev.wildhearth.gateway.region;
 
-import dev.wildhearth.cluster.placement.Evacuation;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.GatewayTable;
@@ -29,7 +28,7 @@ final class GatewaySelector {
     }
 
     boolean isEvacuating() {
-        return Evacuation.isRequired(slowNodes, nodeId);
+        return slowNodes.contains(nodeId);
     }
 
     /** Returns whether this gateway is slow, or so overloaded that this player must leave it. */
