@@ -11,6 +11,10 @@ import java.util.Arrays;
  */
 public final class FrameBuilder {
     private final ByteWriter writer = new ByteWriter(4096);
+
+    /** Holds a message while its length grows beyond one byte. */
+    private final ByteWriter movedContent = new ByteWriter();
+
     private long position;
 
     public void append(ServerFrame fields) {
@@ -76,9 +80,11 @@ public final class FrameBuilder {
         } else if (length <= Byte.MAX_VALUE) {
             writer.getBuffer()[contentOffset - 1] = (byte) length;
         } else {
-            byte[] content = Arrays.copyOfRange(writer.getBuffer(), contentOffset, writer.size());
+            movedContent.clear();
+            movedContent.writeRaw(writer.getBuffer(), contentOffset, length);
             writer.truncate(contentOffset - 1);
-            writer.writeBytes(content);
+            writer.writeInt(length);
+            writer.writeRaw(movedContent.getBuffer(), 0, length);
         }
     }
 
