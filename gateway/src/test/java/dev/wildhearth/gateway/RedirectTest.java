@@ -221,6 +221,20 @@ class RedirectTest {
         assertThat(client.waitForDisconnect()).isEqualTo(Disconnect.Code.UNAVAILABLE);
     }
 
+    @Test
+    void backsOffFromClientThatDoesNotMoveButStillShedsItPromptly() {
+        TestClient client = createRedirectableClient("1", 1).logIn(1);
+        fixture.runMillis(140_000);
+        assertThat(getMetric(1, "gateway_redirects_total")).isEqualTo(6);
+
+        setShares(
+                new GatewayPlan.Share(FIRST_GATEWAY, Shares.FULL, false, AVAILABLE),
+                new GatewayPlan.Share(SECOND_GATEWAY, 0, true, AVAILABLE));
+        fixture.runMillis(1000);
+
+        assertThat(client.isClosed).isTrue();
+    }
+
     private GatewayFixture createFixture(String field, String value) {
         fixture = new GatewayFixture(
                 1, 2, config -> config.withField(field, value).withField("gateway.idle_timeout", "1h"));

@@ -117,7 +117,8 @@ final class PlacementService implements LockState.Observer {
         if (update.sessions().isPresent()) {
             workerTable = createWorkerTable();
         }
-        subscribers.forEach(subscriber -> subscriber.send(update));
+        subscribers.forEach(subscriber ->
+                subscriber.send(subscriber.getPeer().role() == Role.GATEWAY ? update : update.withoutGatewayPlan()));
     }
 
     @Override

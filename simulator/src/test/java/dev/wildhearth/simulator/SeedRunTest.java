@@ -37,6 +37,7 @@ class SeedRunTest {
                 .allSatisfy(result -> assertThat(result.failure())
                         .as("wildhearth simulate --replay %d", result.seed())
                         .isEmpty());
+        assertThat(results).anyMatch(result -> result.counts().containsKey("moves"));
         assertThat(EnumSet.range(ActionId.PLACE_BLOCK, ActionId.TRIGGER_EXPLOSION))
                 .allMatch(actionId -> results.stream()
                         .anyMatch(result -> result.counts()

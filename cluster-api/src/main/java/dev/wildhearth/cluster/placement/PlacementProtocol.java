@@ -61,5 +61,18 @@ public final class PlacementProtocol {
             Optional<List<Region>> workerRegions,
             Optional<GatewayPlan> gatewayPlan,
             List<AreaOverride> overrides,
-            List<AreaId> removedOverrides) {}
+            List<AreaId> removedOverrides) {
+        /** The plan changes often and grows with the gateways, which alone use it. */
+        public Update withoutGatewayPlan() {
+            return new Update(
+                    version,
+                    isComplete,
+                    lastSessionId,
+                    sessions,
+                    workerRegions,
+                    Optional.empty(),
+                    overrides,
+                    removedOverrides);
+        }
+    }
 }

@@ -52,11 +52,17 @@ public final class PlayerMover {
         BlockPosition homePosition;
 
         long lastHomeNanos;
-        long nextRedirectNanos;
+        long lastRedirectNanos;
         int redirectCount;
 
         Progress(long nowNanos) {
             lastHomeNanos = nowNanos;
+        }
+
+        /** Returns whether the client may still be following the last redirect, or has failed too often to try yet. */
+        boolean isWaiting(boolean mustLeave, long nowNanos) {
+            int doublingCount = mustLeave ? 0 : Math.min(redirectCount - 1, MAX_RETRY_DOUBLINGS);
+            return redirectCount > 0 && nowNanos - lastRedirectNanos < MIN_RETRY_NANOS << doublingCount;
         }
     }
 
@@ -131,10 +137,11 @@ public final class PlayerMover {
         var misplacedPlayers = new ArrayList<MovablePlayer>();
         Consumer<MovablePlayer> reviewer = player -> {
             Progress progress = players.get(player);
-            if (progress == null || nowNanos < progress.nextRedirectNanos) {
+            boolean mustLeave = selector.mustLeave(player.getPlayerId());
+            if (progress == null || progress.isWaiting(mustLeave, nowNanos)) {
                 return;
             }
-            if (selector.mustLeave(player.getPlayerId())) {
+            if (mustLeave) {
                 if (isFollowing(player, progress) || (isDisconnecting && !shedPlayers.contains(player.getPlayerId()))) {
                     leavingPlayers.add(player);
                 }
@@ -212,7 +219,8 @@ public final class PlayerMover {
     private void movePlayer(MovablePlayer player) {
         long nowNanos = context.loop().getMonotonicNanos();
         Progress progress = players.get(player);
-        if (progress == null || nowNanos < progress.nextRedirectNanos) {
+        boolean mustLeave = selector.mustLeave(player.getPlayerId());
+        if (progress == null || progress.isWaiting(mustLeave, nowNanos)) {
             return;
         }
         NodeId target = selector.findMoveTarget(selector.getSlot(player.getPosition()), player.getPlayerId())
@@ -220,7 +228,6 @@ public final class PlayerMover {
         if (target == null) {
             return;
         }
-        boolean mustLeave = selector.mustLeave(player.getPlayerId());
         if (mustLeave) {
             shedCounter.increment();
         }
@@ -228,8 +235,8 @@ public final class PlayerMover {
             shedPlayers.addPlayer(player.getPlayerId());
             player.disconnectForShedding();
         } else {
-            progress.nextRedirectNanos =
-                    nowNanos + (MIN_RETRY_NANOS << Math.min(progress.redirectCount++, MAX_RETRY_DOUBLINGS));
+            progress.lastRedirectNanos = nowNanos;
+            progress.redirectCount++;
             redirectCounter.increment();
             directory.findAddress(target).ifPresent(player::sendRedirect);
         }
