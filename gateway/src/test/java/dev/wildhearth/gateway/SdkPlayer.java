@@ -3,16 +3,12 @@ package dev.wildhearth.gateway;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.ReceivedFrame;
-import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.runtime.ConnectionHandler;
-import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,7 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The real SDK on a simulated link to a {@link GatewayFixture}, with jitter and stalls in both directions. */
-final class SdkPlayer implements Scheduler, Transport, ClientListener {
+final class SdkPlayer extends SimulatedSdkHost implements ClientListener {
     private static final long MAX_JITTER_NANOS = Duration.ofMillis(40).toNanos();
 
     /** Delivers tasks in order, and none before {@code stallEndNanos}. */
@@ -56,41 +52,13 @@ final class SdkPlayer implements Scheduler, Transport, ClientListener {
     int loginCount;
     int maxMessageBytes;
 
-    private final GatewayFixture fixture;
-    private final EventLoop loop;
-
     /** Logs in. */
     SdkPlayer(GatewayFixture fixture, String token, ClientSettings settings) {
-        this.fixture = fixture;
+        super(fixture, token);
         this.token = token;
-        int playerId = Integer.parseInt(token.split(" ", -1)[0]);
-        loop = fixture.simulation
-                .addNode(new NodeId(Role.ADMIN, playerId))
-                .start()
-                .loop();
         client = new WildhearthClient(this, this, fixture.simulation.getRandom(), () -> this.token, settings, this);
         client.start();
         fixture.waitUntil(client::isConnected);
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-        return loop.getMonotonicNanos();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-        loop.execute(task);
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable task) {
-        loop.schedule(delay, task);
-    }
-
-    @Override
-    public int getGatewayCount() {
-        return fixture.gateways.size();
     }
 
     @Override

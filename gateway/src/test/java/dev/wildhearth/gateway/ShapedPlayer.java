@@ -6,14 +6,12 @@ import dev.wildhearth.client.AddressBook;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.ReceivedFrame;
-import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.Transport;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.runtime.ConnectionHandler;
-import dev.wildhearth.runtime.EventLoop;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,7 +21,7 @@ import java.util.OptionalInt;
 import java.util.function.LongConsumer;
 
 /** The real SDK behind a {@link ShapedLink}. It measures its replies and its traffic, and checks what it is shown. */
-final class ShapedPlayer implements Scheduler, Transport, AddressBook, ClientListener {
+final class ShapedPlayer extends SimulatedSdkHost implements AddressBook, ClientListener {
     private static final Duration EDIT_INTERVAL = Duration.ofMillis(47);
 
     /** The TLS record and WebSocket header around a message. */
@@ -50,17 +48,13 @@ final class ShapedPlayer implements Scheduler, Transport, AddressBook, ClientLis
     int connectionCount;
     int redirectCount;
 
-    private final GatewayFixture fixture;
-    private final EventLoop loop;
     private final String token;
     private Handler latestHandler;
     private List<Long> replyMillis = new ArrayList<>();
 
     ShapedPlayer(GatewayFixture fixture, String token, int bytesPerSecond, long roundTripMillis) {
-        this.fixture = fixture;
+        super(fixture, token);
         this.token = token;
-        int playerId = Integer.parseInt(token.split(" ", -1)[0]);
-        loop = fixture.addClientLoop(playerId);
         link = new ShapedLink(loop, fixture.simulation.getRandom(), bytesPerSecond, Duration.ofMillis(roundTripMillis));
         view = fixture.createClient(token);
     }
@@ -122,33 +116,6 @@ final class ShapedPlayer implements Scheduler, Transport, AddressBook, ClientLis
         long startNanos = getMonotonicNanos();
         fixture.simulation.waitUntil(() -> view.chunks.size() >= chunkCount, Duration.ofMinutes(2));
         return (getMonotonicNanos() - startNanos) / 1_000_000;
-    }
-
-    @Override
-    public long getMonotonicNanos() {
-        return loop.getMonotonicNanos();
-    }
-
-    @Override
-    public void execute(Runnable task) {
-        loop.execute(task);
-    }
-
-    @Override
-    public void schedule(Duration delay, Runnable task) {
-        loop.schedule(delay, task);
-    }
-
-    @Override
-    public void reportCallbackFailure(Throwable failure) {
-        execute(() -> {
-            throw new AssertionError(failure.getMessage(), failure);
-        });
-    }
-
-    @Override
-    public int getGatewayCount() {
-        return fixture.gateways.size();
     }
 
     @Override
