@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Spaces the verdicts of one role. A node that is fast once its work has left may have been slow because of that work,
- * and the node that took it would then be slow too. So a node that became slow after a verdict waits, and the wait
- * grows while this repeats. All durations are counted in rounds of the {@link SlowNodeJudge}.
+ * and the node that took it would then be slow too. So a node that became slow soon after a verdict waits, and the
+ * wait grows while this repeats. All durations are counted in rounds of the {@link SlowNodeJudge}.
  */
 final class Cooldown {
     private static final int MIN_BACKOFF_ROUNDS = SlowNodeJudge.countRounds(Duration.ofSeconds(15));
@@ -44,8 +44,8 @@ final class Cooldown {
 
     /** {@code suspectedRoundCount} tells when {@code nodeId} became slow. A relapse of the last node never waits. */
     boolean allowsVerdict(NodeId nodeId, long suspectedRoundCount) {
-        return roundsSinceVerdict >= backoffRounds
-                || suspectedRoundCount > roundsSinceVerdict
-                || nodeId.equals(lastNode);
+        long onsetRounds = roundsSinceVerdict - suspectedRoundCount;
+        boolean followsVerdict = onsetRounds >= 0 && onsetRounds < MIN_BACKOFF_ROUNDS;
+        return !followsVerdict || roundsSinceVerdict >= backoffRounds || nodeId.equals(lastNode);
     }
 }

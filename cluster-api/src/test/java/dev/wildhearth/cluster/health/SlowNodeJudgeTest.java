@@ -131,6 +131,17 @@ class SlowNodeJudgeTest {
     }
 
     @Test
+    void earlierUselessVerdictsDoNotDelayOneOnUnrelatedSlowness() {
+        listWorkers(12, 1);
+        runRounds(100, index -> index == verdictCount ? 60 : 2);
+        runRounds(20, _ -> 2);
+
+        runRounds(3, index -> index == 11 ? 100 : 2);
+
+        assertThat(listSlowIndexes()).containsExactly(11);
+    }
+
+    @Test
     void replacesVerdictOfRecoveringNodeWhenAnotherBecomesSlow() {
         listWorkers(4, 1);
         runRounds(18, index -> index == 0 ? 60 : 2);
