@@ -57,9 +57,6 @@ final class SlowNodeJudge {
     /** Of the machines that carry load, one in this many may be slow, and always one. */
     private static final int MACHINES_PER_SLOW_MACHINE = 5;
 
-    /** A typical round trip that exceeds its baseline by this much shows that most nodes have a queue. */
-    private static final long CONGESTION_MICROS = 8000;
-
     /** The baseline follows a lasting rise of the round trips by this much per round: 6 ms in a minute. */
     private static final long BASELINE_RISE_MICROS = 25;
 
@@ -184,7 +181,8 @@ final class SlowNodeJudge {
 
     /** Returns whether most nodes already queue, so that they should take no more work. Replicas take none. */
     private boolean isRoleCongested() {
-        return !isReplicaRole() && typicalRoundTripMicros - baselineMicros > CONGESTION_MICROS;
+        return !isReplicaRole()
+                && typicalRoundTripMicros - baselineMicros >= RECOVERY_FRACTION * getThresholdMicros(Signal.ROUND_TRIP);
     }
 
     private boolean isReplicaRole() {
