@@ -13,9 +13,12 @@ p50, p90 and p99 in ms, each row on top of the previous one:
 | Direct batches with more than three in flight | 30.8, 33.7, 43.1 | 30.5, 33.9, 42.1 | 1% | 6.27 |
 | Twice the budget of direct batches; not adopted | 30.8, 33.7, 43.5 | 30.7, 33.9, 42.8 | 0% | 6.28 |
 | Release at submission | 30.8, 33.5, 39.1 | 30.5, 33.6, 37.4 | 0% | 6.27 |
+| Urgent edits skip the 4 ms timer that a gateway's links share | 29.3, 31.5, 39.6 | 29.5, 31.6, 37.8 | | 6.28 |
+| Release at submission also while the holder's own fence is unanswered | 29.1, 31.2, 35.1 | 29.4, 31.3, 34.4 | | 6.31 |
 
-An edit that waits for nothing has 23.6, 27.0 and 28.8. With acceptances 1.5 to 4.5 s after the offer, the p99 is 42.4 for offers and
-39.9 for acceptances. No batch was refused in any run.
+An edit that waits for nothing has 23.6, 27.0 and 28.8. With acceptances 1.5 to 4.5 s after the offer, the p99 is 34.8 for offers and
+36.5 for acceptances. A trader's block edit, which sometimes waits for the gateway's timer and then for its own record, has 36 to 37.
+Each figure is one simulated run, and equal variants differ by up to 3 ms at p99. No batch was refused in any run.
 
 ## Direct batches
 
@@ -33,7 +36,7 @@ from a damaged store, and wrote once, has an image with the log's current versio
 The fence therefore names the batch itself, by session, stream and number. It is a new command, so released verdicts are unchanged.
 
 During a failover of the log, resends race. Releases are early only while the oldest submitted batch is under 40 ms old, so
-only the handovers of an outage's first 40 ms can be refused. A holder whose own fence is unanswered does not release early.
+only the handovers of an outage's first 40 ms can be refused.
 
 | Rule | Test |
 |---|---|

@@ -81,7 +81,7 @@ An edit that waits for no lease has 18.7 and 24 ms in every row. The final code,
 **Two changes gain nothing measurable here.** The guess that request timers matter was wrong for this load, whose workers
 send few lease batches because it has no machines. The holder's early close rarely applies, since a trader edits twice a
 second. Both cost no messages, and stay because the real runs found the holder's last batch in the way of 4% of requests and
-had more lease traffic. Remove them if real machines show no gain either.
+had more lease traffic. They were [removed later](batch-timers.md#intervals-that-grew-with-the-cluster).
 
 Shorter holds might have made contended leases move more often for less work. A scratch simulation checked that, with 60
 players, 240 edits a second on 30 skewed chunks, 4 workers and random routing:
@@ -146,5 +146,6 @@ its edits and so missed its limit, as it did before this change on a starved mac
 
 Fifteen classes reached each other, counting the new ones, through three references: the lease table prefetched player
 tasks, a task held the connection that admits requests to the session, and a task called its queue. `LeasePrefetcher`,
-`RequestHandler` and `PlayerTask.Backlog` remove them. `Lease` still refers to its waiting edits and its list nodes, and they to it.
-`ActionTask` was not split.
+`RequestHandler` and `PlayerTask.Backlog` remove them. A later change moved the waiters from `Lease` to the scheduler, made `RecencyList` generic, and
+moved admission and accounting out of `ActionTask`; `jdeps` finds no cycle now. It let machine steps into direct batches under `lease_only`,
+where two got one audit number. Simulator seeds found that 10 minutes later; the scripted tests that had been run did not.

@@ -192,12 +192,13 @@ public final class Lease {
     /**
      * Returns what the next holder may use instead of a read. Chunks are never carried:
      * stores fill them in bulk loads without a lease, and most edits on them also need a read of their terrain.
+     * An unanswered fence rules out an image, unless the acceptance of {@code pendingBatch} will prove that fence.
      */
     @Nullable
     CarriedImage captureImage(Optional<BatchId> pendingBatch) {
         if (!(resource instanceof PlayerRecord player)
                 || !isContended
-                || !isFenced()
+                || (!isFenced() && pendingBatch.isEmpty())
                 || player.getContentBytes() > CarriedImage.MAX_BYTES) {
             return null;
         }
