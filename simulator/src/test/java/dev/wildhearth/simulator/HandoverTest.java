@@ -208,7 +208,7 @@ class HandoverTest {
         cluster.getWorker(0).ensureRunning();
 
         cluster.waitUntilSaved(offer);
-        assertThat(cluster.servers.sumMetric("stale_writes_rejected_total")).isPositive();
+        cluster.waitUntil(() -> cluster.servers.sumMetric("stale_writes_rejected_total") > 0);
         cluster.assertInvariantsHold();
     }
 
