@@ -1,5 +1,7 @@
 # Load shedding
 
+[Regions](regions.md) replaced this mechanism. Commit 49cfb61 has its code.
+
 On separate machines, a gateway that lost a fifth of its CPU time to steal stayed congested for minutes, while the others
 had capacity. Nothing made its players leave. The [rules](../docs/regions.md#gateways) reuse the drain's paced
 disconnect, which released clients already follow. Refusing new players was rejected, because a client may know only one

@@ -1,5 +1,7 @@
 # Placement
 
+[Regions](regions.md) replaced the hash slots and the balancing by shares. Commit 49cfb61 has their code.
+
 ## Problem
 
 An edit whose chunks have different owners costs a lease handover. A 4x4-chunk home straddles 8x8-chunk areas with
