@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** What a {@link SlowNodeJudge} remembers of one node. All durations are counted in its rounds. */
 final class NodeRecord {
     /** A node must be an outlier for over two windows of samples, so that two pauses are not enough. */
-    static final int VERDICT_SCORE = 9;
+    private static final int VERDICT_SCORE = 9;
 
     private static final int MIN_RECOVERY_ROUNDS = SlowNodeJudge.countRounds(Duration.ofSeconds(10));
     private static final int MAX_RECOVERY_ROUNDS = SlowNodeJudge.countRounds(Duration.ofMinutes(20));
@@ -25,6 +25,9 @@ final class NodeRecord {
     /** The measurement of the last round, if it was an outlier. */
     private @Nullable Verdict evidence;
 
+    /** The factor by which the node exceeded the limits when it last was an outlier. */
+    private double excess;
+
     private @Nullable Verdict verdict;
     private int recoveryRounds = MIN_RECOVERY_ROUNDS;
 
@@ -33,7 +36,8 @@ final class NodeRecord {
 
     private int roundsSinceVerdict = RELAPSE_ROUNDS;
 
-    void recordOutlier(Verdict newEvidence) {
+    void recordOutlier(Verdict newEvidence, double newExcess) {
+        excess = newExcess;
         evidence = newEvidence;
         score = Math.min(score + 1, VERDICT_SCORE);
         normalRoundCount = 0;
@@ -69,8 +73,13 @@ final class NodeRecord {
         return isNew;
     }
 
-    int getScore() {
-        return score;
+    boolean isSuspected() {
+        return score > 0;
+    }
+
+    /** Returns whether the node is at least halfway to a verdict, and exceeds the limits by {@code minExcess}. */
+    boolean isLastingOutlier(double minExcess) {
+        return 2 * score > VERDICT_SCORE && excess >= minExcess;
     }
 
     boolean isOutlier() {

@@ -81,7 +81,7 @@ final class SlowNodeJudge {
 
     boolean isSuspected(NodeId nodeId) {
         NodeRecord record = records.get(nodeId);
-        return record != null && record.getScore() > 0;
+        return record != null && record.isSuspected();
     }
 
     /** Both arguments may include other roles. {@code verdicts} are those in effect, whichever leader decided them. */
@@ -144,7 +144,7 @@ final class SlowNodeJudge {
         boolean isOverfull = measurement.playerCount() > OVERFULL_FACTOR * typical.playerCount() + OVERFULL_MARGIN;
         NodeRecord record = requireNonNull(records.get(measurement.nodeId()));
         if (computeExcess(evidence) >= 1 && !isOverfull) {
-            record.recordOutlier(evidence);
+            record.recordOutlier(evidence, computeExcess(evidence));
         } else {
             record.recordNonOutlier(computeExcess(evidence) < RECOVERY_FRACTION);
         }
@@ -164,16 +164,17 @@ final class SlowNodeJudge {
         };
     }
 
-    /** Returns verdicts on the nodes of at most one machine. */
+    /** Returns verdicts on the nodes of at most one machine, the slowest. */
     private List<Verdict> findNewVerdicts() {
         List<Verdict> candidates = records.values().stream()
                 .flatMap(record -> record.findNewVerdict().stream()
                         .filter(verdict -> cooldown.allowsVerdict(verdict.nodeId(), record.getSuspectedRoundCount())))
+                .sorted(Comparator.comparingDouble(this::computeExcess))
                 .toList();
-        if (candidates.isEmpty() || isRoleCongested() || !areFew(listLastingOutliers())) {
+        if (candidates.isEmpty() || isRoleCongested() || !areFew(listComparableOutliers(candidates.getLast()))) {
             return List.of();
         }
-        String host = topology.getHost(candidates.getFirst().nodeId());
+        String host = topology.getHost(candidates.getLast().nodeId());
         return candidates.stream()
                 .filter(verdict -> topology.getHost(verdict.nodeId()).equals(host))
                 .toList();
@@ -189,9 +190,11 @@ final class SlowNodeJudge {
         return role == Role.LOCK || role == Role.COMMITLOG;
     }
 
-    private List<NodeId> listLastingOutliers() {
+    /** Omits much milder outliers, so that they do not protect the node of {@code evidence}. */
+    private List<NodeId> listComparableOutliers(Verdict evidence) {
+        double minExcess = computeExcess(evidence) / OUTLIER_FACTOR;
         return records.entrySet().stream()
-                .filter(entry -> 2 * entry.getValue().getScore() > NodeRecord.VERDICT_SCORE)
+                .filter(entry -> entry.getValue().isLastingOutlier(minExcess))
                 .map(Map.Entry::getKey)
                 .toList();
     }

@@ -142,6 +142,20 @@ class SlowNodeJudgeTest {
     }
 
     @Test
+    void muchSlowerNodeReplacesMildOutlierOnce() {
+        listWorkers(6, 1);
+        runRounds(20, index -> index == 0 ? 15 : 2);
+        IntUnaryOperator getRoundTripMillis = index -> index == 0 ? 15 : index == 1 ? 100 : 2;
+
+        runRounds(3, getRoundTripMillis);
+        assertThat(listSlowIndexes()).containsExactly(1);
+        runRounds(600, getRoundTripMillis);
+
+        assertThat(listSlowIndexes()).containsExactly(1);
+        assertThat(verdictCount).isEqualTo(2);
+    }
+
+    @Test
     void replacesVerdictOfRecoveringNodeWhenAnotherBecomesSlow() {
         listWorkers(4, 1);
         runRounds(18, index -> index == 0 ? 60 : 2);
