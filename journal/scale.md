@@ -132,6 +132,9 @@ Still open:
 
 - That overload's cause is unconfirmed. The suspect is the burst of delayed replies, whose queue outlasts TCP's timers.
   Pacing the burst was not built. One gateway of run 11 stalled for 3 s as a lock replica restarted, perhaps in the same way.
+  Later, with 3,000 players per gateway, a log leader was cut off for 0.8 s: the p99 was 480 ms for one second and 126 in the next,
+  and no gateway was overloaded. Those machines' network path saturates at about 3,500 players, where a queue drains too slowly to
+  end, which fits run 13 but does not confirm it. A gateway that stays slow by itself now [loses its players](slow-nodes.md).
 - Nearly half of a gateway's packets to and from players are bare TCP acknowledgements, one per frame.
 - Players neither leave a slow gateway nor return to a recovered one.
 
@@ -198,6 +201,10 @@ Still open:
 - [Cheaper handshakes](handshakes.md) came after run 26, and the partition was not repeated.
 - In run 23, a few edits waited up to 6.5 s after a store was destroyed, about until its keepalive timeout, although reads are
   hedged. The loss of a store in run 31 delayed no edit beyond 250 ms.
+  The likely cause is logins, not reads or the keepalive. A gateway moved 20,000 subscriptions a second in the order of partitions,
+  and a login, with the edits behind it, waited for its partition's turn: seconds with a few stores, but not with run 31's many.
+  A store that went silent for 14 s without logins delayed no edit beyond 301 ms in its first 10 s. Partitions with a waiting login now move first
+  (`ViewTest.loginAndThenBusiestViewsLeaveSilentStoreFirst`). The wait itself was reproduced only in that test's small form.
 
 ## One million players
 
