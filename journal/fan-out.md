@@ -7,6 +7,9 @@ In the standard scenario each of 4 gateways has 3,000 players with 169-chunk vie
 0.75 cores per gateway. **It is missed.** The first version cost about 2 cores, commit 823ed63 1.35 to 1.6, and the
 [second output path](#the-second-output-path) about 1.1.
 
+Later work is in [the event loop](gateway-loop.md) and [the heap](gateway-memory.md). `FanOutBenchmark` and `PresenceBenchmark` measure the
+delivery of changes and of nearby players without sockets.
+
 ## Design
 
 These choices were reasoned; the alternatives were not built.

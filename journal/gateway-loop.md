@@ -51,8 +51,10 @@ These were examined on paper.
 | A loop for edits and one for views | A reply and its effect share a frame and a cursor. |
 | **One loop per process, and more processes** | Chosen. With [regions](../docs/regions.md), a second gateway on a machine is a shard whose subscriptions and workers hardly overlap with the first's. It also has its own heap, and needs no code. |
 
-With three gateways, about 4,000 players each, the loops were 53, 54 and 58% busy, and each I/O thread about 30%. Most of that gain is
-the regions'. One process still ends near 6,000 players.
+With three gateways of about 4,000 players and 12 workers, the loops were 53, 54 and 58% busy, and each I/O thread about 30%. Most of that gain is
+the regions'. **With 60 workers the loop is no less busy than the release's.** A later build, which also had packed deltas and changeable views, had
+53 to 55% on three of four gateways and 69% on the fullest, and 4.4 cores in all. Three gateways with 60 workers, and two gateways on one
+machine, were not measured.
 
 ## Changes
 
