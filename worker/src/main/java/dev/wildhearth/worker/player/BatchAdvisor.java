@@ -4,16 +4,17 @@ import dev.wildhearth.cluster.edit.BatchAdvice;
 import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the main gateway, which sends over two thirds of the requests, and the actions that usually wait for a lease. */
+/** Finds the main gateway, which sends over 4 of 7 requests, and the actions that usually wait for a lease. */
 final class BatchAdvisor {
     /** Bounds the requests that it takes to forget a main gateway. */
     private static final int MAX_SCORE = 256;
 
     private static final int MIN_MAIN_SCORE = MAX_SCORE / 2;
-    private static final int OTHER_GATEWAY_WEIGHT = 2;
+    private static final int CANDIDATE_WEIGHT = 3;
+    private static final int OTHER_GATEWAY_WEIGHT = 4;
 
     /** A few large messages of one gateway must not hide the other gateways. */
-    private static final int MAX_COUNTED_REQUESTS = 16;
+    private static final int MAX_COUNTED_REQUESTS = 8;
 
     private static final int MAX_WAIT_SCORE = 16;
 
@@ -28,12 +29,12 @@ final class BatchAdvisor {
 
     /** Counts a message, and returns whether its sender is the main gateway. */
     boolean recordMessage(GatewayConnection gateway, int requestCount) {
-        int weight = Math.min(requestCount, MAX_COUNTED_REQUESTS);
+        int countedRequests = Math.min(requestCount, MAX_COUNTED_REQUESTS);
         if (gateway.equals(candidate)) {
-            score = Math.min(MAX_SCORE, score + weight);
+            score = Math.min(MAX_SCORE, score + CANDIDATE_WEIGHT * countedRequests);
             return score >= MIN_MAIN_SCORE;
         }
-        score -= OTHER_GATEWAY_WEIGHT * weight;
+        score -= OTHER_GATEWAY_WEIGHT * countedRequests;
         if (score < 0) {
             candidate = gateway;
             score = 0;
