@@ -83,7 +83,7 @@ class MainGatewayTest {
                     .submit(
                             Town.installChest(TestCluster.createChunkPosition(chunkIndex, Town.BUILDING_HEIGHT), 1, 0),
                             _ -> {});
-            cluster.runMillis(BATCH_INTERVAL.toMillis() / 2);
+            cluster.runMillis(BATCH_INTERVAL.toMillis() / 4);
         }
 
         assertThat(messageCount).isEqualTo(4);

@@ -16,8 +16,8 @@ public record BatchAdvice(int intervalMicros, long urgentActionBits) {
         return actionId & (Long.SIZE - 1);
     }
 
-    public boolean mayDelay(PlayerRequest request) {
+    public boolean isUrgent(PlayerRequest request) {
         return request instanceof PlayerRequest.Edit edit
-                && (urgentActionBits >>> getBitIndex(edit.actionId()) & 1) == 0;
+                && (urgentActionBits >>> getBitIndex(edit.actionId()) & 1) != 0;
     }
 }

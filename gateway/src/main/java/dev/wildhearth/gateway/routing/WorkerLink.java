@@ -20,6 +20,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     /** A larger batch has amortized its messages, and a worker should start on it. */
     private static final int MAX_DELAYED_REQUESTS = 64;
 
+    private static final long URGENT_SLOT_NANOS = Duration.ofMillis(4).toNanos();
     private static final Duration RECONNECT_DELAY = Duration.ofMillis(50);
     private static final int PING_DELAY_CHECKS = 4;
     private static final int RECENT_CHECKS = 8;
@@ -81,13 +82,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void send(PlayerRequest request) {
-        long intervalNanos = TimeUnit.MICROSECONDS.toNanos(advice.intervalMicros());
-        if (intervalNanos > 0) {
-            if (advice.mayDelay(request) && batch.size() < MAX_DELAYED_REQUESTS) {
-                slotTimer.requestRun(intervalNanos);
-            } else {
-                urgentTimer.requestRun(intervalNanos / 2);
-            }
+        boolean isMainGateway = advice.intervalMicros() > 0;
+        if (advice.isUrgent(request) || (isMainGateway && batch.size() >= MAX_DELAYED_REQUESTS)) {
+            urgentTimer.requestRun(URGENT_SLOT_NANOS);
+        } else if (isMainGateway && request instanceof PlayerRequest.Edit) {
+            slotTimer.requestRun(TimeUnit.MICROSECONDS.toNanos(advice.intervalMicros()));
         } else if (!isFlushRequested) {
             isFlushRequested = true;
             router.requestFlush(this);

@@ -52,7 +52,7 @@ final class BatchAdvisor {
         }
     }
 
-    /** Returns the advice for the main gateway. */
+    /** {@code batchInterval} is zero for every gateway but the main one. */
     BatchAdvice createAdvice(Duration batchInterval) {
         return new BatchAdvice(Math.clamp(batchInterval.toNanos() / 1000, 0, Integer.MAX_VALUE), urgentActionBits);
     }

@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.player;
 
-import dev.wildhearth.cluster.edit.BatchAdvice;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -9,6 +8,7 @@ import dev.wildhearth.worker.routing.EditRouter;
 import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.RuleRunner;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,7 +53,7 @@ public final class PlayerService {
             gateway.setAdvice(advisor.createAdvice(pipeline.getBatchInterval()));
             pipeline.closeAfterBacklog();
         } else {
-            gateway.setAdvice(BatchAdvice.NONE);
+            gateway.setAdvice(advisor.createAdvice(Duration.ZERO));
         }
         long nowNanos = worker.loop().getMonotonicNanos();
         var tasks = new ArrayList<PlayerTask>();
