@@ -11,14 +11,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Gives a worker that joins a busy cluster its regions gradually, one step of its share per plan. */
+/** Gives a worker that joins a busy cluster its regions gradually, as fast as its code is compiled. */
 final class WorkerShares {
     /** A new worker stays at the first step for this long, while it loads and compiles its code. */
     private static final long WARM_UP_NANOS = Duration.ofSeconds(3).toNanos();
 
+    /** The share is full after about 33 s. Compilation takes about 20 s on a busy machine; see journal/warm-up.md. */
+    private static final long STEP_NANOS = Duration.ofSeconds(1).toNanos();
+
     private final LoadStatistics statistics;
     private final int busyWorkerEditsPerSecond;
-    private final Map<SessionId, Long> warmUpEndNanos = new HashMap<>();
+    private final Map<SessionId, Long> stepEndNanos = new HashMap<>();
 
     WorkerShares(LoadStatistics statistics, int busyWorkerEditsPerSecond) {
         this.statistics = statistics;
@@ -35,13 +38,11 @@ final class WorkerShares {
 
     /** Returns the changed shares. */
     List<PlacementChange.Share> raiseShares(WorkerTable workerTable, long nowNanos) {
-        warmUpEndNanos.values().removeIf(endNanos -> endNanos <= nowNanos);
+        stepEndNanos.values().removeIf(endNanos -> endNanos <= nowNanos);
         var shares = new ArrayList<PlacementChange.Share>();
         for (WorkerSession session : workerTable.getLiveSessions()) {
-            if (session.share() < Shares.FULL && !warmUpEndNanos.containsKey(session.sessionId())) {
-                if (session.share() == 0) {
-                    warmUpEndNanos.put(session.sessionId(), nowNanos + WARM_UP_NANOS);
-                }
+            if (session.share() < Shares.FULL && !stepEndNanos.containsKey(session.sessionId())) {
+                stepEndNanos.put(session.sessionId(), nowNanos + (session.share() == 0 ? WARM_UP_NANOS : STEP_NANOS));
                 shares.add(new PlacementChange.Share(session.sessionId(), session.share() + 1));
             }
         }

@@ -176,7 +176,7 @@ class PlacementPlannerTest {
         NodeId worker = fixture.addWorker(5);
 
         var areaCounts = new ArrayList<Long>();
-        for (int second = 0; second < 10; second++) {
+        for (int second = 0; second < 36; second++) {
             areaCounts.add(fixture.areaRates.keySet().stream()
                     .filter(area -> fixture.getOwner(area).equals(worker))
                     .count());
@@ -185,7 +185,7 @@ class PlacementPlannerTest {
 
         long fairCount = fixture.areaRates.size() / 12;
         assertThat(areaCounts).startsWith(0L).isSorted();
-        assertThat(areaCounts.get(2)).isLessThan(fairCount / 2);
+        assertThat(areaCounts.get(10)).isLessThan(fairCount / 2);
         assertThat(areaCounts.getLast()).isBetween(fairCount * 3 / 4, fairCount * 5 / 4);
     }
 }
