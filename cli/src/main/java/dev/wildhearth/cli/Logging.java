@@ -16,7 +16,6 @@ import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.FileSize;
-import java.io.Closeable;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -45,13 +44,6 @@ public final class Logging extends ContextAwareBase implements Configurator {
         if (logsToConsole) {
             root.addAppender(startAsyncAppender(loggerContext, startConsoleAppender(loggerContext)));
         }
-    }
-
-    /** Drops all events until the result is closed. */
-    public static Closeable suspendLogging() {
-        Level level = getRootLogger().getLevel();
-        disableLogging();
-        return () -> getRootLogger().setLevel(level);
     }
 
     public static void disableLogging() {

@@ -35,12 +35,6 @@ public final class ClusterInitializer {
         return directory;
     }
 
-    /** Creates a disposable cluster, which may have too few nodes to survive any failure. */
-    public static void initializeScratchCluster(ClusterDirectory directory, ClusterSpec spec) {
-        DurableFiles.createDirectories(directory.root());
-        writeCluster(directory, spec.createConfig(directory.getConfigFile()));
-    }
-
     /** Returns false, and changes nothing, if another command has initialized {@code directory} first. */
     public static boolean tryInitializeCluster(ClusterDirectory directory, ClusterConfig config) {
         NodeCounts.requireInitialCounts(config);

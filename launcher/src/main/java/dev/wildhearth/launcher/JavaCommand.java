@@ -43,14 +43,6 @@ public final class JavaCommand {
         return Path.of(System.getProperty("java.home"), "bin", "java").toString();
     }
 
-    /** Returns the modifiable start of a command for a small, short-lived JVM that yields to all nodes. */
-    public static List<String> createBackgroundCommand() {
-        var command = new ArrayList<>(List.of("nice", "-n", "19"));
-        command.addAll(createPrefix(""));
-        command.addAll(List.of("-Xmx256m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
-        return command;
-    }
-
     /** Returns the modifiable start of a command that runs on {@code cpuList}, or on all processors if it is empty. */
     public static List<String> createPrefix(String cpuList) {
         var command = new ArrayList<String>(cpuList.isEmpty() ? List.of() : List.of("taskset", "-c", cpuList));

@@ -4,7 +4,6 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.Ranges;
 import dev.wildhearth.runtime.config.RemovedFields;
-import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import java.util.stream.Stream;
  * @param memoryLimitBytes the memory budget of all nodes of one machine, from which heaps are sized; 0 for 75% of it
  * @param cpuList the processors of all nodes, in the format of {@code taskset -c}; empty for all
  * @param pinEventLoops keeps each event loop on one CPU while a machine with many nodes is busy
- * @param warmUpTimeout the limit on the warm-up of a worker or gateway before it joins the cluster; 0 for no warm-up
  * @param options further JVM options, under {@code all}, a role or a node id. Later ones in that order win.
  */
 @RemovedFields("reserve_heaps")
@@ -26,7 +24,6 @@ public record JvmSettings(
         String cpuList,
         Collector collector,
         boolean pinEventLoops,
-        Duration warmUpTimeout,
         Map<String, List<String>> options) {
     /** A garbage collector. */
     public enum Collector {
@@ -38,13 +35,11 @@ public record JvmSettings(
     }
 
     public static final String SECTION = "jvm";
-    public static final JvmSettings DEFAULTS =
-            new JvmSettings(0, "", Collector.SHENANDOAH, true, Duration.ofSeconds(20), Map.of());
+    public static final JvmSettings DEFAULTS = new JvmSettings(0, "", Collector.SHENANDOAH, true, Map.of());
     private static final String ALL_NODES = "all";
 
     public JvmSettings {
         Ranges.requireAtLeast("memory_limit_bytes", memoryLimitBytes, 0);
-        Ranges.requireRange("warm_up_timeout", warmUpTimeout, Duration.ZERO, Duration.ofMinutes(10));
         if (!cpuList.matches("(\\d+([,-]\\d+)*)?")) {
             throw new IllegalArgumentException("cpu_list must have the form 0-7,16: cpu_list=" + cpuList);
         }

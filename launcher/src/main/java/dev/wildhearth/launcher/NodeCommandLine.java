@@ -45,15 +45,6 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On fewer cores, the nodes evict each other from the CPU caches wherever they run. */
     private static final int MIN_PINNING_CORE_COUNT = 4;
 
-    /** A warm-up's child process uses about as much memory, which the node's heap does not need until later. */
-    private static final long MIN_WARM_UP_HEAP_MIB = 256;
-
-    /** On a more crowded machine, the warm-ups would time out before they had any effect. */
-    private static final int MAX_WARM_UP_NODES_PER_CORE = 2;
-
-    /** A smaller cluster serves development or a light load, for which a quick start matters more. */
-    private static final int MIN_WARM_UP_WORKER_COUNT = 4;
-
     List<String> createCommand(NodeId nodeId) {
         List<String> command = createServerPrefix(settings.cpuList());
         long heapMib = computeHeapMib(nodeId);
@@ -97,9 +88,6 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (shouldPinEventLoops()) {
             command.add("--pin-event-loops");
         }
-        if (shouldWarmUp(nodeId, heapMib)) {
-            command.add("--warm-up");
-        }
         return command;
     }
 
@@ -140,15 +128,6 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** Returns whether the nodes have fewer than two cores each. */
     private boolean isCrowded() {
         return 2 * machineNodes.size() > settings.countCores();
-    }
-
-    /** Replicas and stores warm up on replicated writes, and a later start would prolong the lack of a copy. */
-    private boolean shouldWarmUp(NodeId nodeId, long heapMib) {
-        return (nodeId.role() == Role.WORKER || nodeId.role() == Role.GATEWAY)
-                && settings.warmUpTimeout().isPositive()
-                && heapMib >= MIN_WARM_UP_HEAP_MIB
-                && machineNodes.size() <= MAX_WARM_UP_NODES_PER_CORE * settings.countCores()
-                && directory.loadConfig().getNodes(Role.WORKER).size() >= MIN_WARM_UP_WORKER_COUNT;
     }
 
     private long computeHeapMib(NodeId nodeId) {

@@ -9,7 +9,6 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -99,8 +98,7 @@ class NodeCommandLineTest {
 
     /** Returns the value of {@code -Xmx} in each node's command. */
     private List<Integer> computeHeapsMib(long budgetMib, List<NodeId> nodeIds) {
-        var settings =
-                new JvmSettings(budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, true, Duration.ZERO, Map.of());
+        var settings = new JvmSettings(budgetMib << 20, "", JvmSettings.Collector.SHENANDOAH, true, Map.of());
         var commandLine = new NodeCommandLine(directory, settings, nodeIds);
         return nodeIds.stream()
                 .flatMap(nodeId -> commandLine.createCommand(nodeId).stream())

@@ -63,13 +63,6 @@ final class ListeningGateway implements Server {
         });
     }
 
-    /** Closes the players' sockets after the event loop has ended. */
-    void closeSockets() {
-        if (sockets != null) {
-            sockets.close();
-        }
-    }
-
     private void listenWhenServing() {
         if (gateway.getState() != State.SERVING) {
             loop.schedule(POLL_INTERVAL, this::listenWhenServing);

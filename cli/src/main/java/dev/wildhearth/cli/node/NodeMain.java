@@ -2,7 +2,6 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
-import dev.wildhearth.cli.node.warmup.WarmUp;
 import dev.wildhearth.launcher.ClassArchive;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
@@ -37,7 +36,7 @@ public final class NodeMain {
 
     private NodeMain() {}
 
-    /** Takes {@code DIR ID [--pin-event-loops] [--quiet] [--stop-on-eof] [--warm-up]}. A quiet node logs only to its file. */
+    /** Takes {@code DIR ID [--pin-event-loops] [--quiet] [--stop-on-eof]}. A quiet node logs only to its file. */
     public static void main(String[] arguments) {
         Locale.setDefault(Locale.ROOT);
         NameResolution.disableCache();
@@ -63,10 +62,6 @@ public final class NodeMain {
         ClusterSettings settings = ClusterSettings.bindSections(config, directory.getDataDirectory(node.id()));
         Logging.startNodeLogging(directory.getLogFile(node.id()), !flags.contains("--quiet"));
 
-        var warmUp = new WarmUp(directory, node.id(), settings.jvm().warmUpTimeout());
-        if (flags.contains("--warm-up")) {
-            warmUp.runUnlessCrashed(settings.testing().faultInjection());
-        }
         var replacement = new ProcessReplacement(flags);
         Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> failureHandler.accept(failure));
@@ -83,7 +78,7 @@ public final class NodeMain {
                         directory, settings, runtime.getContext(), runtime.getFileMonitor(), replacement)::createServer)
                 .join();
         runtime.bindPorts(server);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server, warmUp), "shutdown"));
+        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server), "shutdown"));
         if (node.id().role() == Role.WORKER) {
             replacement.startThreads(() -> handOverWork(runtime, server));
         }
@@ -104,8 +99,7 @@ public final class NodeMain {
         }
     }
 
-    private static void stopServer(NodeRuntime runtime, Server server, WarmUp warmUp) {
-        warmUp.recordCleanStop();
+    private static void stopServer(NodeRuntime runtime, Server server) {
         handOverWork(runtime, server);
         Runtime.getRuntime().halt(0);
     }
