@@ -123,7 +123,8 @@ final class LinkEstimator {
             double maxRate = INITIAL_BYTES_PER_SECOND;
             if (probe.isLimited()) {
                 double addedRate = computeRate(probe.getFlushBytes(), baseRoundTripNanos + TARGET_QUEUE_NANOS);
-                maxRate = Math.max(maxRate, bytesPerSecond + selectGrowthFactor() * addedRate);
+                // After a stall the estimate is far too low, and slow growth alone would take seconds.
+                maxRate = Math.max(INITIAL_BYTES_PER_SECOND / 2, bytesPerSecond + selectGrowthFactor() * addedRate);
                 unqueuedBytes += probe.getFlushBytes();
             }
             bytesPerSecond = Math.max(bytesPerSecond, Math.min(provenRate, maxRate));
