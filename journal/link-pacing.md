@@ -57,7 +57,34 @@ much jitter. With 10 Mbit/s, 50 ms and up to 100 ms of jitter, a simulated load 
 
 ## Results
 
-RESULTS
+Real TCP, on the same busy machine. An edit's idle round trip is 113-124 ms, so the aim is about 265 ms. Each figure is one run's reply
+p99 in ms, which with 200 to 260 replies is the third highest.
+
+| Gateway and SDK | During a load, Cubic | BBR | From 5 s after a stall, Cubic | BBR |
+|---|---|---|---|---|
+| The release | 3,953 | 1,230 | 120 | 128 |
+| With the variants above | 220, 240 | 234, 275 | 118, 118 | 123, 116 |
+| The same, the release's SDK | 293, 249 | 275, 308 | 122, 119 | 116, 346 |
+| Final: a busy link's estimate no longer jumps to its initial value | 214, 224 | 295, 286 | | |
+| The same, the release's SDK | 273, 227 | 261, 269 | | |
+
+**During a load the aim is met in half of the final runs, and missed by up to 30 ms in the others,** mostly in the first second. The median
+is 156-175 ms; the release's was 835-1,326. A load with the release's SDK takes 12.7 s instead of 11.3-12.1. On 1 Gbit/s with 100 ms it takes
+1.1-1.4 s, before and after, because TCP's slow start is the limit.
+
+`standard.yaml` ran once each with and without pacing and packed deltas, on 26 machines with 12 workers and up to 0.87 cores of steal time.
+
+| | Gateway cores | Server cores | Bytes per player and second | Player messages per edit | `ack` p50; p99, ms | `chunk_load` p99, ms |
+|---|--:|--:|--:|--:|---|--:|
+| Without | 4.85 | 12.9 | 9,351 | 2.83 | 31; 291 | 204 |
+| With | 4.83 | 12.7 | 7,502 | 3.03 | 33; 88 | 82 |
+
+The p99s show the machines' noise, not a gain, so a loss of under 5% is not proven for them. The difference in messages is unexplained:
+the slower run may have had a longer flush delay.
+
+`slow-links.yaml` ran once there, with a load generator that was too slow. All invariants held and no edit failed. `slow_town` had a p99 of
+265 ms and `slow_travellers` 309, while players on fast links had 135-145 ms. The travellers and the fast groups missed their
+limits; the stalling groups met theirs.
 
 ## Limits
 
