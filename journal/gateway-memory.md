@@ -27,7 +27,7 @@ terrain of fetched chunks. No other source has a sixth.
 
 Terrain could go from the receive buffer straight into the cache, if a decoded message could refer to that buffer. Every user of
 `ResourceImage` would then have to copy it or finish with it in the same step, so this was not built. It matters in a mass login, where 3,000 views
-are 3 GB of garbage. That is the likely reason why a 4 GiB heap becomes wholly resident, although the steady load needs about 1.5 GiB.
+are 3 GB of garbage. That is the likely reason why a 4 GiB heap becomes wholly resident, although the steady load needs under 2 GiB by estimate.
 
 ## Collector settings
 
