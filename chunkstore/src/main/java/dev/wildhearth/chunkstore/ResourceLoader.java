@@ -36,7 +36,10 @@ final class ResourceLoader {
     }
 
     private static final int STATE_THREAD_COUNT = 2;
-    private static final int MAX_TERRAIN_THREAD_COUNT = 4;
+
+    /** A thread has one disk read in flight, so this is also the queue depth on a cold cache. */
+    private static final int MAX_TERRAIN_THREAD_COUNT = 8;
+
     private static final int STATE_BATCH_SIZE = 256;
     private static final int WORKER_BATCH_SIZE = 8;
     private static final int VIEW_BATCH_SIZE = 32;
@@ -85,7 +88,8 @@ final class ResourceLoader {
         int paddedChunkBytes = needsCustomData || !entry.isLoaded(includesTerrain, CustomDataDemand.NONE)
                 ? partition.generation.plan().getChunkBytes(id)
                 : 0;
-        BatchQueue queue = includesTerrain || paddedChunkBytes > 0 ? workerQueue : stateQueue;
+        // Even the size of custom data takes a read of it, which must not delay the feed.
+        BatchQueue queue = id.isChunk() ? workerQueue : stateQueue;
         var demand = needsCustomData ? CustomDataDemand.CONTENT : CustomDataDemand.SIZE;
         queue.submitRequest(new Request(entry, includesTerrain, demand, paddedChunkBytes, callback));
     }

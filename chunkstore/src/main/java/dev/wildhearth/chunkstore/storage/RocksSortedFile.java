@@ -35,6 +35,8 @@ final class RocksSortedFile implements SortedFile {
         fileOptions = new Options(
                 options.databaseOptions,
                 options.families.get(RocksOptions.getFamilyIndex(table)).getOptions());
+        // Otherwise the final sync writes the whole file at once, and delays the syncs of a log on the same disk.
+        environment.setBytesPerSync(options.databaseOptions.bytesPerSync());
         writer = new SstFileWriter(environment, fileOptions);
     }
 
