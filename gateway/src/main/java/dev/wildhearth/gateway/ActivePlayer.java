@@ -112,6 +112,7 @@ final class ActivePlayer {
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
         sender.attachViews(viewer, presence);
         stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
+        positionSaver.saveIfDistant();
     }
 
     boolean hasViews() {

@@ -14,17 +14,18 @@ import dev.wildhearth.world.WorldSettings;
 final class Movement {
     private final EventLoop loop;
     private final TravelAllowance allowance;
+    private final BlockPosition startPosition;
     private Actor actor;
 
     /** Continues from the saved position, with the travel time that the player's earlier connections left unused. */
     Movement(GatewayServices services, PlayerIdentity identity, PlayerRecord player) {
         loop = services.loop();
-        BlockPosition position = player.getPosition().orElseGet(() -> computeSpawnPosition(services.world()));
-        actor = new Actor(identity.playerId(), position, identity.permissions());
+        startPosition = player.getPosition().orElseGet(() -> computeSpawnPosition(services.world()));
+        actor = new Actor(identity.playerId(), startPosition, identity.permissions());
         double blocksPerSecond = services.settings().maxSpeedBlocksPerSecond();
         double unusedSeconds = player.getTravelOrigin()
                 .map(origin -> (loop.getWallClockMillis() - origin.unixMillis()) / 1e3
-                        - computeDistance(origin.position(), position) / blocksPerSecond)
+                        - computeDistance(origin.position(), startPosition) / blocksPerSecond)
                 .orElse(TravelAllowance.BURST_SECONDS);
         allowance = new TravelAllowance(blocksPerSecond, unusedSeconds, loop.getMonotonicNanos());
     }
@@ -34,6 +35,11 @@ final class Movement {
         int center = world.sideChunks() * BlockPosition.CHUNK_SIDE / 2;
         int surfaceHeight = new TerrainGenerator(world).getSurfaceHeight(center, center);
         return new BlockPosition(center, Math.max(surfaceHeight, TerrainGenerator.SEA_LEVEL) + 1, center);
+    }
+
+    /** Returns the position before the connection's first move. */
+    BlockPosition getStartPosition() {
+        return startPosition;
     }
 
     Actor getActor() {

@@ -24,11 +24,12 @@ final class PositionSaver {
 
     private boolean isSavePending;
 
+    /** The login has not saved the position to which its hello moved the player. */
     PositionSaver(Movement movement, RequestQueue requests, long epoch) {
         this.movement = movement;
         this.requests = requests;
         this.epoch = epoch;
-        savedPosition = movement.getActor().position();
+        savedPosition = movement.getStartPosition();
     }
 
     /** Notes that an edit will save {@code position}. */

@@ -131,6 +131,34 @@ class TravelTest {
                 .isGreaterThan(150 - 32);
     }
 
+    @Test
+    void savesDistantPositionOfLogin() {
+        fixture.logIn("1").closeConnection();
+        fixture.runMillis(20_000);
+        TestClient client = fixture.createClient("1");
+        client.hello.setPosition(WireValues.toPosition(offsetSpawn(300)));
+
+        client.logIn(1);
+        fixture.runMillis(500);
+
+        assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(300));
+    }
+
+    @Test
+    void chargesTravelOfLoginToNextLoginWithoutLogout() {
+        fixture.logIn("1").closeConnection();
+        fixture.runMillis(40_000);
+        TestClient first = fixture.createClient("1");
+        first.hello.setPosition(WireValues.toPosition(offsetSpawn(590)));
+        first.logIn(1);
+        fixture.runMillis(500);
+        TestClient second = fixture.createClient("1");
+        second.hello.setPosition(WireValues.toPosition(offsetSpawn(-590)));
+
+        assertThat(second.logIn(2).received.getWelcome().getPosition().getX() - SPAWN.x())
+                .isBetween(530, 590);
+    }
+
     private void moveFor(int durationSeconds, Runnable onStep) {
         for (int step = 0; step < durationSeconds * 1000 / STEP_MILLIS; step++) {
             fixture.runMillis(STEP_MILLIS);
