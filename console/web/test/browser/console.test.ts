@@ -1,7 +1,8 @@
 // Starts a cluster with `wildhearth cluster up`, and uses its console in Chromium.
 import assert from "node:assert/strict";
-import { execFile } from "node:child_process";
-import { mkdtemp, rm } from "node:fs/promises";
+import { execFile, spawnSync } from "node:child_process";
+import { rmSync } from "node:fs";
+import { mkdtemp } from "node:fs/promises";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { test } from "node:test";
@@ -12,6 +13,7 @@ import { chromium, type Page } from "playwright-core";
 const COMMAND = fileURLToPath(new URL("../../../../wildhearth", import.meta.url));
 const WORLD_NAME = "<b>world";
 const TIMEOUT_MILLIS = 90_000;
+const TEST_TIMEOUT_MILLIS = 600_000;
 const PIXELS_PER_BLOCK = 24;
 
 async function waitForText(page: Page, selector: string, expectedText: string | RegExp): Promise<void> {
@@ -40,16 +42,22 @@ function findStack(page: Page, selector: string, name: string) {
   return page.locator(selector).getByRole("button", { name, exact: true });
 }
 
-test("console", async (context) => {
+/** The nodes outlive the process that started them, so a timeout or a signal must stop them too. */
+function removeClusterAtExit(parentDirectory: string): void {
+  process.once("exit", () => {
+    spawnSync(COMMAND, ["cluster", "down", "--dir", join(parentDirectory, WORLD_NAME)]);
+    rmSync(parentDirectory, { recursive: true });
+  });
+  for (const signal of ["SIGHUP", "SIGINT", "SIGTERM"]) process.on(signal, () => process.exit(1));
+}
+
+test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   const parentDirectory = await mkdtemp(join(tmpdir(), "wildhearth-console-"));
+  removeClusterAtExit(parentDirectory);
   const runCommand = async (command: string) =>
     (await promisify(execFile)(COMMAND, [...command.split(" "), "--dir", join(parentDirectory, WORLD_NAME)])).stdout;
   const browser = await chromium.launch({ executablePath: process.env.CHROMIUM });
-  context.after(async () => {
-    await browser.close();
-    await runCommand("cluster down");
-    await rm(parentDirectory, { recursive: true });
-  });
+  context.after(() => browser.close());
   const output = await runCommand(`cluster up --workers 1 --gateways 2 ${process.env.CLUSTER_OPTIONS ?? ""}`.trim());
   const address = /^Console: (.+)$/m.exec(output)?.[1];
   assert.ok(address, output);
