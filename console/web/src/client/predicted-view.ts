@@ -72,8 +72,11 @@ export class PredictedView implements VisibleWorld {
     for (const { sequenceNumber, chunk } of frame.earlyEffects)
       if (chunk) this.findEdit(sequenceNumber)?.applyEffect(chunk);
     for (const reply of frame.editReplies) this.applyReply(reply);
-    for (const update of frame.playerUpdates)
+    for (const update of frame.playerUpdates) {
       this.updateHeader(INVENTORY, update.lastSequenceNumber, update.stackLimit);
+      for (const edit of this.edits)
+        if (update.unsavedSequenceNumbers.some((number) => number === edit.sequenceNumber)) this.edits.delete(edit);
+    }
     for (const update of frame.containerUpdates)
       this.updateHeader(toSlotsPart(update.position), update.version, update.stackLimit);
     if (this.edits.size > 0) this.settleEdits(frame);

@@ -85,6 +85,19 @@ test("counts a deposit once when it was saved during a reconnect", async (contex
   assert.equal(gateway.client.predictedView.editCount, 0);
 });
 
+test("counts a rejected deposit once when the inventory precedes its reply", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(exchangeItems({ container: CHEST, deposit: { type: STONE, count: 3 } }));
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(1n);
+
+  gateway.sendFrame({
+    playerUpdates: [{ lastSequenceNumber: 1n, unsavedSequenceNumbers: [1n], ...createSlots(10, true) }],
+  });
+
+  assert.deepEqual(readView(gateway), [0, 10, 10]);
+});
+
 test("expects the predicted block, and rolls back a rejected edit", async (context) => {
   const gateway = await logIn(context);
   void gateway.client.submitEdit(placeBlock({ position: BLOCK, blockType: STONE }));

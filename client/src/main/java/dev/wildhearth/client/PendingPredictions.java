@@ -66,6 +66,8 @@ final class PendingPredictions {
             }
         }
         frame.getEditRepliesList().forEach(this::applyReply);
+        frame.getPlayerUpdatesList()
+                .forEach(update -> update.getUnsavedSequenceNumbersList().forEach(sentEdits::remove));
         if (sentEdits.isEmpty()) {
             return;
         }

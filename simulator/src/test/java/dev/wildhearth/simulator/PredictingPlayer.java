@@ -17,9 +17,11 @@ import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -41,6 +43,9 @@ final class PredictingPlayer implements ClientListener {
     final PlayerClient client;
     final List<String> mismatches = new ArrayList<>();
     final List<ServerFrame> frames = new ArrayList<>();
+
+    /** The distinct sums of the stone that the inventory and the chests have shown after a frame. */
+    final Set<Integer> stoneTotals = new HashSet<>();
 
     private final Map<Position, Integer> blockTypes = new LinkedHashMap<>();
     private final Map<Position, Integer> chestCounts = new LinkedHashMap<>();
@@ -65,6 +70,7 @@ final class PredictingPlayer implements ClientListener {
         BLOCKS.forEach(position -> blockTypes.put(position, AIR));
         CHESTS.forEach(chest -> chestCounts.put(chest, INITIAL_STONE_COUNT));
         frames.clear();
+        stoneTotals.clear();
     }
 
     void toggleBlock(Position position) {
@@ -89,6 +95,11 @@ final class PredictingPlayer implements ClientListener {
     @Override
     public void onFrame(ServerFrame frame, int frameBytes) {
         frames.add(frame);
+        stoneTotals.add(countStone(view.getInventory())
+                + CHESTS.stream()
+                        .flatMap(chest -> view.getContainer(chest).stream())
+                        .mapToInt(PredictingPlayer::countStone)
+                        .sum());
         compareWithModel();
     }
 

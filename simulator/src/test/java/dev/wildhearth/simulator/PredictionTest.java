@@ -30,6 +30,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class PredictionTest {
     private static final ClientSettings SETTINGS = ClientSettings.DEFAULTS
@@ -220,6 +221,40 @@ class PredictionTest {
             assertThat(results).map(cluster::waitForResult).noneMatch(EditResult::isSaved);
             assertThat(player.view.getBlock(block)).hasValue(AIR);
             assertThat(player.view.getInventory()).isEqualTo(inventory);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rejectedDepositIsCountedOnceWhenInventoryPrecedesItsReply(boolean reconnects) {
+        try (var cluster = new TestCluster()) {
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
+            PlayerClient neighbor = cluster.startClient(2, 1);
+            cluster.waitUntil(neighbor.getSdk()::isConnected);
+            var sdk = player.client.getSdk();
+            Position chest = CHESTS.getFirst();
+            List<NodeId> gateways = cluster.servers.getNodeIds(Role.GATEWAY);
+            Fault replyLoss = reconnects
+                    ? cluster.links.blockOneWay(gateways.subList(0, 1), List.of(player.client.getHostId()))
+                    : cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.WORKER), gateways);
+
+            sdk.submit(Actions.exchangeItems(chest, createStone(7), null).withExpectedBlock(chest, DIRT), _ -> {});
+            cluster.runMillis(100);
+            neighbor.getSdk()
+                    .submit(Actions.grantItemsToPlayer(1, List.of(Actions.createItems(DIRT, 1)), 0, 0), _ -> {});
+            cluster.runMillis(200);
+            if (reconnects) {
+                sdk.reconnect();
+            } else {
+                replyLoss.reversal().run();
+            }
+            cluster.waitUntil(() -> player.view.getPredictedEditCount() == 0);
+
+            assertThat(player.frames)
+                    .filteredOn(frame -> frame.getPlayerUpdatesCount() + frame.getEditRepliesCount() > 0)
+                    .first()
+                    .matches(frame -> frame.getEditRepliesCount() == 0);
+            assertThat(player.stoneTotals).hasSize(1);
         }
     }
 

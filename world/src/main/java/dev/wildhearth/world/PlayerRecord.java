@@ -76,6 +76,17 @@ public final class PlayerRecord extends Resource {
                 .or(() -> Optional.of(Outcome.SAVED));
     }
 
+    /** Returns the edits in the window that follow {@code sequenceNumber} and were not saved. */
+    public List<Long> listUnsavedNumbersAfter(long sequenceNumber) {
+        if (unsavedOutcomes.isEmpty() || unsavedOutcomes.getLast().sequenceNumber() <= sequenceNumber) {
+            return List.of();
+        }
+        return unsavedOutcomes.stream()
+                .map(RecordOutcome::sequenceNumber)
+                .filter(number -> number > sequenceNumber)
+                .toList();
+    }
+
     @Override
     public void apply(Mutation mutation) {
         switch (mutation) {

@@ -28,6 +28,9 @@ public final class PlayerEntry {
     private @Nullable PlayerRecord playerRecord;
     private long position;
 
+    /** Every reader has been told which edits up to this one were not saved. */
+    private long publishedNumber;
+
     PlayerEntry(ResourceId resourceId) {
         this.resourceId = resourceId;
     }
@@ -64,6 +67,7 @@ public final class PlayerEntry {
         PlayerRecord player = requireNonNull(playerRecord);
         PlayerUpdate.Builder snapshot = createHeader()
                 .setIsSnapshot(true)
+                .addAllUnsavedSequenceNumbers(player.listUnsavedNumbersAfter(0))
                 .setStackLimit(player.getInventory().getSpec().stackLimit())
                 .addAllSlots(WireValues.toOccupiedSlots(player.getInventory()));
         player.getCustomData().forEach((key, value) -> addClientData(snapshot, key, value));
@@ -84,6 +88,9 @@ public final class PlayerEntry {
             }
         }
         if (changes.getSlotsCount() > 0 || changes.getDataCount() > 0) {
+            PlayerRecord player = requireNonNull(playerRecord);
+            changes.addAllUnsavedSequenceNumbers(player.listUnsavedNumbersAfter(publishedNumber));
+            publishedNumber = player.getLastSequenceNumber();
             log.append(createHeader().build().toByteArray(), changes.build().toByteArray(), position);
         }
     }
