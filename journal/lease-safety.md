@@ -24,7 +24,7 @@ The alternatives in this section were rejected by reasoning and were not built.
 - **Revocations are sent before their cause commits.** A holder may release at any time, so this is safe, and the two
   commits of a handover overlap. The latency gain was not measured.
 - **A closed connection does not end a session.** A reset does not prove that the worker is dead, so a killed worker costs
-  a term unless it restarts sooner.
+  a term unless it restarts sooner. [Refused connections](crashed-workers.md) later shortened that.
 - **A superseded process keeps asking.** With a permanent fence, a dead process's delayed first request could exclude its
   live successor for good.
 

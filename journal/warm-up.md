@@ -1,0 +1,81 @@
+# New processes under full load
+
+## Problem
+
+The goals were a p99 of 200 ms over the first 30 s of a cold start, 700 ms for the reconnects after a gateway's crash, 150 ms
+through a zone's return, 10 s for the recovery from a total power loss, and no collapse on too few cores. **None is met.**
+
+## Method
+
+Shortened copies of `degraded.yaml` at `one_machine` size ran on a quiet machine: 25 nodes on 16 cores, with a cold start of 20 s.
+A script read each thread's `schedstat` every second. **Each row is one run**, and all invariants held in each.
+
+## Where the time goes
+
+Compilers. They took 4.9 cores in the first 10 s of the cold start and 3.0 in the next 10, beside about 10.5 for the load. Twelve
+workers compile the same code, which is over half of the optimizing compilers' work. Until then, that code runs with profiling counters.
+
+After a total power loss, compilers took 4.4 to 6.5 cores for the rest of the run, about 140 core-seconds in 25 s. Gateways were
+nearly idle until 6 s after the restart, and then used 4 cores for about 16 s, mostly for 12,000 logins and their views. Ten seconds of 16 cores are
+160 core-seconds, which must also carry the load and its backlog. So no ordering of this work meets the goal on one machine:
+it needs code that is compiled ahead of time, which JDK 25 cannot store, or fewer processes.
+
+## Options
+
+| At 49cfb61 | Cold start p99, ms | Reconnect p99, ms | Zone's power loss p99, ms | Seconds with an infinite p99 around the total power loss |
+|---|---|---|---|---|
+| Defaults | 2,294 | 2,570 | 1,689 | 23 |
+| Only the C1 compiler | 513 | 2,675 | 353 | 17 |
+| AOT cache with method profiles, and `AOTCompileEagerly` | 686 | 1,841 | Infinite | 30 |
+
+- **Only C1** needs about 14 cores instead of 10.5 for the steady load, so it was rejected.
+- **The AOT cache** had one file per role, trained on this very load, which is its best case. Recording ends with the process, and writing
+  a cache took 3 s. It is the best result with the optimizing compiler, but eager compilation doubled the C1 work after the power loss. It was not
+  run without that flag. It was not adopted: a first start has no training run, and a synthetic one was not measured. It is the next thing to try.
+
+### Warm-up in a scratch cluster
+
+Commit 7900c916 has it, and de0a4a69 removes it. A worker or gateway first ran its role in a disposable cluster on loopback, whose
+other nodes and 100 players were in a child process. The compiler so saw production's classes, and none of the other roles'.
+Stubs and the simulated runtime were rejected by reasoning: they put other types into the profiles, and skip Netty and TLS.
+
+**Wrong guess: that the peers are cheap.** The child is itself a new JVM with five servers. On a shared machine it took about 20 core-seconds before
+the first edit. The aim was 30,000 edits per node.
+
+| Machine | Edits per node |
+|---|---|
+| A gateway's own | 30,000 in 14 to 17 s |
+| Two workers | 0 to 1,900 in 20 s |
+| 16 warming nodes on 16 cores | 80 to 2,900 in 20 s |
+
+On the last, the cold start's p99 was 3,926 ms with it and 2,468 without. With a quarter of the load and 70 s of warm-up on a shared machine, it was 587 ms
+against infinite, but other work made those two runs incomparable. One child for all nodes of a machine would share its cost; that was not built.
+
+## What was kept
+
+None of these was measured alone, and the gain of each is unproven.
+
+| Change | Evidence for it | Test |
+|---|---|---|
+| View reloads wait while 32 logins are in progress | Loading chunks was a fifth of a surviving gateway's loop over the 8 s around a crash | `LoginBacklogTest` |
+| Players' handshakes check no key file | The check was 18% of the handshake threads' samples | |
+| The Java SDK doubles its login timeout after a timeout | On separate machines, the slowest 1% of reconnects took 50 s, or ten timeouts | `WildhearthClientTest` |
+| A new worker's share takes 33 s instead of 11 | Restarted workers were judged slow 3 to 6 s after their start | `PlacementPlannerTest` |
+
+With the first three and a first reconnect delay of at most 200 ms, the reconnect p99 was 2,261 ms, in a run that had not yet recovered
+from the preceding worker crash. A whole `degraded.yaml` at 96066542 had 1,747 ms.
+
+## Too few cores
+
+The standard load on 6 cores, from a cold start, for 70 s, collapsed: 77% of the edits failed, and 10,300 a second were saved. No session expired
+during the load. Compilers took 1.1 to 1.7 cores throughout, and did not finish. The logs had 52 lines that judge a node slow, in four roles, although all nodes
+were equally short of processors. [Slow-node detection](slow-nodes.md) has since become stricter, and the run was not repeated.
+
+In this run and after power losses, the slowest edits of many seconds complete at one moment. So some players make no progress until the
+backlog has gone, instead of all being slowed equally. Logins that time out behind other players' backlogs would explain that, but it is not shown.
+
+## Separate machines
+
+One run had real power losses on 19 small server machines, of one zone and then of all. All 14 invariants held. Its times are invalid, because the bots'
+machines were saturated, with a read lag of 3.2 s at p99. The first edits were saved about 15 s after the restart, and the p99 had not
+reached 200 ms when the run ended, about a minute after it.
