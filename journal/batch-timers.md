@@ -18,7 +18,9 @@ With 60 workers and 7.5 ms, `n` is 4.4, so a worker needs 0.7 to 0.9 wake-ups an
 worker at that load, with one gateway, showed one `recvfrom` per message, one `sendto` per message and no empty poll. The
 scheduler counted 510 wake-ups a second for about 590 edits and steps, with handovers, ticks and heartbeats.
 
-`EditBenchmark` gives the cycles without transport and with warm caches: JMHRESULT
+`EditBenchmark` gives the cycles without transport and with warm caches: 13.9, 8.4 and 5.9 µs per edit with 1, 3 and 64 edits per
+message, and 3.7, 2.8 and 2.8 KB of garbage. The machine was overloaded, so the times are upper bounds with errors of over 50%.
+Reusing `DeltaBuffer`'s partition table removed 1 KB per batch.
 
 A real worker spends about 200 µs per edit. A profile of eight of 60 workers on separate machines (49cfb61, seconds 45 to 75):
 
@@ -56,7 +58,20 @@ worker also names the actions that usually wait, and the gateway sends those at 
 | Two gateways, so no main one | 25.8, 31.8 | 31.5, 47.4 | 6.60 |
 | One gateway | 23.6, 29.0 | 31.8, 47.1 | 6.26 |
 
-LANERESULT
+On separate machines, variants alternated within one run of `standard.yaml`, whose invariants held. Times are medians in ms:
+
+| Workers | Variant | Block edit: `worker_link`, `batch_timer` | Trade: p99 | Gateways' messages to workers per second | Workers' cores |
+|---|---|---|--:|--:|--:|
+| 12 | No main gateway | 8.1, 2.1 | Invalid: starved bots | 5,500 | 2.8 |
+| 12 | Default | 8.3, 1.0 | Invalid | 5,600 | 3.3 |
+| 60 | No main gateway | 8.3, 3.7 | 62 | 16,400 | 8.8 |
+| 60 | Default | 8.3, 3.7 | 66 | 16,500 | 8.8 |
+
+With 12 workers it saved 1 ms and no processor time. With 60 it did nothing, because the guess that one gateway sends nearly
+everything was wrong: on four workers, the region's gateway sent 45 to 60% of the bytes, and on two of the 12 it sent 62 and 78%.
+Logins are not redirected to a gateway that is full, and players do not move to one that is congested. The threshold was two thirds in these runs.
+
+LANE2
 
 ## Intervals that grew with the cluster
 
@@ -64,7 +79,7 @@ All five are in 49cfb61.
 
 | Interval | Switched off | Decision |
 |---|---|---|
-| Worker batch, 125 µs per worker | BATCHRESULT | Kept |
+| Worker batch, 125 µs per worker | 60 workers at 5 ms instead of 7.5: 9.4 cores instead of 8.8, and a trade p99 of 72 ms instead of 66 | Kept |
 | Lease and fence requests, 80 µs per worker up to 2.5 ms | A worker sends 60 request batches a second, so neither 1 nor 2.5 ms merges many, and bursts of four bypassed it | Deleted with the bursts: a fixed 1 ms |
 | Feed, 50 µs per store | 120 simulated stores: 8.10 to 9.97 messages per edit | Kept |
 | Views, 200 µs per store | The same run, whose players watch no chunks: 8.10 to 8.41 | Kept |
@@ -103,4 +118,5 @@ the standard rate each, on a loaded machine. These are ms of CPU per second, for
 | C1 only | 214 + 4, 223 + 5 | 244 + 2, 271 + 3 | 238 + 1, 228 + 1 |
 | C2 thresholds divided by 5 | 159 + 163, 158 + 197 | 186 + 65, 159 + 65 | 151 + 17, 150 + 22 |
 
-The guess that C1 is as good as C2 for cold code was wrong. JITRESULT
+The guess that C1 is as good as C2 for cold code was wrong. Lower thresholds looked better here, but not on separate machines,
+where 30 of 60 workers had them: 117 + 25 against 118 + 20 in seconds 60 to 90. The options are unchanged.

@@ -44,7 +44,13 @@ only the handovers of an outage's first 40 ms can be refused.
 | The fence depends on the batch | `HandoverTest.transferThatOvertakesHoldersBatchIsRefused`, `BrokenRuleTest.detectsTransferAheadOfHoldersBatch` |
 | No early release while the log is slow | `HandoverTest.imageOfRefusedBatchIsNotCarried` |
 
-SEEDRESULT
+Seeds: 400 from 74,000,000, and 600 from 75,000,000 with the last row. None failed, and they released 15,800 records early.
+
+On separate machines, the limit of eight and the release at submission alternated with the old code in two runs of `standard.yaml`.
+With 12 workers, a trade's median time in batch timer and probe fell from 3.2 to 0.8 ms; starved bots invalidated that run's tails.
+With 60 workers, the p99 of acceptances and offers was 66 and 60 ms against 73 and 73. That is not a proven gain: each has 900
+samples, and block edits, which neither change affects, had 56 against 62. The p99 without lease waits was 10 to 15 ms lower in
+both variants, so the goal of 10 ms is missed there; the wait itself has a median of 11 ms.
 
 ## Loans
 
@@ -69,5 +75,6 @@ commits, which hides about one round trip. It changes what the lease journal pro
 
 ## Acquiring ahead in another worker's area
 
-Not built. With placement by hash, 2.7% of explorers' edits waited for a lease. EXPLORERRESULT A player who
+Not built. With placement by hash, 2.7% of explorers' edits waited for a lease. With regions, 0.9% do, so they no longer set the p99:
+82.4 ms against 80.7 without waits, in one run on separate machines. A player who
 changes worker must also wait for their own record, which cannot be acquired ahead, and the chunk's grant overlaps that wait.
