@@ -1,0 +1,64 @@
+# The cost of serving and repairing a stored world
+
+`repair.yaml` failed at `one_machine` size before any fault, and its repairs took 112 s against 45 ([rebuilds](rebuilds.md)).
+
+## Custom data
+
+A quarter of the scenario (3,000 players, 65,536 chunks of 25 KB, store heaps of 1.3 GB) was profiled on a shared machine, one run each.
+The figures are samples of 2 ms per second on one store, in the steady phase.
+
+| Threads | 49cfb61 | Custom data on demand, and a filter on write buffers |
+|---|--:|--:|
+| Garbage collector | 159 | 17 |
+| Loads for the feed | 87 | 9 |
+| Loads for views | 46 | 8 |
+| Loads for workers | 33 | 16 |
+| Event loop | 148 | 201 |
+| Whole store | 569 | 305 |
+
+The guess had been the views' reads. The feed's were larger: 20 KB for each edited chunk filled the cache, so edits missed it. The
+loop's rise is unexplained; the first run was so overloaded that its messages were fewer and larger. The filter was not measured alone.
+
+- The size of the custom data is not in the state row, so a worker's first read of a chunk still reads it, but caches only the size.
+  A size in the state row was rejected: it would need a migration of every row.
+- The small slices of ccb0876 were suspected. The JNI calls' own cost did not show in the profile, so they stay.
+
+## Repairs
+
+A lost table file from a recent flush or compaction spans every partition, so all 256 copies of a store count as damaged. Their repair
+hashes the world five times: twice before the deletion, and three times to verify the new copies.
+
+| Cost | Change |
+|---|---|
+| Files that are ingested above a range deletion go to level 0, and compaction rewrites them. This was reasoned, not measured. | The old rows stay without a header, and are patched |
+| The first patch compared whole pages, so it still transferred every byte | It compares checksums, and fetches the differing rows |
+| Hashing took 0.65 cores on each store, and the collector 0.6 more, since every value was copied to the heap | Custom data is read into one buffer, and summarized by two CRCs |
+| Merging a chunk's block changes allocated about 70 KB, and scanned all 65,536 block types | Sections are patched as palette indexes |
+
+Rejected without a trial:
+
+- Moving a wholly damaged database to the quarantine, and rebuilding at once. It needs a second copy of the disk, and `choose-branch` could not use it.
+- Hashing terrain and block changes unmerged. Healthy copies of a busy chunk compact at different versions, and would be suspected.
+
+RUNS
+
+## A replaced store's vote
+
+In simulator seed 81001692, a copy with a wrong row was the source of a replacement while both other stores were down. The two wrong copies
+had one vote, the returning store one, and the replaced store none.
+
+| Option | Outcome |
+|---|---|
+| Do not replace a store by an unverified copy | Rejected: the permanent loss of two stores would block edits |
+| The log assigns the returning store again | Rejected: it cannot know which copy to replace, and a stopped copy completes a move before any comparison |
+| Every former copy votes | Rejected: a wrong former copy could stop a partition that otherwise continues |
+| A former copy offers its vote once its partition has been stopped | Chosen. It needs no replicated state. |
+
+## Tests
+
+| Outcome | Test |
+|---|---|
+| The replaced store decides, whether it returns before or after the stop | `ReplacedStoreTest` |
+| Views, block edits and workers load no more custom data than they need | `LoadMemoryTest` |
+| A patch fixes missing, wrong and surplus rows, and ingests nothing | `RocksRebuildTest.replacesOnlyDifferingRowsOfDamagedCopies` |
+| "Fully replicated" waits for verification | `ClusterHealthTest.reportsServingStoreWithUnverifiedCopyAsDefect` |
