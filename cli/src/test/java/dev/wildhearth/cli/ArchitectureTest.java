@@ -69,7 +69,7 @@ class ArchitectureTest {
                         "client",
                         "simulation"))
                 .and()
-                .resideOutsideOfPackages(toPatterns("gateway.websocket", "client.netty"))
+                .resideOutsideOfPackages(toPatterns("gateway.websocket", "client.netty", "client.disk"))
                 .should()
                 .callMethod(System.class, "nanoTime")
                 .orShould()

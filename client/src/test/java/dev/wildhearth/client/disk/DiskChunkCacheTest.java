@@ -1,9 +1,10 @@
-package dev.wildhearth.client.cache;
+package dev.wildhearth.client.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import dev.wildhearth.client.cache.ChunkCache;
 import dev.wildhearth.client.cache.ChunkCache.Coordinates;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import java.io.IOException;

@@ -1,6 +1,7 @@
-package dev.wildhearth.client.cache;
+package dev.wildhearth.client.disk;
 
 import com.google.protobuf.ByteString;
+import dev.wildhearth.client.cache.ChunkCache;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import java.io.IOException;
 import java.io.InputStream;

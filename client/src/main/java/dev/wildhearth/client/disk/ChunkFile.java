@@ -1,4 +1,4 @@
-package dev.wildhearth.client.cache;
+package dev.wildhearth.client.disk;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
