@@ -27,6 +27,10 @@ often has three. The limit is now eight, and the budget alone bounds the rate.
 
 ## Release at submission
 
+**Removed again.** Commits 400d0fec and 077a78d4 have it. In healthy runs on separate machines, the log refused 10 to 31 batches per run
+with `TOKEN_MISMATCH` on a player record. Delays there vary far more than the simulated ones, so the assumption below that the fence is rarely
+first was wrong by enough to matter: a refusal fails the machine steps of every batch in flight, and the gain was within the noise.
+
 A record is in an uncommitted batch for 3% of the time, so the p99 of trades contained most of a commit. The holder now releases when
 that batch is submitted. The batch needs one hop to the log, and the next holder's fence needs three and a Raft round, so
 the fence is rarely first. If it is, the log refuses it and the next holder's uncommitted edits are retried.

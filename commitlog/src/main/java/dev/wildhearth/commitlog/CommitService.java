@@ -40,10 +40,6 @@ final class CommitService extends LeaderService<CommitRequest> {
                 bindSession(connection, update.sessionId());
                 leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.UpdateFences(update)));
             }
-            case CommitRequest.TransferAfterBatch transfer -> {
-                bindSession(connection, transfer.sessionId());
-                leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.TransferAfterBatch(transfer)));
-            }
             case CommitRequest.TransferFences transfers -> {
                 bindSession(connection, transfers.sessionId());
                 leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.TransferFences(transfers)));

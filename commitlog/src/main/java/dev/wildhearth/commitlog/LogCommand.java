@@ -28,9 +28,6 @@ sealed interface LogCommand {
     @Tag(50)
     record TransferFences(CommitRequest.TransferFences request) implements LogCommand {}
 
-    @Tag(70)
-    record TransferAfterBatch(CommitRequest.TransferAfterBatch request) implements LogCommand {}
-
     @Tag(3)
     record EndSessions(List<SessionId> sessionIds) implements LogCommand {}
 

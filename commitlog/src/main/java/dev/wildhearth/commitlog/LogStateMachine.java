@@ -1,6 +1,5 @@
 package dev.wildhearth.commitlog;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
@@ -144,7 +143,6 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.UpdateFences(var request) -> applyFences(request);
             case LogCommand.TransferFences(var request) ->
                 answerFences(request.sessionId(), request.requestNumber(), request.transfers(), fences::applyTransfer);
-            case LogCommand.TransferAfterBatch(var request) -> applyTransferAfterBatch(request);
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
@@ -261,16 +259,6 @@ final class LogStateMachine implements DecidingStateMachine {
         request.retiredFences().forEach(fences::retireFence);
     }
 
-    private void applyTransferAfterBatch(CommitRequest.TransferAfterBatch request) {
-        answerFences(
-                request.sessionId(),
-                request.requestNumber(),
-                List.of(request.transfer()),
-                (sessionId, transfer) -> sessions.isAccepted(request.prerequisite())
-                        ? fences.applyTransfer(sessionId, transfer)
-                        : FenceResults.REFUSED);
-    }
-
     private <T> void answerFences(
             SessionId sessionId, long requestNumber, List<T> requestedFences, ToLongBiFunction<SessionId, T> applier) {
         sessions.registerSession(sessionId);
@@ -287,7 +275,7 @@ final class LogStateMachine implements DecidingStateMachine {
     /** Only a stream's next batch gets a verdict. A duplicate or a batch after a gap changes nothing. */
     private void applySubmission(byte[] command) {
         var reader = new ByteReader(command);
-        BatchId header = Submission.readHeader(reader);
+        Submission.Header header = Submission.readHeader(reader);
         SessionId sessionId = header.sessionId();
         StreamStatus stream = sessions.registerSession(sessionId);
         if (header.streamNumber() > stream.streamNumber()) {

@@ -1,6 +1,5 @@
 package dev.wildhearth.commitlog;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.LeaderMessage.StreamStatus;
 import java.util.LinkedHashMap;
@@ -41,14 +40,6 @@ final class SessionTable {
 
     void putStream(StreamStatus stream) {
         streams.put(stream.sessionId(), stream);
-    }
-
-    /** Returns false also for an accepted batch whose stream has been replaced. */
-    boolean isAccepted(BatchId batchId) {
-        StreamStatus stream = streams.get(batchId.sessionId());
-        return stream != null
-                && stream.streamNumber() == batchId.streamNumber()
-                && stream.acceptedCount() >= batchId.sequenceNumber();
     }
 
     boolean hasEnded(SessionId sessionId) {

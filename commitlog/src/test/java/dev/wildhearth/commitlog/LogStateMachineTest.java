@@ -2,7 +2,6 @@ package dev.wildhearth.commitlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitRequest;
@@ -109,7 +108,7 @@ class LogStateMachineTest {
     void malformedBatchBodyGetsVerdict(@ForAll byte[] body) {
         var writer = new ByteWriter();
         writer.writeInt(Submission.FORMAT_TAG);
-        Codecs.derive(BatchId.class).write(writer, new BatchId(SESSION_ID, answers.size(), 1));
+        Codecs.derive(Submission.Header.class).write(writer, new Submission.Header(SESSION_ID, answers.size(), 1));
         writer.writeRaw(body, 0, body.length);
 
         state.apply(writer.toByteArray());
@@ -164,7 +163,7 @@ class LogStateMachineTest {
     private static byte[] encodeBatch(long sequenceNumber, int byteCount) {
         var guard = new Batch.Guard(FENCE.resourceId(), FENCE.token(), sequenceNumber - 1, 1);
         return Submission.encode(
-                new BatchId(SESSION_ID, 1, sequenceNumber),
+                new Submission.Header(SESSION_ID, 1, sequenceNumber),
                 LogCluster.createBatch(guard, sequenceNumber, byteCount, 0));
     }
 

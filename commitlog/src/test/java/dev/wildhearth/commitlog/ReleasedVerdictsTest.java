@@ -2,7 +2,6 @@ package dev.wildhearth.commitlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.cluster.log.CommitRequest;
@@ -112,7 +111,7 @@ class ReleasedVerdictsTest {
         long sequenceNumber = acceptedCount + (random.nextInt(20) == 0 ? random.nextInt(3) : 1);
         int partition = random.nextInt(1 + random.nextInt(LogCluster.PARTITION_COUNT));
         applyBytes(Submission.encode(
-                new BatchId(SessionId.of(1, sessionCounter), streamNumber, sequenceNumber),
+                new Submission.Header(SessionId.of(1, sessionCounter), streamNumber, sequenceNumber),
                 LogCluster.createBatch(guard, 0, Long.BYTES + random.nextInt(9000), partition)));
         if (state.getPartitions().getPosition() > previousPosition) {
             versions[resource] = version + 1;

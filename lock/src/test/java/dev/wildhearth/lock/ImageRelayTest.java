@@ -9,7 +9,6 @@ import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.util.List;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ImageRelayTest {
@@ -55,8 +54,7 @@ class ImageRelayTest {
     private CarriedImage addImage(long token) {
         var image = new CarriedImage(
                 new FencingToken(token),
-                new ResourceImage(RECORD_ID, new byte[CarriedImage.MAX_BYTES], new byte[0], new byte[0]),
-                Optional.empty());
+                new ResourceImage(RECORD_ID, new byte[CarriedImage.MAX_BYTES], new byte[0], new byte[0]));
         relay.addImage(image);
         return image;
     }

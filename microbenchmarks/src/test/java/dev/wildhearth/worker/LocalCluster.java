@@ -1,6 +1,5 @@
 package dev.wildhearth.worker;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockSession;
@@ -150,13 +149,4 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
 
     @Override
     public void addListener(Runnable listener) {}
-
-    @Override
-    public void transferFenceAfterBatch(
-            ResourceId resourceId, FencingToken token, FencingToken previousToken, BatchId prerequisite) {}
-
-    @Override
-    public BatchId getNextBatchId() {
-        return new BatchId(new SessionId(1), 1, position + 1);
-    }
 }

@@ -41,7 +41,6 @@ public final class SeedRun {
             "store_delta_conflicts_total",
             "store_outvoted_copies_total",
             "worker_carried_images_total",
-            "worker_early_releases_total",
             "worker_stale_reads_total",
             "worker_refused_batches_total",
             "worker_redirects_total",

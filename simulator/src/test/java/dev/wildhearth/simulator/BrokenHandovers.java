@@ -37,20 +37,6 @@ final class BrokenHandovers {
                         arguments -> stream.fenceResource((ResourceId) arguments[0], (FencingToken) arguments[1])));
     }
 
-    /** The fence for an image with an uncommitted edit does not depend on that edit's batch. */
-    static ServerAssembly breakTransferPrerequisite(NodeContext node, WorldSettings world) {
-        return replaceClients(
-                node,
-                world,
-                session -> session,
-                stream -> Proxies.replaceVoidMethod(
-                        CommitStream.class,
-                        stream,
-                        "transferFenceAfterBatch",
-                        arguments -> stream.transferFence(
-                                (ResourceId) arguments[0], (FencingToken) arguments[1], (FencingToken) arguments[2])));
-    }
-
     private static ServerAssembly replaceClients(
             NodeContext node,
             WorldSettings worldSettings,

@@ -261,32 +261,6 @@ class BrokenRuleTest {
         });
     }
 
-    @Test
-    void detectsTransferAheadOfHoldersBatch() {
-        assertForkedHistory(SimulationSettings.DEFAULTS, BrokenHandovers::breakTransferPrerequisite, cluster -> {
-            PlayerClient recipient = cluster.logIn(1);
-            PlayerClient sender = cluster.logIn(2);
-            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::crashProcess);
-            cluster.servers.waitUntil(
-                    () -> cluster.servers.sumMetric("log_fence_entries") == 0, () -> "fence entries are not evicted");
-            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::ensureRunning);
-            cluster.servers.getNodeIds(Role.WORKER).forEach(cluster::waitUntilOwningAreas);
-            cluster.runMillis(1000);
-
-            // Worker 0 fences the recipient's record, whose version the log does not know, and its batch is delayed.
-            Action grant = Actions.grantItems(List.of(createStone(1)), 0, 0);
-            recipient.getSdk().submit(cluster.routeToWorker(0, grant), _ -> {});
-            cluster.waitUntil(
-                    () -> cluster.getWorker(0).getMachine().getMetrics().getValue("worker_cached_resources") > 0);
-            Fault delay = cluster.links.blockOneWay(
-                    List.of(TestCluster.getWorkerId(0)), cluster.servers.getNodeIds(Role.COMMITLOG));
-            var _ = cluster.startEdit(
-                    sender, cluster.routeToWorker(1, Actions.offerTrade(1, List.of(), List.of(createStone(1)))));
-            delay.reversal().run();
-            cluster.runMillis(1000);
-        });
-    }
-
     private static void assertViolation(
             BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
             Invariant expectedInvariant,

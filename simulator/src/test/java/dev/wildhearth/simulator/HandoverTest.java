@@ -92,34 +92,6 @@ class HandoverTest {
     }
 
     @Test
-    void holderReleasesBeforeItLearnsOfItsCommit() {
-        Fault delay = cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.COMMITLOG), List.of(getWorkerId(1)));
-        var pendingEdit = submitEditOfHolder();
-
-        assertThat(startEdit(sender, 0, OFFER)).isCompletedWithValueMatching(EditResult::isSaved);
-
-        assertThat(pendingEdit).isNotDone();
-        delay.reversal().run();
-        cluster.waitUntilSaved(pendingEdit);
-        assertNoRefusalOrViolation();
-    }
-
-    @Test
-    void transferThatOvertakesHoldersBatchIsRefused() {
-        Fault delay = blockCommits(1);
-        var pendingEdit = submitEditOfHolder();
-
-        var offer = startEdit(sender, 0, OFFER);
-
-        assertThat(cluster.servers.sumMetric("worker_early_releases_total")).isOne();
-        assertThat(cluster.getWorker(0).getMachine().getMetrics().getValue("worker_refused_batches_total"))
-                .isOne();
-        delay.reversal().run();
-        List.of(pendingEdit, offer).forEach(cluster::waitUntilSaved);
-        cluster.assertInvariantsHold();
-    }
-
-    @Test
     void imageOfRefusedBatchIsNotCarried() {
         Fault delay = blockCommits(1);
         var refusedEdit = startEdit(recipient, 1, GRANT);
@@ -257,13 +229,6 @@ class HandoverTest {
 
         assertThat(countCarriedImages(0)).isEqualTo(imageCount);
         assertNoRefusalOrViolation();
-    }
-
-    /** Returns soon after worker 1 has submitted a batch on the recipient's record. */
-    private CompletableFuture<EditResult> submitEditOfHolder() {
-        var result = recipient.getSdk().submitAsync(cluster.routeToWorker(1, GRANT));
-        cluster.runMillis(10);
-        return result;
     }
 
     private ClusterNode getLeader(Role role) {

@@ -69,7 +69,6 @@ final class WorkerSession implements SliceListener {
         leases.onRevocationRequested(resourceId, token);
         router.onRevocationRequested(resourceId);
         lookahead.onRevocationRequested(resourceId);
-        pipeline.onRevocationRequested(resourceId);
     }
 
     void abortEdits() {

@@ -2,15 +2,12 @@ package dev.wildhearth.cluster.lock;
 
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceImage;
-import java.util.Optional;
 
 /**
- * A resource's contents at the end of the lease with {@code token}. It travels from the holder to its
+ * A resource's committed contents at the end of the lease with {@code token}. It travels from the holder to its
  * successor outside the replicated state, and may be dropped anywhere on the way.
- *
- * @param pendingBatch the holder's last batch on the resource, if that is submitted but not known to be accepted
  */
-public record CarriedImage(FencingToken token, ResourceImage image, Optional<BatchId> pendingBatch) {
+public record CarriedImage(FencingToken token, ResourceImage image) {
     public static final int MAX_BYTES = 16 << 10;
 
     public CarriedImage {

@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.log;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
@@ -46,11 +45,6 @@ public sealed interface CommitRequest extends Idempotent {
             UpdateFences.checkFenceCount(transfers.size());
         }
     }
-
-    /** Like {@link TransferFences}, but the fence is also refused unless {@code prerequisite} has been accepted. */
-    @Tag(70)
-    record TransferAfterBatch(SessionId sessionId, long requestNumber, Transfer transfer, BatchId prerequisite)
-            implements CommitRequest {}
 
     /** A fence whose holder uses the image that the lease with {@code previousToken} ended with. */
     record Transfer(Fence fence, FencingToken previousToken) {}

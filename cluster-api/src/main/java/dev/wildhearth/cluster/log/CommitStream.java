@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.log;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
@@ -42,18 +41,11 @@ public interface CommitStream {
      */
     void transferFence(ResourceId resourceId, FencingToken token, FencingToken previousToken);
 
-    /** Like {@link #transferFence}, but the fence is also refused unless the log has accepted {@code prerequisite}. */
-    void transferFenceAfterBatch(
-            ResourceId resourceId, FencingToken token, FencingToken previousToken, BatchId prerequisite);
-
     /** Reports that an uncontended lease has ended and has no unanswered batch, so the log may evict its entry. */
     void retireFence(ResourceId resourceId, FencingToken token);
 
     /** Sends {@code batch} at once, without waiting for earlier batches. */
     void submitBatch(Batch batch);
-
-    /** Returns the id that the next submitted batch gets. */
-    BatchId getNextBatchId();
 
     /** Returns whether the log retains so much for {@code partition} that new edits to it must wait. */
     boolean isPartitionBlocked(int partition);

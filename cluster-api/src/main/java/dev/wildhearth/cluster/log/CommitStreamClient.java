@@ -3,7 +3,6 @@ package dev.wildhearth.cluster.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
@@ -97,15 +96,6 @@ public final class CommitStreamClient implements CommitStream {
     }
 
     @Override
-    public void transferFenceAfterBatch(
-            ResourceId resourceId, FencingToken token, FencingToken previousToken, BatchId prerequisite) {
-        var transfer = new Transfer(new Fence(resourceId, token), previousToken);
-        sendFenceRequest(
-                new CommitRequest.TransferAfterBatch(getSessionId(), ++lastRequestNumber, transfer, prerequisite),
-                List.of(transfer.fence()));
-    }
-
-    @Override
     public void retireFence(ResourceId resourceId, FencingToken token) {
         unsentRetirements.add(new Fence(resourceId, token));
     }
@@ -113,12 +103,8 @@ public final class CommitStreamClient implements CommitStream {
     @Override
     public void submitBatch(Batch batch) {
         sendTransfers();
-        unansweredBatches.addBatch(new SubmitBatch(Submission.encode(getNextBatchId(), batch)));
-    }
-
-    @Override
-    public BatchId getNextBatchId() {
-        return new BatchId(getSessionId(), streamNumber, acceptedCount + unansweredBatches.size() + 1);
+        var header = new Submission.Header(getSessionId(), streamNumber, acceptedCount + unansweredBatches.size() + 1);
+        unansweredBatches.addBatch(new SubmitBatch(Submission.encode(header, batch)));
     }
 
     @Override

@@ -1,6 +1,6 @@
 package dev.wildhearth.cluster.log;
 
-import dev.wildhearth.cluster.lock.BatchId;
+import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
@@ -22,7 +22,10 @@ public record Submission(long wallClockMillis, Guards guards, List<DeltaRange> p
     public static final int MAX_BYTES = 15 << 20;
 
     private static final int ESTIMATED_ELEMENT_BYTES = 24;
-    private static final Codec<BatchId> HEADER_CODEC = Codecs.derive(BatchId.class);
+    private static final Codec<Header> HEADER_CODEC = Codecs.derive(Header.class);
+
+    /** Identifies a batch. A session's streams, and a stream's batches, are numbered from 1. */
+    public record Header(SessionId sessionId, long streamNumber, long sequenceNumber) {}
 
     /** The components of each {@link Batch.Guard}, in parallel arrays. */
     public record Guards(long[] resourceIds, long[] tokens, long[] expectedVersions, int[] writeCounts) {}
@@ -31,7 +34,7 @@ public record Submission(long wallClockMillis, Guards guards, List<DeltaRange> p
     public record DeltaRange(int partition, int offset, int length) {}
 
     /** Encodes {@code batch}. Above {@link #MAX_BYTES} only the header is kept, so the log refuses it in order. */
-    public static byte[] encode(BatchId header, Batch batch) {
+    public static byte[] encode(Header header, Batch batch) {
         var writer =
                 new ByteWriter(ESTIMATED_ELEMENT_BYTES * (2 + batch.guards().size()));
         writer.writeInt(FORMAT_TAG);
@@ -64,7 +67,7 @@ public record Submission(long wallClockMillis, Guards guards, List<DeltaRange> p
     }
 
     /** Reads the start of an encoding. */
-    public static BatchId readHeader(ByteReader reader) {
+    public static Header readHeader(ByteReader reader) {
         int formatTag = reader.readInt();
         if (formatTag != FORMAT_TAG) {
             throw new DecodingException("unknown submission format: formatTag=" + formatTag);

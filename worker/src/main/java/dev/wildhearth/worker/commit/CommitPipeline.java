@@ -9,7 +9,6 @@ import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.world.ResourceDelta;
-import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -44,7 +43,6 @@ public final class CommitPipeline {
     private final SessionLeases leases;
     private final ProbeTracker probes;
     private final BatchTimer timer;
-    private final EarlyReleaser earlyReleaser;
     private final BatchBuilder openBatch;
     private final BatchBuilder directBatch;
     private long lastBatchNumber;
@@ -60,7 +58,6 @@ public final class CommitPipeline {
         this.worker = worker;
         this.leases = leases;
         probes = new ProbeTracker(worker.lockSession(), worker.settings().partitionCheck());
-        earlyReleaser = new EarlyReleaser(leases, submittedBatches);
         openBatch = new BatchBuilder(worker, leases, () -> ++lastBatchNumber);
         directBatch = new BatchBuilder(worker, leases, () -> ++lastBatchNumber);
         timer = new BatchTimer(worker, () -> {
@@ -122,11 +119,6 @@ public final class CommitPipeline {
         }
     }
 
-    /** Follows {@link SessionLeases#onRevocationRequested}. */
-    public void onRevocationRequested(ResourceId resourceId) {
-        earlyReleaser.onRevocationRequested(resourceId, worker.loop().getMonotonicNanos());
-    }
-
     /** Adds an edit that has just run. */
     public void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
         // A machine step is numbered by its index in the open batch.
@@ -183,9 +175,7 @@ public final class CommitPipeline {
             submittedBatches.add(batch);
             batch.submitNanos = worker.loop().getMonotonicNanos();
             worker.metrics().probeLatency.recordNanos(batch.submitNanos - batch.closeNanos);
-            batch.id = worker.commitStream().getNextBatchId();
             worker.commitStream().submitBatch(batch.takeBatch(worker.loop().getWallClockMillis()));
-            earlyReleaser.releaseLeases(batch.submitNanos);
         }
     }
 

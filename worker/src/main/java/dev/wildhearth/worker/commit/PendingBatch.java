@@ -2,7 +2,6 @@ package dev.wildhearth.worker.commit;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.log.Batch;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.world.FencingToken;
@@ -11,7 +10,6 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Executed edits and the leases that they used, from the first edit until the commit log answers. */
 final class PendingBatch {
@@ -27,10 +25,6 @@ final class PendingBatch {
     long openNanos;
     long closeNanos;
     long submitNanos;
-
-    /** Present from the submission. */
-    @Nullable
-    BatchId id;
 
     /** Present from the close until the submission. */
     List<Batch.PartitionDeltas> deltas = List.of();

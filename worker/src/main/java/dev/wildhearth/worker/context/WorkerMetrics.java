@@ -30,7 +30,6 @@ public final class WorkerMetrics {
     public final Metrics.Counter redirects;
     public final Metrics.Counter leaseGrants;
     public final Metrics.Counter carriedImages;
-    public final Metrics.Counter earlyReleases;
     public final Metrics.Counter staleReads;
     public final Metrics.Counter refusedBatches;
     public final Metrics.Counter faultyEdits;
@@ -56,7 +55,6 @@ public final class WorkerMetrics {
         leaseGrants = metrics.getCounter("worker_lease_grants_total", "Leases received");
         carriedImages =
                 metrics.getCounter("worker_carried_images_total", "Grants that had the previous holder's image");
-        earlyReleases = metrics.getCounter("worker_early_releases_total", "Leases released before their last commit");
         staleReads =
                 metrics.getCounter("worker_stale_reads_total", "Reads repeated because they preceded the last write");
         refusedBatches = metrics.getCounter("worker_refused_batches_total", "Batches that the commit log refused");

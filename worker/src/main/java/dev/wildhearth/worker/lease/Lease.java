@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.lease;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.engine.ResourceSet;
@@ -10,7 +9,6 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One request for, and then one grant of, a resource. A later grant of the same resource is another object. */
@@ -190,20 +188,19 @@ public final class Lease {
     }
 
     /**
-     * Returns what the next holder may use instead of a read. Chunks are never carried:
+     * Returns what the next holder may use instead of a read. Requires a lease that is not busy. Chunks are never carried:
      * stores fill them in bulk loads without a lease, and most edits on them also need a read of their terrain.
-     * An unanswered fence rules out an image, unless the acceptance of {@code pendingBatch} will prove that fence.
      */
     @Nullable
-    CarriedImage captureImage(Optional<BatchId> pendingBatch) {
+    CarriedImage captureImage() {
         if (!(resource instanceof PlayerRecord player)
                 || !isContended
-                || (!isFenced() && pendingBatch.isEmpty())
+                || !isFenced()
                 || player.getContentBytes() > CarriedImage.MAX_BYTES) {
             return null;
         }
         ResourceImage image = ResourceImage.of(player);
-        return image.getByteCount() > CarriedImage.MAX_BYTES ? null : new CarriedImage(getToken(), image, pendingBatch);
+        return image.getByteCount() > CarriedImage.MAX_BYTES ? null : new CarriedImage(getToken(), image);
     }
 
     boolean isBusy() {

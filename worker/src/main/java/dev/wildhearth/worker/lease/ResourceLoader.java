@@ -1,7 +1,6 @@
 package dev.wildhearth.worker.lease;
 
 import dev.wildhearth.cluster.lock.CarriedImage;
-import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.world.Chunk;
@@ -45,12 +44,7 @@ final class ResourceLoader {
             readMissingParts(lease);
         } else {
             worker.metrics().carriedImages.increment();
-            CommitStream log = worker.commitStream();
-            carried.pendingBatch()
-                    .ifPresentOrElse(
-                            batchId -> log.transferFenceAfterBatch(
-                                    lease.resourceId, lease.getToken(), carried.token(), batchId),
-                            () -> log.transferFence(lease.resourceId, lease.getToken(), carried.token()));
+            worker.commitStream().transferFence(lease.resourceId, lease.getToken(), carried.token());
             lease.resource = carried.image().toResource();
             onLoaded.accept(lease);
         }

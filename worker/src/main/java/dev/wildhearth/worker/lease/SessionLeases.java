@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.lease;
 
-import dev.wildhearth.cluster.lock.BatchId;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -9,7 +8,6 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -177,34 +175,12 @@ public final class SessionLeases {
         releaseIfDue(lease);
     }
 
-    /** Returns whether {@code lease} is requested or granted, and not yet released. */
-    public boolean isHeld(Lease lease) {
-        return lease.equals(findLease(lease.resourceId));
-    }
-
-    /**
-     * Releases a revoked lease whose last batch is submitted as {@code batchId}, without waiting for the answer. Does
-     * nothing if the lease is pinned or has no image to carry, since the next holder's fence would refuse the batch.
-     */
-    public void releaseBeforeCommit(Lease lease, BatchId batchId) {
-        CarriedImage image = lease.pinCount == 0 ? lease.captureImage(Optional.of(batchId)) : null;
-        if (image != null) {
-            worker.metrics().earlyReleases.increment();
-            releaseLease(lease, image);
-        }
-    }
-
     /** Releases a lease whose release is pending and that nothing uses any more, and returns whether it did. */
     private boolean releaseIfDue(Lease lease) {
-        if (!lease.isReleasePending || lease.isBusy() || !isHeld(lease)) {
+        if (!lease.isReleasePending || lease.isBusy() || !leases.remove(lease.resourceId.value(), lease)) {
             return false;
         }
-        releaseLease(lease, lease.captureImage(Optional.empty()));
-        return true;
-    }
-
-    private void releaseLease(Lease lease, @Nullable CarriedImage image) {
-        leases.remove(lease.resourceId.value());
+        CarriedImage image = lease.captureImage();
         discardCopy(lease);
         if (image == null) {
             worker.lockSession().releaseLease(lease.resourceId, lease.getToken());
@@ -212,6 +188,7 @@ public final class SessionLeases {
             worker.lockSession().handOverLease(image);
         }
         listener.onLeaseChanged(lease);
+        return true;
     }
 
     /** Ignores all late answers, because the session has ended. */
