@@ -1,6 +1,7 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.api.Authorization;
+import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -190,7 +192,16 @@ public final class Engine {
                 rule.authorize(payload, authorization);
             }
             rule.declareResources(payload, resources);
-            return workingSet -> rule.apply(payload, transactionFactory.apply(workingSet));
+            if (authorization != null) {
+                return workingSet -> rule.apply(payload, transactionFactory.apply(workingSet));
+            }
+            OptionalLong ownerId = rule.findOwner(payload);
+            return workingSet -> {
+                T transaction = transactionFactory.apply(workingSet);
+                workingSet.machineOwnerId = ownerId.orElseGet(() -> QuotaLedger.findMachinePayer(
+                        workingSet, ((MachineTransaction) transaction).getMachinePosition()));
+                rule.apply(payload, transaction);
+            };
         } catch (IOException | DecodingException e) {
             throw new RuleFaultException("malformed payload: " + e.getMessage());
         }

@@ -9,8 +9,10 @@ public sealed interface ExecutionResult {
      *
      * @param logBytes an estimate of the mutations' encoding
      * @param addedBytes the growth of the resources' contents, which may be negative
+     * @param machineOwnerId the player whose machine made the step, or 0
      */
-    record Applied(List<ResourceChange> changes, long logBytes, long addedBytes) implements ExecutionResult {
+    record Applied(List<ResourceChange> changes, long logBytes, long addedBytes, long machineOwnerId)
+            implements ExecutionResult {
         public int countMutations() {
             int mutationCount = 0;
             for (ResourceChange change : changes) {

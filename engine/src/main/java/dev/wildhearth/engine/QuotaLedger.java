@@ -4,6 +4,7 @@ import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
@@ -43,6 +44,16 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
     private static final Codec<MachineCharge> CHARGE_CODEC = Codecs.derive(MachineCharge.class);
 
     record MachineCharge(long payerId, int stepsPerMinute) {}
+
+    /** Returns the player who is charged for the machine at {@code position}, or {@link #NO_PAYER}. */
+    static long findMachinePayer(WorkingSet workingSet, BlockPosition position) {
+        byte[] encodedCharge = workingSet
+                .getResourceWithCustomData(position.getChunkId())
+                .getCustomValue(MACHINE_KEY_PREFIX + position.getBlockIndex());
+        return encodedCharge.length == 0
+                ? NO_PAYER
+                : CHARGE_CODEC.decode(encodedCharge).payerId();
+    }
 
     /** Refunds come first, so that a player at the quota can move a machine or container. */
     void settleInstallations() {

@@ -4,20 +4,58 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** The mutations that one edit applied to {@code resource}, in order. */
-public record ResourceChange(Resource resource, List<Mutation> mutations) {
+/**
+ * The mutations that one edit applied to {@code resource}, in order.
+ *
+ * @param inverses one for each reversible element of {@code mutations}
+ */
+public record ResourceChange(Resource resource, List<Mutation> mutations, List<Mutation.Reversible> inverses) {
+    /** None of {@code mutations} may be reversible. */
+    public ResourceChange(Resource resource, List<Mutation> mutations) {
+        this(resource, mutations, List.of());
+    }
+
     /** Applies {@code mutation} to {@code resource}, and adds it to that resource's element of {@code changes}. */
     public static void applyMutation(List<ResourceChange> changes, Resource resource, Mutation mutation) {
+        applyMutation(
+                changes,
+                resource,
+                mutation,
+                mutation instanceof Mutation.Reversible reversible ? resource.computeInverse(reversible) : null);
+    }
+
+    static void applyMutation(
+            List<ResourceChange> changes, Resource resource, Mutation mutation, Mutation.@Nullable Reversible inverse) {
         resource.apply(mutation);
-        for (int index = changes.size() - 1; index >= 0; index--) {
-            if (changes.get(index).resource.equals(resource)) {
-                changes.get(index).mutations.add(mutation);
-                return;
-            }
+        int index = findIndex(changes, resource);
+        if (index < 0) {
+            index = changes.size();
+            changes.add(new ResourceChange(resource, new ArrayList<>(4), new ArrayList<>(2)));
         }
-        var mutations = new ArrayList<Mutation>(4);
-        mutations.add(mutation);
-        changes.add(new ResourceChange(resource, mutations));
+        changes.get(index).mutations.add(mutation);
+        if (inverse != null) {
+            changes.get(index).inverses.add(inverse);
+        }
+    }
+
+    /** Reverts the last mutation of {@code resource}, which must be reversible, and removes it from {@code changes}. */
+    static void revertLastMutation(List<ResourceChange> changes, Resource resource) {
+        int index = findIndex(changes, resource);
+        ResourceChange change = changes.get(index);
+        resource.apply(change.inverses.removeLast());
+        change.mutations.removeLast();
+        if (change.mutations.isEmpty()) {
+            changes.remove(index);
+        }
+    }
+
+    private static int findIndex(List<ResourceChange> changes, Resource resource) {
+        int index = changes.size() - 1;
+        while (index >= 0 && !changes.get(index).resource.equals(resource)) {
+            index--;
+        }
+        return index;
     }
 }

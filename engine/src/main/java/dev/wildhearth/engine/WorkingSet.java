@@ -37,6 +37,9 @@ final class WorkingSet {
     final Environment environment;
     final ItemLedger ledger = new ItemLedger();
 
+    /** The player whose machine makes this run, or 0. It is set before the rule is applied. */
+    long machineOwnerId;
+
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
     private final List<UndoEntry> undoLog = new ArrayList<>(4);
@@ -106,7 +109,7 @@ final class WorkingSet {
         undoLog.add(new UndoEntry(resource, inverse));
         // If anything below throws, a rule that catches it can neither continue nor commit.
         isClosed = true;
-        ResourceChange.applyMutation(changes, resource, mutation);
+        ResourceChange.applyMutation(changes, resource, mutation, inverse);
         if (mutation instanceof SetSlot after && inverse instanceof SetSlot before) {
             ledger.addItems(after.stack());
             ledger.subtractItems(before.stack());
@@ -155,7 +158,7 @@ final class WorkingSet {
         ledger.requireBalance();
         isClosed = true;
         long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
-        return new ExecutionResult.Applied(changes, logBytes, addedBytes);
+        return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId);
     }
 
     void rollBack() {

@@ -127,8 +127,8 @@ final class EngineRun implements Environment {
                 chunk.getMachines().forEach((index, machine) -> {
                     var step = engine.prepareMachineStep(
                             BlockPosition.ofBlockIndex(chunk.getId(), index), machine, position, false);
-                    if (engine.executeEdit(step, this)
-                            instanceof ExecutionResult.Applied(List<ResourceChange> changes, long _, long _)) {
+                    if (engine.executeEdit(step, this) instanceof ExecutionResult.Applied applied) {
+                        List<ResourceChange> changes = applied.changes();
                         commitChanges(new ResourceDelta.Cause(0, 1, machine.ruleId(), changes.size()), changes);
                     }
                 });

@@ -1,6 +1,7 @@
 package dev.wildhearth.api;
 
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /**
  * Game logic for one kind of action or machine. A rule may be started several times for one edit, on any worker, and
@@ -24,6 +25,15 @@ public interface Rule<P, T extends Transaction> {
      * Using another resource is allowed, but may restart the rule.
      */
     default void declareResources(P payload, ResourceDeclaration resources) {}
+
+    /**
+     * Returns the player who owns a machine with this configuration, or 0 for none. The audit trail attributes the
+     * machine's steps to that player. If the result is empty, the owner is the player whose quota pays for the machine.
+     * It is not called for an action.
+     */
+    default OptionalLong findOwner(P payload) {
+        return OptionalLong.empty();
+    }
 
     void apply(P payload, T transaction);
 }

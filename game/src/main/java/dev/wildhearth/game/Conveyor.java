@@ -20,6 +20,7 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** A machine that links containers in any chunks. One step atomically moves one item across every link. */
@@ -75,6 +76,11 @@ final class Conveyor implements Rule<Conveyor.Configuration, MachineTransaction>
     @Override
     public Configuration decodePayload(byte[] payload) {
         return CODEC.decode(payload);
+    }
+
+    @Override
+    public OptionalLong findOwner(Configuration configuration) {
+        return OptionalLong.of(configuration.ownerId());
     }
 
     @Override

@@ -10,6 +10,7 @@ import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
+import java.util.OptionalLong;
 
 /** A machine that creates items in the container at its own position, such as a growing crop. */
 final class Producer implements Rule<ItemStack, MachineTransaction> {
@@ -36,6 +37,11 @@ final class Producer implements Rule<ItemStack, MachineTransaction> {
     @Override
     public ItemStack decodePayload(byte[] payload) {
         return CODEC.decode(payload);
+    }
+
+    @Override
+    public OptionalLong findOwner(ItemStack createdPerStep) {
+        return OptionalLong.of(ContainerSpec.NO_OWNER);
     }
 
     @Override

@@ -8,11 +8,16 @@ import dev.wildhearth.codec.Tag;
 import java.util.ArrayList;
 
 /**
- * The derived encoding of a {@link ResourceDelta}, with direct calls for the frequent mutations. Every edit passes
+ * The stored encoding of a {@link ResourceDelta}, with direct calls for the frequent mutations. Every edit passes
  * through it once on a worker and three times on stores, and a derived codec makes three indirect calls per mutation.
+ *
+ * <p>Format 1, which release 0.1.0 wrote, has no machine owner and no old values, and is still used for a delta without
+ * either. Format 2 has {@link #FORMAT_2_MARKER} and those two fields before the delta count.
  */
 final class DeltaCodec implements Codec<ResourceDelta> {
-    private static final Codec<ResourceDelta.Cause> CAUSE_CODEC = Codecs.derive(ResourceDelta.Cause.class);
+    /** No edit with a delta has this delta count. */
+    private static final int FORMAT_2_MARKER = 0;
+
     private static final Codec<Mutation> MUTATION_CODEC = Codecs.derive(Mutation.class);
     private static final Variant<Mutation.SetBlock> SET_BLOCK = Variant.of(Mutation.SetBlock.class);
     private static final Variant<Mutation.SetSlot> SET_SLOT = Variant.of(Mutation.SetSlot.class);
@@ -35,7 +40,16 @@ final class DeltaCodec implements Codec<ResourceDelta> {
         writer.writeLong(delta.resourceId().value());
         writer.writeLong(delta.version());
         writer.writeLong(delta.token().value());
-        CAUSE_CODEC.write(writer, delta.cause());
+        ResourceDelta.Cause cause = delta.cause();
+        writer.writeLong(cause.playerId());
+        writer.writeLong(cause.sequenceNumber());
+        writer.writeInt(cause.ruleId());
+        if (cause.machineOwnerId() != 0 || delta.oldValues().length > 0) {
+            writer.writeInt(FORMAT_2_MARKER);
+            writer.writeLong(cause.machineOwnerId());
+            writer.writeBytes(delta.oldValues());
+        }
+        writer.writeInt(cause.deltaCount());
         writer.writeInt(delta.mutations().size());
         for (Mutation mutation : delta.mutations()) {
             switch (mutation) {
@@ -53,12 +67,23 @@ final class DeltaCodec implements Codec<ResourceDelta> {
         var resourceId = new ResourceId(reader.readLong());
         long version = reader.readLong();
         var token = new FencingToken(reader.readLong());
-        ResourceDelta.Cause cause = CAUSE_CODEC.read(reader);
+        long playerId = reader.readLong();
+        long sequenceNumber = reader.readLong();
+        int ruleId = reader.readInt();
+        int deltaCount = reader.readInt();
+        long machineOwnerId = 0;
+        byte[] oldValues = OldValues.NONE;
+        if (deltaCount == FORMAT_2_MARKER) {
+            machineOwnerId = reader.readLong();
+            oldValues = reader.readBytes();
+            deltaCount = reader.readInt();
+        }
+        var cause = new ResourceDelta.Cause(playerId, sequenceNumber, ruleId, deltaCount, machineOwnerId);
         int mutationCount = reader.readLength();
         var mutations = new ArrayList<Mutation>(mutationCount);
         while (mutations.size() < mutationCount) {
             mutations.add(MUTATION_CODEC.read(reader));
         }
-        return new ResourceDelta(resourceId, version, token, cause, mutations);
+        return new ResourceDelta(resourceId, version, token, cause, mutations, oldValues);
     }
 }

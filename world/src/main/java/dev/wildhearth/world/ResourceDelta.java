@@ -8,18 +8,62 @@ import java.util.List;
  *
  * @param version the resource's version after the change, which is one more than before
  * @param token the lease under which the change was made
+ * @param oldValues what the mutations replaced. It stays encoded, because only readers of the audit trail need it.
  */
 public record ResourceDelta(
-        ResourceId resourceId, long version, FencingToken token, Cause cause, List<Mutation> mutations) {
+        ResourceId resourceId,
+        long version,
+        FencingToken token,
+        Cause cause,
+        List<Mutation> mutations,
+        byte[] oldValues) {
     public static final Codec<ResourceDelta> CODEC = new DeltaCodec();
 
     /**
      * Identifies the edit, for the audit trail. All deltas of an edit have the same cause and log position.
      *
-     * @param playerId the sender, or 0 for a machine step
-     * @param sequenceNumber the player's, or 0 for a login or logout; for a machine step, unique at its log position
-     * @param ruleId the action or machine rule, or 0 for a login or logout
+     * @param playerId the sender, or 0 for a machine step or an undo step
+     * @param sequenceNumber the player's, or 0 for a login or logout; without a sender, unique at its log position
+     * @param ruleId the action or machine rule, {@link #UNDO_RULE_ID}, or 0 for a login or logout
      * @param deltaCount number of resources that the edit changed
+     * @param machineOwnerId the player whose machine made the step, or 0
      */
-    public record Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount) {}
+    public record Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount, long machineOwnerId) {
+        public static final int UNDO_RULE_ID = 999;
+
+        public Cause(long playerId, long sequenceNumber, int ruleId, int deltaCount) {
+            this(playerId, sequenceNumber, ruleId, deltaCount, 0);
+        }
+
+        /** Returns the sender or the machine's owner, or 0 if there is neither. */
+        public long getAuthorId() {
+            return playerId != 0 ? playerId : machineOwnerId;
+        }
+
+        public boolean isUndoStep() {
+            return playerId == 0 && ruleId == UNDO_RULE_ID;
+        }
+
+        public boolean isMachineStep() {
+            return playerId == 0 && !isUndoStep();
+        }
+    }
+
+    /** Creates a delta without old values, as release 0.1.0 wrote them. */
+    public ResourceDelta(
+            ResourceId resourceId, long version, FencingToken token, Cause cause, List<Mutation> mutations) {
+        this(resourceId, version, token, cause, mutations, OldValues.NONE);
+    }
+
+    public List<Mutation.Reversible> listReversibleMutations() {
+        return mutations.stream()
+                .filter(Mutation.Reversible.class::isInstance)
+                .map(Mutation.Reversible.class::cast)
+                .toList();
+    }
+
+    /** Returns the inverse of each of {@link #listReversibleMutations}, or an empty list if old values are absent. */
+    public List<Mutation.Reversible> decodeInverses() {
+        return oldValues.length == 0 ? List.of() : OldValues.decodeInverses(listReversibleMutations(), oldValues);
+    }
 }

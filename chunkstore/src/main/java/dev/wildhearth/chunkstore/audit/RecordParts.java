@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * A record's deltas, divided between the two chains. Either part may be empty.
  *
- * @param playerPart concatenated deltas: those that a player caused, and all that change a player's record
+ * @param playerPart concatenated deltas: those that a player or an undo caused, and all that change a player's record
  * @param machinePart each run of other deltas, after the offset in {@code playerPart} at which it was removed
  */
 record RecordParts(byte[] playerPart, byte[] machinePart) {
@@ -61,6 +61,6 @@ record RecordParts(byte[] playerPart, byte[] machinePart) {
     }
 
     private static boolean isMachineDelta(ResourceDelta delta) {
-        return delta.cause().playerId() == 0 && delta.resourceId().isChunk();
+        return delta.cause().isMachineStep() && delta.resourceId().isChunk();
     }
 }

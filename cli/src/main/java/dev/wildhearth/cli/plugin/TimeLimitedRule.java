@@ -1,11 +1,14 @@
 package dev.wildhearth.cli.plugin;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.engine.IsolatableRule;
 import java.io.IOException;
+import java.util.OptionalLong;
 
 /**
  * Passes every call of a plug-in's rule through its {@link RuleGuard}.
@@ -40,6 +43,11 @@ record TimeLimitedRule<P, T extends Transaction>(
             rule.declareResources(payload, argument);
             return null;
         });
+    }
+
+    @Override
+    public OptionalLong findOwner(P payload) {
+        return requireNonNull(guard.runCall(isIsolated, Object.class, this, _ -> rule.findOwner(payload)));
     }
 
     @Override

@@ -2,12 +2,14 @@ package dev.wildhearth.worker.commit;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.OldValues;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
@@ -19,6 +21,7 @@ final class BatchBuilder {
     private final SessionLeases leases;
     private final LongSupplier numberGenerator;
     private final DeltaBuffer deltas;
+    private final ByteWriter oldValueBuffer = new ByteWriter();
     private PendingBatch batch;
 
     BatchBuilder(WorkerContext worker, SessionLeases leases, LongSupplier numberGenerator) {
@@ -58,7 +61,12 @@ final class BatchBuilder {
             long previousBlockVersion = resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0;
             resource.advanceVersion(change.mutations());
             var delta = new ResourceDelta(
-                    resource.getId(), resource.getVersion(), lease.getToken(), cause, change.mutations());
+                    resource.getId(),
+                    resource.getVersion(),
+                    lease.getToken(),
+                    cause,
+                    change.mutations(),
+                    OldValues.encodeInverses(change.mutations(), change.inverses(), oldValueBuffer));
             int byteCount = deltas.addDelta(lease.getPartition(), delta);
             batch.recordWrite(lease, byteCount);
             edit.recordDelta(delta, previousBlockVersion, byteCount);

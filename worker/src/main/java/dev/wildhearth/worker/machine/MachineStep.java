@@ -115,7 +115,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         switch (result) {
             case ExecutionResult.Applied applied
             when applied.changes().isEmpty() -> finishStep(getMetrics().idle());
-            case ExecutionResult.Applied applied -> commitChanges(machine, applied.changes());
+            case ExecutionResult.Applied applied -> commitChanges(machine, applied);
             case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
             case ExecutionResult.Deferred() -> {
                 finishStep(getMetrics().skipped());
@@ -134,12 +134,14 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         return true;
     }
 
-    private void commitChanges(Machine machine, List<ResourceChange> changes) {
+    private void commitChanges(Machine machine, ExecutionResult.Applied applied) {
+        List<ResourceChange> changes = applied.changes();
         CommitPipeline pipeline = context.pipeline();
         pipeline.addEdit(
                 this,
                 changes,
-                new ResourceDelta.Cause(0, pipeline.getNextEditNumber(), machine.ruleId(), changes.size()));
+                new ResourceDelta.Cause(
+                        0, pipeline.getNextEditNumber(), machine.ruleId(), changes.size(), applied.machineOwnerId()));
     }
 
     private void finishStep(Metrics.Counter outcomeCounter) {
