@@ -61,9 +61,9 @@ record PartitionScanner(RowReader rows, int partition) {
     StoreAdminProtocol.AuditPage readAuditTrail(AuditQuery query) throws IOException {
         AuditReader reader = openAuditTrail().orElseThrow();
         int maxBytes = query.afterPosition() >= query.endPosition() ? 1 : PAGE_BYTES;
-        AuditReader.Page page = query.playerId() == 0
-                ? reader.readRecords(query.afterPosition(), maxBytes)
-                : reader.readChain(Table.AUDIT, query.afterPosition(), maxBytes);
+        AuditReader.Page page = query.filter().includesChunks()
+                ? reader.readRecords(query.findScanPosition(), maxBytes)
+                : reader.readChain(Table.AUDIT, query.findScanPosition(), maxBytes);
         return new StoreAdminProtocol.AuditPage(
                 page.records().stream()
                         .flatMap(record -> query.filterRecord(record).stream())

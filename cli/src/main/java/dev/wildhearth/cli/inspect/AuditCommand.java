@@ -4,13 +4,15 @@ import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.ThrottledPrinter;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
+import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.time.Instant;
-import java.util.Optional;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -19,7 +21,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Searches the audit trail of a running cluster. */
-@Command(name = "audit", description = "Lists who changed what, by player, area and time.")
+@Command(name = "audit", description = "Lists who changed what, by player, area, rule and time.")
 public final class AuditCommand implements Callable<Integer> {
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
@@ -28,7 +30,8 @@ public final class AuditCommand implements Callable<Integer> {
             names = "--player",
             paramLabel = "ID",
             converter = Arguments.PlayerId.class,
-            description = "Selects this player's edits, and all changes to the player's record.")
+            description =
+                    "Selects the edits of this player and their machines, and all changes to the player's record.")
     private @Nullable ResourceId player;
 
     @Option(
@@ -37,6 +40,12 @@ public final class AuditCommand implements Callable<Integer> {
             converter = Arguments.Rectangle.class,
             description = "Selects changes to a rectangle of chunks.")
     private @Nullable ChunkRectangle area;
+
+    @Option(
+            names = "--rule",
+            paramLabel = "ID",
+            description = "Selects the edits of this action or machine rule. Repeatable.")
+    private List<Integer> ruleIds = new ArrayList<>();
 
     @Option(
             names = "--since",
@@ -59,6 +68,13 @@ public final class AuditCommand implements Callable<Integer> {
             description = "Prints the newest N matches.")
     private int limit = 1000;
 
+    @Option(
+            names = "--before",
+            paramLabel = "CURSOR",
+            converter = AuditCursor.Converter.class,
+            description = "Continues the search that printed CURSOR with its older matches.")
+    private @Nullable AuditCursor endCursor;
+
     @Mixin
     private final FormatOption format = new FormatOption();
 
@@ -66,16 +82,14 @@ public final class AuditCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         try (Cluster cluster = directoryOption.openCluster()) {
             AdminSession session = AdminSession.open(cluster);
-            var query = new AuditQuery(
-                    0,
-                    session.fetchLogStatus().position(),
-                    startTime.toEpochMilli(),
-                    endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli(),
-                    player == null ? 0 : player.getPlayerId(),
-                    Optional.ofNullable(area));
+            AuditQuery query = AuditQuery.ALL
+                    .withTimeRange(startTime.toEpochMilli(), endTime == null ? Long.MAX_VALUE : endTime.toEpochMilli())
+                    .withFilter(DeltaFilter.ALL.withRules(ruleIds).withRectangle(area))
+                    .withPlayer(player == null ? 0 : player.getPlayerId());
             var progress = new ThrottledPrinter(directoryOption.getErrorOutput());
             printResult(
-                    new AuditSearch(session, query, limit).findEntries(progress::printIfDue),
+                    new AuditSearch(endCursor == null ? AuditCursor.END : endCursor, limit, progress::printIfDue)
+                            .findEntries(session, query),
                     directoryOption.getOutput());
         }
         return CommandLine.ExitCode.OK;
@@ -88,6 +102,9 @@ public final class AuditCommand implements Callable<Integer> {
         }
         result.entries().forEach(entry -> output.println(entry.formatText()));
         output.printf("Listed the newest %d of %d matches.%n", result.entries().size(), result.matchCount());
+        if (result.nextBefore() != null) {
+            output.printf("For older matches, add --before %s.%n", result.nextBefore());
+        }
         if (result.trimmedUntil() != null) {
             output.printf("Incomplete: retention may have deleted matches up to %s.%n", result.trimmedUntil());
         }

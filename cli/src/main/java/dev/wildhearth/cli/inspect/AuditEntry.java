@@ -6,13 +6,16 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 
-/** One edit's changes to one resource, as {@code audit} prints them. Each change has a kind and the new values. */
+/** One edit's changes to one resource, as {@code audit} prints them. Each change has a kind and the new values, and the old ones under {@code previous}. */
 public record AuditEntry(
         String time,
         long position,
         long playerId,
+        long machineOwnerId,
         long sequenceNumber,
         int ruleId,
         String resource,
@@ -24,24 +27,48 @@ public record AuditEntry(
                 Instant.ofEpochMilli(wallClockMillis).toString(),
                 position,
                 cause.playerId(),
+                cause.machineOwnerId(),
                 cause.sequenceNumber(),
                 cause.ruleId(),
                 delta.resourceId().toString(),
                 delta.version(),
-                delta.mutations().stream()
-                        .map(mutation -> describeMutation(delta.resourceId(), mutation))
-                        .toList());
+                describeChanges(delta));
     }
 
     public String formatText() {
         var text = new StringBuilder("%s %s changed %s: rule_id=%d version=%d position=%d"
-                .formatted(
-                        time, playerId == 0 ? "a machine" : "player " + playerId, resource, ruleId, version, position));
+                .formatted(time, describeAuthor(), resource, ruleId, version, position));
         for (ObjectNode change : changes) {
             text.append("\n   ");
             change.properties().forEach(field -> text.append(" " + field.getKey() + "=" + field.getValue()));
         }
         return text.toString();
+    }
+
+    private String describeAuthor() {
+        if (playerId != 0) {
+            return "player " + playerId;
+        }
+        if (ruleId == ResourceDelta.Cause.UNDO_RULE_ID) {
+            return "an undo";
+        }
+        return machineOwnerId == 0 ? "a machine" : "a machine of player " + machineOwnerId;
+    }
+
+    private static List<ObjectNode> describeChanges(ResourceDelta delta) {
+        Iterator<Mutation.Reversible> inverses = delta.decodeInverses().iterator();
+        var changes = new ArrayList<ObjectNode>();
+        for (Mutation mutation : delta.mutations()) {
+            ObjectNode change = describeMutation(delta.resourceId(), mutation);
+            if (mutation instanceof Mutation.Reversible && inverses.hasNext()) {
+                change.set(
+                        "previous",
+                        describeMutation(delta.resourceId(), inverses.next())
+                                .remove(List.of("location", "slot_index", "key")));
+            }
+            changes.add(change);
+        }
+        return changes;
     }
 
     private static ObjectNode describeMutation(ResourceId id, Mutation mutation) {

@@ -1,8 +1,10 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.world.ResourceDelta;
-import dev.wildhearth.world.ResourceId;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -10,40 +12,58 @@ import java.util.Optional;
  *
  * @param afterPosition exclusive
  * @param endPosition inclusive, and awaited by the store; or {@link #LATEST_POSITION}
+ * @param positions ascending; unless it is empty, only these match
  * @param startMillis inclusive
  * @param endMillis exclusive
- * @param playerId matches the player's edits and all changes to the player's record; 0 matches everything
  */
 public record AuditQuery(
-        long afterPosition,
-        long endPosition,
-        long startMillis,
-        long endMillis,
-        long playerId,
-        Optional<ChunkRectangle> rectangle) {
+        long afterPosition, long endPosition, long[] positions, long startMillis, long endMillis, DeltaFilter filter) {
     /** Stands for the store's applied position when the query starts. */
     public static final long LATEST_POSITION = Long.MAX_VALUE;
 
     public static final AuditQuery ALL = ofPositions(0, LATEST_POSITION);
 
     public static AuditQuery ofPositions(long afterPosition, long endPosition) {
-        return new AuditQuery(afterPosition, endPosition, Long.MIN_VALUE, Long.MAX_VALUE, 0, Optional.empty());
+        return new AuditQuery(afterPosition, endPosition, new long[0], Long.MIN_VALUE, Long.MAX_VALUE, DeltaFilter.ALL);
+    }
+
+    /** Selects the batches at {@code positions}, which is ascending and not empty. */
+    public static AuditQuery ofBatches(long[] positions) {
+        return new AuditQuery(
+                positions[0] - 1,
+                positions[positions.length - 1],
+                positions,
+                Long.MIN_VALUE,
+                Long.MAX_VALUE,
+                DeltaFilter.ALL);
     }
 
     public AuditQuery withPositions(long newAfterPosition, long newEndPosition) {
-        return new AuditQuery(newAfterPosition, newEndPosition, startMillis, endMillis, playerId, rectangle);
+        return new AuditQuery(newAfterPosition, newEndPosition, positions, startMillis, endMillis, filter);
     }
 
     public AuditQuery withTimeRange(long newStartMillis, long newEndMillis) {
-        return new AuditQuery(afterPosition, endPosition, newStartMillis, newEndMillis, playerId, rectangle);
+        return new AuditQuery(afterPosition, endPosition, positions, newStartMillis, newEndMillis, filter);
     }
 
-    public AuditQuery withPlayer(long newPlayerId) {
-        return new AuditQuery(afterPosition, endPosition, startMillis, endMillis, newPlayerId, rectangle);
+    public AuditQuery withFilter(DeltaFilter newFilter) {
+        return new AuditQuery(afterPosition, endPosition, positions, startMillis, endMillis, newFilter);
     }
 
-    public AuditQuery withRectangle(ChunkRectangle newRectangle) {
-        return new AuditQuery(afterPosition, endPosition, startMillis, endMillis, playerId, Optional.of(newRectangle));
+    /** A {@code playerId} of 0 matches everything. */
+    public AuditQuery withPlayer(long playerId) {
+        return withFilter(filter.withPlayers(playerId == 0 ? List.of() : List.of(playerId)));
+    }
+
+    public AuditQuery withRectangle(ChunkRectangle rectangle) {
+        return withFilter(filter.withRectangle(rectangle));
+    }
+
+    /** Returns the position after which a scan starts. */
+    public long findScanPosition() {
+        int index = Arrays.binarySearch(positions, afterPosition);
+        int nextIndex = index < 0 ? -index - 1 : index + 1;
+        return nextIndex < positions.length ? positions[nextIndex] - 1 : afterPosition;
     }
 
     /** Returns {@code record} with its matching deltas only, unless it has none. */
@@ -51,26 +71,23 @@ public record AuditQuery(
         if (record.position() <= afterPosition
                 || record.position() > endPosition
                 || record.wallClockMillis() < startMillis
-                || record.wallClockMillis() >= endMillis) {
+                || record.wallClockMillis() >= endMillis
+                || (positions.length > 0 && Arrays.binarySearch(positions, record.position()) < 0)) {
             return Optional.empty();
         }
-        if (playerId == 0 && rectangle.isEmpty()) {
+        if (filter.matchesAll()) {
             return Optional.of(record);
         }
-        var writer = new ByteWriter();
-        record.decodeDeltas().stream()
-                .filter(this::matchesDelta)
-                .forEach(delta -> ResourceDelta.CODEC.write(writer, delta));
-        return writer.size() == 0
+        var matches = new ByteWriter(0);
+        var reader = new ByteReader(record.deltas());
+        while (reader.hasRemaining()) {
+            int offset = reader.getOffset();
+            if (filter.matchesDelta(ResourceDelta.CODEC.read(reader))) {
+                matches.writeRaw(record.deltas(), offset, reader.getOffset() - offset);
+            }
+        }
+        return matches.size() == 0
                 ? Optional.empty()
-                : Optional.of(new AuditRecord(record.position(), record.wallClockMillis(), writer.toByteArray()));
-    }
-
-    private boolean matchesDelta(ResourceDelta delta) {
-        ResourceId resourceId = delta.resourceId();
-        boolean matchesPlayer = playerId == 0
-                || delta.cause().playerId() == playerId
-                || (!resourceId.isChunk() && resourceId.getPlayerId() == playerId);
-        return matchesPlayer && (rectangle.isEmpty() || rectangle.get().contains(resourceId));
+                : Optional.of(new AuditRecord(record.position(), record.wallClockMillis(), matches.toByteArray()));
     }
 }

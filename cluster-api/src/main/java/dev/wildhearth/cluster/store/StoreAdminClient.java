@@ -13,6 +13,7 @@ import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +41,7 @@ public final class StoreAdminClient {
     private final WorldSettings world;
     private final PartitionView partitionView;
     private final Map<NodeId, StoreCaller<Request, Response>> callers = new TreeMap<>();
+    private final List<NodeId> failedScanStores = new ArrayList<>();
 
     public StoreAdminClient(NodeContext context, WorldSettings world, PartitionView partitionView) {
         this.context = context;
@@ -109,6 +111,19 @@ public final class StoreAdminClient {
                             .thenApply(position -> Math.max(position, page.trimmedPosition())))
                     .orElseGet(() -> CompletableFuture.completedFuture(page.trimmedPosition()));
         });
+    }
+
+    /** Searches every partition that can have a match. Cancelling the result ends the scan. */
+    public CompletableFuture<AuditScan.Coverage> scanAuditTrail(AuditQuery query, AuditScan.Listener listener) {
+        return new AuditScan(
+                        context.loop(),
+                        this,
+                        partitionView,
+                        failedScanStores,
+                        query.filter().selectPartitions(world),
+                        query,
+                        listener)
+                .startScan();
     }
 
     /**

@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Administration of a chunk store. Each request gets one response, in order. Scans return one page per request. */
 public final class StoreAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-admin", 2, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("store-admin", 3, Request.class, Response.class, Role.ADMIN);
 
     private StoreAdminProtocol() {}
 

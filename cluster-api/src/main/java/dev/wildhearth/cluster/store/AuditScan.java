@@ -1,0 +1,176 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.cluster.log.PartitionView;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeId;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/** One search of the audit trail. It reads several partitions at once, and each page from any copy that answers. */
+public final class AuditScan {
+    private static final int MAX_CONCURRENT_PARTITIONS = 32;
+    private static final int MIN_ATTEMPT_COUNT = 4;
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+
+    /** Runs on the event loop. An exception ends the scan. */
+    public interface Listener {
+        /** The records of one partition arrive in position order. */
+        void onRecord(int partition, AuditRecord record);
+
+        /** Follows each page, which may have no match. */
+        default void onPage(int completedPartitionCount, int partitionCount) {}
+    }
+
+    /**
+     * What retention or damage may have removed from the result.
+     *
+     * @param trimmedPosition matches up to this position may be missing, or 0
+     * @param trimmedUntilMillis the time after which the result is complete; empty if all of it is
+     */
+    public record Coverage(long trimmedPosition, Optional<Long> trimmedUntilMillis) {}
+
+    private final EventLoop loop;
+    private final StoreAdminClient stores;
+    private final PartitionView partitionView;
+    private final AuditQuery query;
+    private final Listener listener;
+    private final int[] partitions;
+    private final CompletableFuture<Coverage> result = new CompletableFuture<>();
+
+    /** The stores whose last request failed, least recent failure first. They are asked last. */
+    private final List<NodeId> failedStores;
+
+    private int startedCount;
+    private int completedCount;
+    private long trimmedPosition;
+    private long trimmedUntilMillis = Long.MIN_VALUE;
+
+    AuditScan(
+            EventLoop loop,
+            StoreAdminClient stores,
+            PartitionView partitionView,
+            List<NodeId> failedStores,
+            int[] partitions,
+            AuditQuery query,
+            Listener listener) {
+        this.loop = loop;
+        this.stores = stores;
+        this.partitionView = partitionView;
+        this.failedStores = failedStores;
+        this.partitions = partitions;
+        this.query = query;
+        this.listener = listener;
+    }
+
+    CompletableFuture<Coverage> startScan() {
+        for (int count = 0; count < MAX_CONCURRENT_PARTITIONS; count++) {
+            loop.execute(this::startNextPartition);
+        }
+        return result;
+    }
+
+    private void startNextPartition() {
+        if (startedCount < partitions.length) {
+            readPartition(partitions[startedCount++], query, 0);
+        }
+    }
+
+    private void readPartition(int partition, AuditQuery pageQuery, long previousMissingPosition) {
+        readPage(partition, pageQuery, page -> {
+            page.records().forEach(record -> listener.onRecord(partition, record));
+            listener.onPage(completedCount, partitions.length);
+            long missingPosition = Math.max(previousMissingPosition, page.trimmedPosition());
+            if (page.nextQuery().isPresent()) {
+                readPartition(partition, page.nextQuery().get(), missingPosition);
+            } else if (missingPosition > query.afterPosition()) {
+                recordTrimming(partition, missingPosition);
+            } else {
+                finishPartition();
+            }
+        });
+    }
+
+    private void recordTrimming(int partition, long missingPosition) {
+        trimmedPosition = Math.max(trimmedPosition, missingPosition);
+        readPage(partition, AuditQuery.ofPositions(missingPosition, AuditQuery.LATEST_POSITION), page -> {
+            long oldestMillis = page.records().isEmpty()
+                    ? loop.getWallClockMillis()
+                    : page.records().getFirst().wallClockMillis();
+            trimmedUntilMillis = Math.max(trimmedUntilMillis, oldestMillis);
+            finishPartition();
+        });
+    }
+
+    private void finishPartition() {
+        if (++completedCount < partitions.length) {
+            startNextPartition();
+        } else {
+            boolean isTrimmed = trimmedPosition > 0 && trimmedUntilMillis >= query.startMillis();
+            result.complete(
+                    new Coverage(trimmedPosition, isTrimmed ? Optional.of(trimmedUntilMillis) : Optional.empty()));
+        }
+    }
+
+    private void readPage(int partition, AuditQuery pageQuery, Consumer<StoreAdminProtocol.AuditPage> callback) {
+        new PageRequest(partition, pageQuery, callback).sendRequest();
+    }
+
+    private final class PageRequest {
+        private final int partition;
+        private final AuditQuery pageQuery;
+        private final Consumer<StoreAdminProtocol.AuditPage> callback;
+        private final long deadlineNanos = loop.getMonotonicNanos() + FAILOVER_TIMEOUT.toNanos();
+        private int attemptCount;
+
+        PageRequest(int partition, AuditQuery pageQuery, Consumer<StoreAdminProtocol.AuditPage> callback) {
+            this.partition = partition;
+            this.pageQuery = pageQuery;
+            this.callback = callback;
+        }
+
+        void sendRequest() {
+            var copies = new ArrayList<>(partitionView.getServingStores(partition));
+            if (copies.isEmpty()) {
+                retryRequest("no serving store is known");
+                return;
+            }
+            Collections.sort(copies);
+            Collections.rotate(copies, -partition);
+            NodeId store = Collections.min(copies, Comparator.comparingInt(failedStores::indexOf));
+            var _ = stores.readAuditPage(store, partition, pageQuery).whenComplete((page, failure) -> {
+                failedStores.remove(store);
+                if (failure != null) {
+                    failedStores.add(store);
+                    retryRequest(failure.toString());
+                } else if (!result.isDone()) {
+                    deliverPage(page);
+                }
+            });
+        }
+
+        private void deliverPage(StoreAdminProtocol.AuditPage page) {
+            try {
+                callback.accept(page);
+            } catch (RuntimeException e) {
+                result.completeExceptionally(e);
+            }
+        }
+
+        private void retryRequest(String failure) {
+            if (++attemptCount >= MIN_ATTEMPT_COUNT && loop.getMonotonicNanos() > deadlineNanos) {
+                result.completeExceptionally(new IOException(
+                        "no copy answered: partition=%d last_failure=%s".formatted(partition, failure)));
+            } else if (!result.isDone()) {
+                loop.schedule(RETRY_DELAY, this::sendRequest);
+            }
+        }
+    }
+}
