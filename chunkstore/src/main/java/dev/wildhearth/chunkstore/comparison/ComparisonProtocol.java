@@ -8,7 +8,7 @@ import dev.wildhearth.runtime.Role;
 /** The comparison of copies, between chunk stores. Each request is answered at once, and in order. */
 public final class ComparisonProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-comparison", 1, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-comparison", 2, Request.class, Response.class, Role.CHUNKSTORE);
 
     private ComparisonProtocol() {}
 
