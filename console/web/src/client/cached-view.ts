@@ -8,6 +8,7 @@ import {
   type ViewArea,
 } from "../../generated/wildhearth/player_pb";
 import { ChunkCache, type ChunkCoordinates, type ChunkStorage } from "./chunk-cache";
+import { computeChunkChecksum } from "./chunk-checksum";
 import { toChunkKey } from "./world-view";
 
 const VIEW_MARGIN_CHUNKS = 3;
@@ -102,6 +103,7 @@ export class CachedView {
         chunkXs: chunks.map((chunk) => chunk.chunkX),
         chunkZs: chunks.map((chunk) => chunk.chunkZ),
         versions: chunks.map((chunk) => chunk.version),
+        checksums: chunks.map(computeChunkChecksum),
       }),
     );
   }

@@ -3,6 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Feature } from "../../generated/wildhearth/player_pb";
 import type { ChunkStorage } from "../../src/client/chunk-cache";
+import { computeChunkChecksum } from "../../src/client/chunk-checksum";
 import { decodePackedDelta } from "../../src/client/packed-changes";
 import { FakeGateway } from "./fake-gateway";
 
@@ -74,6 +75,18 @@ test("shows a cached chunk with its changes once it is confirmed, even if the st
 
   const blocks = gateway.client.view.findChunk(3, 200)?.blocks;
   assert.deepEqual([blocks?.[1], blocks?.[0x4021], blocks?.[0x4144]], [8, 5, 16]);
+});
+
+test("offers the documented checksum of a chunk and its deltas", async (context) => {
+  const example = { terrain: Buffer.from("123456789"), blockChanges: [0x5_0021, 0xffff_ffff, 0x8000_1234] };
+  assert.equal(computeChunkChecksum(example), 911_789_048);
+
+  const gateway = await logIn(context, await fillStorage(context));
+
+  const blockChanges = [...SNAPSHOT.blockChanges, ...decodePackedDelta(PACKED_DELTA).blockChanges];
+  assert.deepEqual(gateway.frames.find((frame) => frame.cachedChunks)?.cachedChunks?.checksums, [
+    computeChunkChecksum({ ...SNAPSHOT, blockChanges }),
+  ]);
 });
 
 test("offers a chunk again only after it has left the retained area", async (context) => {

@@ -213,10 +213,16 @@ final class ActivePlayer {
 
     private void addCachedChunks(CachedChunks offer) throws RefusalException {
         int count = offer.getVersionsCount();
-        if (offer.getChunkXsCount() != count || offer.getChunkZsCount() != count) {
+        if (offer.getChunkXsCount() != count
+                || offer.getChunkZsCount() != count
+                || offer.getChecksumsCount() != count) {
             throw RefusalException.createMalformed(
-                    "the lists of cached_chunks differ in length: chunk_xs=%d chunk_zs=%d versions=%d"
-                            .formatted(offer.getChunkXsCount(), offer.getChunkZsCount(), count));
+                    "the lists of cached_chunks differ in length: chunk_xs=%d chunk_zs=%d versions=%d checksums=%d"
+                            .formatted(
+                                    offer.getChunkXsCount(),
+                                    offer.getChunkZsCount(),
+                                    count,
+                                    offer.getChecksumsCount()));
         }
         if (viewer == null || !viewer.tryAddCachedChunks(offer)) {
             throw RefusalException.createMalformed("cached_chunks answers no view_area: chunk_count=" + count);

@@ -16,6 +16,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.random.RandomGenerator;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -95,6 +96,23 @@ class DataUsageTest {
 
         player.waitForChunks(VIEW_CHUNK_COUNT);
         assertViewIsCurrent(player, 6);
+    }
+
+    /** The world has the same id, as after {@code world choose-branch} or a rollback of all disks. */
+    @Test
+    void replacesCachedChunkWhoseVersionRecursWithOtherBlocks() {
+        fixture.log.setBlock(SPAWN, 5);
+        fixture.log.setBlock(offsetSpawn(1), 6);
+        createPlayer("1").logIn(cachingSettings).waitForChunks(VIEW_CHUNK_COUNT);
+        fixture = new GatewayFixture();
+        fixture.log.setBlock(SPAWN, 6);
+        fixture.log.setBlock(offsetSpawn(1), 5);
+
+        ShapedPlayer player = createPlayer("1").logIn(cachingSettings);
+        player.waitForChunks(VIEW_CHUNK_COUNT);
+
+        assertViewIsCurrent(player, 6);
+        assertThat(player.receivedBytes).as("only that chunk is downloaded").isLessThan(12_000);
     }
 
     @Test
@@ -184,6 +202,7 @@ class DataUsageTest {
         offer.addChunkXs(96 + 11).addChunkZs(96).addVersions(0);
         offer.addChunkXs(96).addChunkZs(96).addVersions(-1);
         offer.addChunkXs(97).addChunkZs(96).addVersions(12_345);
+        offer.addAllChecksums(Collections.nCopies(offer.getVersionsCount(), 0));
 
         client.sendFrame(ClientFrame.newBuilder().setCachedChunks(offer));
 

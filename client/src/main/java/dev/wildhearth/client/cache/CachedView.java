@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.wildhearth.client.Scheduler;
 import dev.wildhearth.client.cache.ChunkCache.Coordinates;
 import dev.wildhearth.protocol.CachedChunks;
+import dev.wildhearth.protocol.ChunkChecksums;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ChunkVersion;
@@ -176,7 +177,10 @@ public final class CachedView {
         CachedChunks.Builder offer = CachedChunks.newBuilder();
         for (ChunkSnapshot chunk : chunks) {
             offeredChunks.put(new Coordinates(chunk.getChunkX(), chunk.getChunkZ()), chunk);
-            offer.addChunkXs(chunk.getChunkX()).addChunkZs(chunk.getChunkZ()).addVersions(chunk.getVersion());
+            offer.addChunkXs(chunk.getChunkX())
+                    .addChunkZs(chunk.getChunkZ())
+                    .addVersions(chunk.getVersion())
+                    .addChecksums(ChunkChecksums.computeChecksum(chunk));
         }
         frameSender.accept(ClientFrame.newBuilder().setCachedChunks(offer).build());
     }

@@ -94,7 +94,7 @@ final class ChunkCache {
     }
 
     /** Requests the contents of {@code entry}, unless they are cached or already requested. */
-    private void fetchContents(ChunkEntry entry, ViewAllowance allowance) {
+    void fetchContents(ChunkEntry entry, ViewAllowance allowance) {
         if (entry.fetchPeriod == ChunkEntry.NOT_FETCHING && findContents(entry) == null) {
             startFetch(entry, allowance);
         }

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.CodedOutputStream;
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.protocol.ChunkChecksums;
 import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceImage;
+import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +39,7 @@ final class ChunkContents {
     private final PagePool pagePool;
     private final int firstTerrainPage;
     private final int terrainBytes;
+    private final int terrainChecksum;
     private final int initialChangeCount;
 
     /** Null while the terrain is current. */
@@ -51,6 +54,7 @@ final class ChunkContents {
         this.pagePool = pagePool;
         firstTerrainPage = pagePool.storeBytes(image.terrain());
         terrainBytes = image.terrain().length;
+        terrainChecksum = ChunkChecksums.hashTerrain(ByteBuffer.wrap(image.terrain()));
         initialChangeCount = blockChanges.length;
         changes = blockChanges.length == 0 ? null : new SnapshotChanges(blockChanges);
         chunk = entry.needsContainers ? (Chunk) image.toResource() : null;
@@ -91,6 +95,11 @@ final class ChunkContents {
 
     boolean needsCompaction() {
         return changes != null && changes.getDistinctCount() - initialChangeCount > MAX_ADDED_BLOCK_CHANGES;
+    }
+
+    /** Returns the checksum that a client computes of the snapshot. */
+    int computeChecksum() {
+        return terrainChecksum + (changes == null ? 0 : changes.computeChecksum());
     }
 
     /** Appends the snapshot, and returns its size in bytes. */

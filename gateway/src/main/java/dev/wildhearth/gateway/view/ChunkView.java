@@ -8,6 +8,8 @@ import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.ResourceId;
+import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -37,6 +39,13 @@ final class ChunkView {
     private final boolean hasPackedDeltas;
     private final ChangeReader<ChunkEntry> reader;
     private final AreaReporter areaReporter;
+
+    /**
+     * By chunk id, for edited chunks, until they are compared. A client's cache outlives a history that an operator
+     * discards, by choosing a branch or rolling all disks back, so a version can recur with other blocks.
+     */
+    private final Long2IntMap offeredChecksums = new Long2IntOpenHashMap(0);
+
     private int side;
     private @Nullable ChunkEntry[] entries = {};
 
@@ -96,6 +105,9 @@ final class ChunkView {
                     && areaReporter.mayBeOffered(chunkX, chunkZ)
                     && offer.getVersions(index) >= 0) {
                 clientVersions[getCell(chunkX, chunkZ)] = offer.getVersions(index);
+                if (offer.getVersions(index) > 0) {
+                    offeredChecksums.put(ResourceId.ofChunk(chunkX, chunkZ).value(), offer.getChecksums(index));
+                }
             }
         }
         areaReporter.recordOffer(retained);
@@ -143,6 +155,7 @@ final class ChunkView {
             if (!retained.contains(chunkX, chunkZ)) {
                 if (clientVersions[cell] != NO_COPY) {
                     writeChunkVersion(frame, ServerFrame.UNLOADED_CHUNKS_FIELD_NUMBER, chunkX, chunkZ, 0);
+                    offeredChecksums.remove(ResourceId.ofChunk(chunkX, chunkZ).value());
                 }
                 clearCell(cell);
             }
@@ -176,7 +189,11 @@ final class ChunkView {
                 if (isBulkLoad && !cache.hasFetchCapacity() && entry.fetchPeriod == ChunkEntry.NOT_FETCHING) {
                     return;
                 }
-                cache.fetchUnlessCurrent(entry, clientVersions[getCell(chunkX, chunkZ)], allowance);
+                if (offeredChecksums.containsKey(entry.chunkId.value())) {
+                    cache.fetchContents(entry, allowance);
+                } else {
+                    cache.fetchUnlessCurrent(entry, clientVersions[getCell(chunkX, chunkZ)], allowance);
+                }
             }
         }
     }
@@ -202,7 +219,8 @@ final class ChunkView {
         int cell = getCell(chunkX, chunkZ);
         if ((clientVersions[cell] < 0 && !budget.hasRemaining())
                 || !cache.hasReached(entry, minPosition)
-                || !mayShow.test(entry)) {
+                || !mayShow.test(entry)
+                || !tryCompareOffer(entry, cell)) {
             return false;
         }
         if (clientVersions[cell] == entry.getBlockVersion()) {
@@ -223,6 +241,18 @@ final class ChunkView {
         synchronizedCells.set(cell);
         reader.subscribe(entry.getBlockLog(hasPackedDeltas));
         return true;
+    }
+
+    /** Marks an offered copy that differs as outdated. Returns false if the comparison needs the chunk's contents. */
+    private boolean tryCompareOffer(ChunkEntry entry, int cell) {
+        if (!offeredChecksums.containsKey(entry.chunkId.value())) {
+            return true;
+        }
+        ChunkContents contents = cache.findContents(entry);
+        if (contents != null && offeredChecksums.remove(entry.chunkId.value()) != contents.computeChecksum()) {
+            clientVersions[cell] = OUTDATED_COPY;
+        }
+        return contents != null;
     }
 
     private ChunkEntry retainEntry(int chunkX, int chunkZ) {

@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.protocol.ChunkChecksums;
 import dev.wildhearth.world.Mutation;
 import java.util.Arrays;
 
@@ -61,6 +62,15 @@ final class SnapshotChanges {
     void writeChanges(FrameBuilder frame) {
         removeOverwrittenChanges();
         frame.appendPackedValues(changes, size);
+    }
+
+    int computeChecksum() {
+        removeOverwrittenChanges();
+        int checksum = 0;
+        for (int index = 0; index < size; index++) {
+            checksum += ChunkChecksums.hashChange(changes[index]);
+        }
+        return checksum;
     }
 
     private void removeOverwrittenChanges() {
