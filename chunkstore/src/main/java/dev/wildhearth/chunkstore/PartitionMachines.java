@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -12,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectAVLTreeMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The machines of one partition. All of them are in memory, and in {@link Table#MACHINES} as of the last flush. */
@@ -27,9 +29,11 @@ final class PartitionMachines {
     /** Every worker asks for the areas after a restart, and each listing would visit all machines. */
     private long @Nullable [] cachedAreas;
 
-    /** Returns the value of a chunk's row, which is empty without machines. */
+    /** Returns the value of a chunk's row, which is empty without machines and pending block updates. */
     static byte[] encodeRow(Chunk chunk) {
-        return chunk.getMachines().isEmpty() ? new byte[0] : CODEC.encode(listEntries(chunk));
+        return chunk.getMachines().isEmpty() && chunk.getBlockUpdates().isEmpty()
+                ? new byte[0]
+                : CODEC.encode(listEntries(chunk));
     }
 
     void restoreRow(Row row) {
@@ -98,9 +102,10 @@ final class PartitionMachines {
     }
 
     private static List<MachineIndex.Entry> listEntries(Chunk chunk) {
-        return chunk.getMachines().int2ObjectEntrySet().stream()
+        Stream<MachineIndex.Entry> machines = chunk.getMachines().int2ObjectEntrySet().stream()
                 .map(machine -> new MachineIndex.Entry(
-                        chunk.getId(), machine.getIntKey(), machine.getValue().schedule()))
+                        chunk.getId(), machine.getIntKey(), machine.getValue().schedule()));
+        return Stream.concat(machines, MachineIndex.Entry.ofBlockUpdates(chunk).stream())
                 .toList();
     }
 }

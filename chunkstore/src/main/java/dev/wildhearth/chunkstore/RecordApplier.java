@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.comparison.DeltaValidator;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.DeltaConflict;
+import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
@@ -12,6 +13,7 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -108,6 +110,8 @@ final class RecordApplier {
         ResourceDelta delta = step.delta();
         checkpointer.prepareChange(entry);
         long previousContentBytes = entry.getResource().getContentBytes();
+        Optional<MachineIndex.Entry> previousUpdates =
+                entry.resource instanceof Chunk chunk ? MachineIndex.Entry.ofBlockUpdates(chunk) : Optional.empty();
         entry.applyDelta(delta, record.deltas(), offset, step.endOffset() - offset);
         boolean setsMachine = false;
         boolean setsContainer = false;
@@ -125,7 +129,8 @@ final class RecordApplier {
         }
         if (entry.resource instanceof Chunk chunk) {
             compactor.checkChunk(chunk);
-            if (setsMachine && entry.partition.machines.updateChunk(chunk)) {
+            boolean changesIndex = setsMachine || !previousUpdates.equals(MachineIndex.Entry.ofBlockUpdates(chunk));
+            if (changesIndex && entry.partition.machines.updateChunk(chunk)) {
                 entry.dirtyParts |= CacheEntry.MACHINES;
                 reads.publishAreaChange(entry.partition, AreaId.ofChunk(entry.id));
             }

@@ -137,7 +137,8 @@ final class RowReplay {
         }
         entry.resource.apply(delta);
         for (Mutation mutation : delta.mutations()) {
-            entry.hasChangedMachines |= mutation instanceof Mutation.SetMachine;
+            entry.hasChangedMachines |=
+                    mutation instanceof Mutation.SetMachine || mutation instanceof Mutation.SetBlockUpdate;
         }
     }
 

@@ -32,6 +32,11 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     }
 
     @Override
+    public int getStackLimit(int itemType) {
+        return getStackLimit(getContainer(), itemType);
+    }
+
+    @Override
     public ItemStack getSlot(int slotIndex) {
         return getContainer().getSlot(slotIndex);
     }
@@ -43,9 +48,12 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
 
     @Override
     public void setSlot(int slotIndex, ItemStack stack) {
-        if (stack.count() > getSpec().stackLimit()) {
-            throw new RejectionException("stack is too large: count=" + stack.count() + " stackLimit="
-                    + getSpec().stackLimit());
+        // A stack from before its item's limit was lowered may shrink gradually.
+        if (stack.count() > getStackLimit(stack.type())
+                && (stack.type() != getSlot(slotIndex).type()
+                        || stack.count() > getSlot(slotIndex).count())) {
+            throw new RejectionException(
+                    "stack is too large: count=" + stack.count() + " stackLimit=" + getStackLimit(stack.type()));
         }
         writeSlot(slotIndex, stack);
     }
@@ -58,7 +66,7 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     @Override
     public boolean tryAddItems(ItemStack items) {
         Container container = getContainer();
-        if (!hasRoom(container, items) && !tryMergeStacks(container, items)) {
+        if (computeMissingRoom(container, items) > 0 && !tryMergeStacks(container, items)) {
             return false;
         }
         int remainingCount = fillSlots(container, items, items, items.count());
@@ -93,27 +101,41 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
         return count;
     }
 
-    private static boolean hasRoom(Container container, ItemStack items) {
-        long missingRoom = subtractRoom(container, items, items.count());
-        return subtractRoom(container, ItemStack.EMPTY, missingRoom) <= 0;
+    private int getStackLimit(Container container, int itemType) {
+        return workingSet
+                .rules
+                .getContent()
+                .getStackLimit(itemType, container.getSpec().stackLimit());
+    }
+
+    /** Returns how many of {@code items} do not fit, which is at most 0 if all do. */
+    private long computeMissingRoom(Container container, ItemStack items) {
+        int stackLimit = getStackLimit(container, items.type());
+        long missingRoom = subtractRoom(container, items, stackLimit, items.count());
+        return subtractRoom(container, ItemStack.EMPTY, stackLimit, missingRoom);
     }
 
     /** Merges the partial stacks of other item types if that frees enough slots for {@code items}. */
     private boolean tryMergeStacks(Container container, ItemStack items) {
-        int stackLimit = container.getSpec().stackLimit();
         var partialSlotsByType = new Int2ObjectLinkedOpenHashMap<IntArrayList>();
         for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {
             ItemStack stack = container.getSlot(slotIndex);
             boolean isOtherType = stack.type() != items.type() || items.uniqueId() != 0;
-            if (!stack.isEmpty() && stack.uniqueId() == 0 && stack.count() < stackLimit && isOtherType) {
+            if (!stack.isEmpty()
+                    && stack.uniqueId() == 0
+                    && stack.count() < getStackLimit(container, stack.type())
+                    && isOtherType) {
                 partialSlotsByType
                         .computeIfAbsent(stack.type(), _ -> new IntArrayList())
                         .add(slotIndex);
             }
         }
-        long missingRoom = subtractRoom(container, ItemStack.EMPTY, subtractRoom(container, items, items.count()));
+        long missingRoom = computeMissingRoom(container, items);
         for (IntArrayList slots : partialSlotsByType.values()) {
-            missingRoom -= (slots.size() - Math.ceilDiv(sumCounts(container, slots), stackLimit)) * stackLimit;
+            int stackLimit =
+                    getStackLimit(container, container.getSlot(slots.getInt(0)).type());
+            long freedSlotCount = slots.size() - Math.ceilDiv(sumCounts(container, slots), stackLimit);
+            missingRoom -= freedSlotCount * getStackLimit(container, items.type());
         }
         if (missingRoom > 0) {
             return false;
@@ -129,7 +151,7 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
         ItemStack item = container.getSlot(slots.getInt(0));
         long remainingCount = sumCounts(container, slots);
         for (int slotIndex : slots) {
-            int count = (int) Math.min(remainingCount, container.getSpec().stackLimit());
+            int count = (int) Math.min(remainingCount, getStackLimit(container, item.type()));
             writeSlot(slotIndex, item.withCount(count));
             remainingCount -= count;
         }
@@ -142,12 +164,11 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     }
 
     /** Subtracts the room in slots that match {@code slotItem} from {@code requiredRoom}, until none is required. */
-    private static long subtractRoom(Container container, ItemStack slotItem, long requiredRoom) {
+    private static long subtractRoom(Container container, ItemStack slotItem, int stackLimit, long requiredRoom) {
         long missingRoom = requiredRoom;
         int slotIndex = -1;
         while (missingRoom > 0 && (slotIndex = container.findSlot(slotItem, slotIndex + 1)) >= 0) {
-            missingRoom -= container.getSpec().stackLimit()
-                    - container.getSlot(slotIndex).count();
+            missingRoom -= Math.max(0, stackLimit - container.getSlot(slotIndex).count());
         }
         return missingRoom;
     }
@@ -158,7 +179,7 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
         int slotIndex = -1;
         while (remainingCount > 0 && (slotIndex = container.findSlot(slotItem, slotIndex + 1)) >= 0) {
             int presentCount = container.getSlot(slotIndex).count();
-            int addedCount = Math.min(remainingCount, container.getSpec().stackLimit() - presentCount);
+            int addedCount = Math.min(remainingCount, getStackLimit(container, item.type()) - presentCount);
             if (addedCount > 0) {
                 writeSlot(slotIndex, item.withCount(presentCount + addedCount));
                 remainingCount -= addedCount;

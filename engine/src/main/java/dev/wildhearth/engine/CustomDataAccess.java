@@ -17,10 +17,7 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
 
     @Override
     public void setValue(String key, byte[] value) {
-        // An unpaired surrogate would be stored as another key than the cached one.
-        if (!isValidUnicode(key)) {
-            throw new RejectionException("custom data key is not valid Unicode");
-        }
+        requireValidUnicode(key);
         if (key.startsWith(QuotaLedger.KEY_PREFIX)) {
             throw new RejectionException("custom data key is reserved: prefix=" + QuotaLedger.KEY_PREFIX);
         }
@@ -33,6 +30,13 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         List<String> keys = resource.listCustomKeys(prefix);
         keys.removeIf(key -> key.startsWith(QuotaLedger.KEY_PREFIX));
         return keys;
+    }
+
+    /** An unpaired surrogate would be stored as another key than the cached one. */
+    static void requireValidUnicode(String key) {
+        if (!isValidUnicode(key)) {
+            throw new RejectionException("custom data key is not valid Unicode");
+        }
     }
 
     private static boolean isValidUnicode(String key) {

@@ -8,6 +8,8 @@ import dev.wildhearth.api.Transaction;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.ResourceId;
@@ -52,6 +54,10 @@ public final class Engine {
         return world;
     }
 
+    public GameContent getContent() {
+        return rules.getContent();
+    }
+
     /** Prepares an action that expects no blocks. */
     public PreparedEdit prepareAction(
             Actor actor, long sequenceNumber, int actionId, byte[] payload, boolean isIsolated) {
@@ -75,12 +81,13 @@ public final class Engine {
                 ResourceId.ofPlayer(actor.playerId()),
                 actor.hasPermission(Actor.ADMIN_PERMISSION) ? QuotaLedger.NO_PAYER : actor.playerId(),
                 resources -> {
-                    Consumer<WorkingSet> rule = bindRule(
+                    Consumer<WorkingSet> action = bindRule(
                             selectForm(rules.getAction(actionId), isIsolated),
                             payload,
                             () -> actor,
                             resources,
                             workingSet -> new ActionContext(workingSet, actor, sequenceNumber));
+                    Consumer<WorkingSet> rule = addInterceptors(action, actionId, actor, null, isIsolated);
                     if (expectedBlocks.isEmpty()) {
                         return rule;
                     }
@@ -97,12 +104,22 @@ public final class Engine {
         return prepareEdit(
                 position.getChunkId(),
                 QuotaLedger.NO_PAYER,
-                resources -> bindRule(
-                        selectForm(rules.getMachine(machine.ruleId()), isIsolated),
-                        machine.configuration().clone(),
+                resources -> addInterceptors(
+                        bindRule(
+                                selectForm(rules.getMachine(machine.ruleId()), isIsolated),
+                                machine.configuration().clone(),
+                                null,
+                                resources,
+                                workingSet -> new MachineContext(workingSet, position, tick)),
+                        machine.ruleId(),
                         null,
-                        resources,
-                        workingSet -> new MachineContext(workingSet, position, tick)));
+                        position,
+                        isIsolated));
+    }
+
+    /** The terrain of {@code chunk} must be loaded. */
+    public BlockUpdate prepareBlockUpdate(Chunk chunk, int blockIndex) {
+        return new BlockUpdate(world, rules, chunk, blockIndex);
     }
 
     /** Returns an edit that needs {@code resourceId} and runs no rule. */
@@ -111,11 +128,14 @@ public final class Engine {
     }
 
     public ExecutionResult executeEdit(PreparedEdit edit, Environment environment) {
-        var workingSet = new WorkingSet(world, edit.getResources(), environment);
+        var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
         Throwable failure = null;
         try {
             edit.applyRule(workingSet);
             if (!workingSet.isIncomplete()) {
+                if (rules.hasBlockRules()) {
+                    new BlockEvents(workingSet).notifyBlocks();
+                }
                 new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
                 return workingSet.commit();
             }
@@ -141,7 +161,7 @@ public final class Engine {
      * @return whether the rule stopped at an unavailable resource other than the player's record
      */
     public boolean needsOtherResources(PreparedEdit edit, Environment environment) {
-        var workingSet = new WorkingSet(world, edit.getResources(), environment);
+        var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
         try {
             edit.applyRule(workingSet);
         } catch (OutOfMemoryError e) {
@@ -167,6 +187,19 @@ public final class Engine {
                 throw failure;
             });
         }
+    }
+
+    private Consumer<WorkingSet> addInterceptors(
+            Consumer<WorkingSet> rule,
+            int ruleId,
+            @Nullable Actor actor,
+            @Nullable BlockPosition sourcePosition,
+            boolean isIsolated) {
+        if (rules.getInterceptors().isEmpty()) {
+            return rule;
+        }
+        var origin = new EditOrigin(ruleId, actor, sourcePosition, isIsolated);
+        return rule.andThen(workingSet -> workingSet.interceptChanges(origin));
     }
 
     private RejectionException convertFailure(Throwable failure) {

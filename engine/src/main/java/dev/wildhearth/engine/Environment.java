@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import org.jspecify.annotations.Nullable;
@@ -14,4 +15,11 @@ public interface Environment {
     long allocateUniqueItemId();
 
     long getWallClockMillis();
+
+    default long getCurrentTick() {
+        return getWallClockMillis() / Machine.Schedule.TICK_DURATION.toMillis();
+    }
+
+    /** A run has scheduled a block update. The run may still be rejected. */
+    default void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {}
 }

@@ -7,6 +7,7 @@ import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation.SetBlock;
@@ -34,7 +35,37 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public void setBlock(BlockPosition position, int blockType) {
-        workingSet.applyMutation(getChunk(position, true), new SetBlock(position.getBlockIndex(), blockType));
+        Chunk chunk = getChunk(position, true);
+        var change = new SetBlock(position.getBlockIndex(), blockType);
+        if (!chunk.getBlockData().isEmpty() && chunk.getBlock(change.blockIndex()) != blockType) {
+            new BlockDataAccess(workingSet, chunk, change.blockIndex()).removeAllValues();
+        }
+        workingSet.applyMutation(chunk, change);
+    }
+
+    @Override
+    public CustomData getBlockData(BlockPosition position) {
+        return new BlockDataAccess(workingSet, getChunk(position, false), position.getBlockIndex());
+    }
+
+    @Override
+    public void scheduleBlockUpdate(BlockPosition position, int delayTicks) {
+        new BlockEvents(workingSet).scheduleUpdate(position, delayTicks);
+    }
+
+    @Override
+    public long getCurrentTick() {
+        return workingSet.environment.getCurrentTick();
+    }
+
+    @Override
+    public GameContent getContent() {
+        return workingSet.rules.getContent();
+    }
+
+    @Override
+    public List<BlockPosition> listNeighbors(BlockPosition position) {
+        return workingSet.world.listNeighbors(position);
     }
 
     @Override
@@ -136,8 +167,7 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public boolean isInsideWorld(int x, int y, int z) {
-        int sideBlocks = workingSet.world.sideChunks() * BlockPosition.CHUNK_SIDE;
-        return x >= 0 && x < sideBlocks && z >= 0 && z < sideBlocks && y >= 0 && y < BlockPosition.WORLD_HEIGHT;
+        return workingSet.world.containsBlock(x, y, z);
     }
 
     private Chunk getChunk(BlockPosition position, boolean withBlocks) {
@@ -149,7 +179,7 @@ abstract class RuleContext implements Transaction {
     }
 
     /** A rule must not share a mutable array with the cache. */
-    private static Machine copyMachine(Machine machine) {
+    static Machine copyMachine(Machine machine) {
         return new Machine(
                 machine.ruleId(),
                 machine.label(),

@@ -1,37 +1,108 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.world.BlockDefinition;
+import dev.wildhearth.world.GameContent;
+import dev.wildhearth.world.ItemDefinition;
+import it.unimi.dsi.fastutil.ints.Int2ObjectAVLTreeMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** The rules and recipes that plug-ins registered at start-up. */
+/** The rules, content and recipes that plug-ins registered at start-up. */
 public final class RuleRegistry implements GameRegistry {
     private final Int2ObjectMap<Rule<?, ActionTransaction>> actions = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Rule<?, MachineTransaction>> machines = new Int2ObjectOpenHashMap<>();
     private final Map<String, Recipe> recipes = new HashMap<>();
+    private final IntSet ruleIds = new IntOpenHashSet();
+    private final List<Registration<Interceptor>> interceptors = new ArrayList<>();
+    private final Int2ObjectMap<Registration<BlockRule>> blockRulesByType = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<BlockDefinition> blocks = new Int2ObjectAVLTreeMap<>();
+    private final Int2ObjectMap<ItemDefinition> items = new Int2ObjectAVLTreeMap<>();
+
+    // Replacements are applied last, so that the order of the plug-ins does not matter.
+    private final Int2ObjectMap<Rule<?, ActionTransaction>> actionReplacements = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<BlockDefinition> blockReplacements = new Int2ObjectOpenHashMap<>();
+
+    private final GameContent content;
 
     public RuleRegistry(Iterable<? extends GamePlugin> plugins) {
         plugins.forEach(plugin -> plugin.registerRules(this));
+        applyReplacements(actions, actionReplacements, "no action to replace: ruleId=");
+        applyReplacements(blocks, blockReplacements, "no block to replace: type=");
+        interceptors.sort(Comparator.comparingInt(Registration::ruleId));
+        content = new GameContent(List.copyOf(blocks.values()), List.copyOf(items.values()), false);
     }
 
     @Override
     public void addAction(int ruleId, Rule<?, ActionTransaction> rule) {
-        requireUnusedId(ruleId, rule);
+        reserveId(ruleId, rule);
         actions.put(ruleId, rule);
     }
 
     @Override
     public void addMachine(int ruleId, Rule<?, MachineTransaction> rule) {
-        requireUnusedId(ruleId, rule);
+        reserveId(ruleId, rule);
         machines.put(ruleId, rule);
+    }
+
+    @Override
+    public void replaceAction(int ruleId, Rule<?, ActionTransaction> rule) {
+        putOnce(actionReplacements, ruleId, rule, "action is replaced twice: ruleId=");
+    }
+
+    @Override
+    public void disableAction(int ruleId) {
+        replaceAction(ruleId, new DisabledAction(ruleId));
+    }
+
+    @Override
+    public void addInterceptor(int ruleId, Interceptor interceptor) {
+        reserveId(ruleId, interceptor);
+        interceptors.add(new Registration<>(ruleId, interceptor));
+    }
+
+    @Override
+    public void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule) {
+        reserveId(ruleId, rule);
+        for (int blockType : blockTypes) {
+            if (blockType < 1 || blockType > BlockDefinition.MAX_TYPE) {
+                throw new IllegalArgumentException("blockType must be from 1 to %d: ruleId=%d blockType=%d"
+                        .formatted(BlockDefinition.MAX_TYPE, ruleId, blockType));
+            }
+            putOnce(blockRulesByType, blockType, new Registration<>(ruleId, rule), "block has two rules: blockType=");
+        }
+    }
+
+    @Override
+    public void addBlock(BlockDefinition block) {
+        putOnce(blocks, block.type(), block, "block is defined twice: type=");
+    }
+
+    @Override
+    public void replaceBlock(BlockDefinition block) {
+        putOnce(blockReplacements, block.type(), block, "block is replaced twice: type=");
+    }
+
+    @Override
+    public void addItem(ItemDefinition item) {
+        putOnce(items, item.type(), item, "item is defined twice: type=");
     }
 
     @Override
@@ -44,6 +115,24 @@ public final class RuleRegistry implements GameRegistry {
     @Override
     public Optional<Recipe> findRecipe(String name) {
         return Optional.ofNullable(recipes.get(name));
+    }
+
+    public GameContent getContent() {
+        return content;
+    }
+
+    /** Returns the interceptors by ascending id. */
+    List<Registration<Interceptor>> getInterceptors() {
+        return interceptors;
+    }
+
+    boolean hasBlockRules() {
+        return !blockRulesByType.isEmpty();
+    }
+
+    @Nullable
+    Registration<BlockRule> findBlockRule(int blockType) {
+        return blockRulesByType.get(blockType);
     }
 
     Rule<?, ActionTransaction> getAction(int ruleId) {
@@ -62,8 +151,23 @@ public final class RuleRegistry implements GameRegistry {
         return rule;
     }
 
-    private void requireUnusedId(int ruleId, Rule<?, ?> rule) {
-        if (ruleId < 1 || actions.containsKey(ruleId) || machines.containsKey(ruleId)) {
+    private static <V> void putOnce(Int2ObjectMap<V> values, int key, V value, String messagePrefix) {
+        if (values.putIfAbsent(key, value) != null) {
+            throw new IllegalArgumentException(messagePrefix + key);
+        }
+    }
+
+    private static <V> void applyReplacements(
+            Int2ObjectMap<V> values, Int2ObjectMap<V> replacements, String messagePrefix) {
+        for (Int2ObjectMap.Entry<V> replacement : replacements.int2ObjectEntrySet()) {
+            if (values.put(replacement.getIntKey(), replacement.getValue()) == null) {
+                throw new IllegalArgumentException(messagePrefix + replacement.getIntKey());
+            }
+        }
+    }
+
+    private void reserveId(int ruleId, Object rule) {
+        if (ruleId < 1 || !ruleIds.add(ruleId)) {
             throw new IllegalArgumentException("ruleId must be positive and unused: ruleId=%d rule=%s"
                     .formatted(ruleId, rule.getClass().getName()));
         }

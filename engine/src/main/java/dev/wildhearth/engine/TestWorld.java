@@ -7,6 +7,7 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.Resource;
@@ -75,7 +76,7 @@ public final class TestWorld {
         return executeEdit(() -> engine.prepareAction(actor, sequenceNumber, actionId, payload, expectedBlocks, false));
     }
 
-    /** Runs {@code body} as a transaction, to arrange a test. A rejection fails the test. */
+    /** Runs {@code body} as a transaction, to arrange a test. No interceptor runs. A rejection fails the test. */
     public void update(Consumer<Transaction> body) {
         var origin = new BlockPosition(0, 0, 0);
         var edit = new PreparedEdit(
@@ -113,7 +114,7 @@ public final class TestWorld {
         return query(transaction -> transaction.getContainer(position).countItems(ItemStack.of(itemType, 1)));
     }
 
-    /** Advances time, runs each machine step that becomes due, and returns the steps' outcomes. */
+    /** Advances time, runs each machine step and block update that becomes due, and returns their outcomes. */
     public List<Outcome> advanceTicks(int tickCount) {
         var outcomes = new ArrayList<Outcome>();
         for (int count = 0; count < tickCount; count++) {
@@ -121,10 +122,39 @@ public final class TestWorld {
             for (Resource resource : List.copyOf(resources.values())) {
                 if (resource instanceof Chunk chunk) {
                     runDueMachines(chunk, outcomes);
+                    runDueUpdates(chunk, outcomes);
                 }
             }
         }
         return outcomes;
+    }
+
+    /** Returns whether any block update is scheduled. Without one, no block rule runs until the world changes. */
+    public boolean hasPendingBlockUpdates() {
+        return resources.values().stream()
+                .anyMatch(resource -> resource instanceof Chunk chunk
+                        && !chunk.getBlockUpdates().isEmpty());
+    }
+
+    public int getBlock(BlockPosition position) {
+        return query(transaction -> transaction.getBlock(position));
+    }
+
+    /** Returns a value of a block's data, which is empty if {@code key} is absent. */
+    public byte[] getBlockData(BlockPosition position, String key) {
+        return query(transaction -> transaction.getBlockData(position).getValue(key));
+    }
+
+    private void runDueUpdates(Chunk chunk, List<Outcome> outcomes) {
+        for (Mutation.SetBlockUpdate due :
+                chunk.getBlockUpdates().listDueUpdates(tick, BlockUpdate.MAX_COUNT_PER_CHUNK_TICK)) {
+            BlockUpdate update = engine.prepareBlockUpdate(chunk, due.blockIndex());
+            ExecutionResult result = runEdit(() -> update.prepareRun(false));
+            if (result instanceof ExecutionResult.Rejected rejected) {
+                runEdit(() -> update.prepareRejection(rejected.isFault()));
+            }
+            outcomes.add(toOutcome(result));
+        }
     }
 
     private void runDueMachines(Chunk chunk, List<Outcome> outcomes) {
@@ -138,6 +168,10 @@ public final class TestWorld {
     }
 
     private Outcome executeEdit(Supplier<PreparedEdit> preparation) {
+        return toOutcome(runEdit(preparation));
+    }
+
+    private ExecutionResult runEdit(Supplier<PreparedEdit> preparation) {
         ExecutionResult result = engine.executeEdit(preparation.get(), environment);
         while (result instanceof ExecutionResult.Deferred) {
             LockSupport.parkNanos(Machine.Schedule.TICK_DURATION.toNanos());
@@ -146,6 +180,10 @@ public final class TestWorld {
         if (result instanceof ExecutionResult.Applied applied) {
             applied.changes().forEach(change -> change.resource().advanceVersion(change.mutations()));
         }
+        return result;
+    }
+
+    private static Outcome toOutcome(ExecutionResult result) {
         return result instanceof ExecutionResult.Rejected(String reason, boolean _)
                 ? new Outcome(Outcome.Status.REJECTED, reason)
                 : Outcome.SAVED;

@@ -1,7 +1,10 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.world.BlockDataTable;
+import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.Reversible;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
@@ -35,10 +38,15 @@ final class WorkingSet {
 
     final WorldSettings world;
     final Environment environment;
+    final RuleRegistry rules;
     final ItemLedger ledger = new ItemLedger();
 
     /** The player whose machine makes this run, or 0. It is set before the rule is applied. */
     long machineOwnerId;
+
+    /** The block whose rule makes this run. */
+    @Nullable
+    BlockPosition updatedPosition;
 
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
@@ -58,7 +66,8 @@ final class WorkingSet {
 
     private boolean isClosed;
 
-    WorkingSet(WorldSettings world, ResourceSet resources, Environment environment) {
+    WorkingSet(WorldSettings world, RuleRegistry rules, ResourceSet resources, Environment environment) {
+        this.rules = rules;
         this.world = world;
         this.resources = resources;
         this.environment = environment;
@@ -77,6 +86,11 @@ final class WorkingSet {
         lastResource = resource;
         hasLastBlocks = withBlocks;
         return resource;
+    }
+
+    /** Adds a chunk to those that a restart loads. */
+    void declareChunkWithBlocks(BlockPosition position) {
+        resources.addChunkWithBlocks(position);
     }
 
     Resource getResourceWithCustomData(ResourceId resourceId) {
@@ -118,12 +132,30 @@ final class WorkingSet {
             throw new RejectionException("resource is full: resourceId=" + resource.getId() + " maxContentBytes="
                     + Resource.MAX_CONTENT_BYTES);
         }
+        if (mutation instanceof Mutation.SetBlockData
+                && ((Chunk) resource).getBlockData().getPublicBytes() > BlockDataTable.MAX_PUBLIC_BYTES) {
+            throw new RejectionException("chunk has too much public block data: chunkId=" + resource.getId()
+                    + " maxPublicBytes=" + BlockDataTable.MAX_PUBLIC_BYTES);
+        }
         hasInstallations |= mutation instanceof SetMachine || mutation instanceof SetContainer;
         addedBytes += resource.getContentBytes() - previousContentBytes;
         if (addedBytes > MAX_ADDED_BYTES) {
             throw new RuleFaultException("edit adds too much: maxAddedBytes=" + MAX_ADDED_BYTES);
         }
         isClosed = false;
+    }
+
+    /** Lets the interceptors veto or extend the changes so far. */
+    void interceptChanges(EditOrigin origin) {
+        if (!rules.getInterceptors().isEmpty()) {
+            countAccess();
+            new InterceptorChain(this).runInterceptors(rules.getInterceptors(), origin);
+        }
+    }
+
+    /** The caller must not modify the result. */
+    List<UndoEntry> getUndoLog() {
+        return undoLog;
     }
 
     boolean isIncomplete() {

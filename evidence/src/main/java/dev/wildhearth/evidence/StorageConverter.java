@@ -36,6 +36,9 @@ final class StorageConverter {
     /** Longer custom data is replaced by its hash. Trade offers, which the checker reads, are shorter. */
     private static final int MAX_DATA_BYTES = 4096;
 
+    /** The checker replays block data as custom data with this prefix. */
+    private static final String BLOCK_DATA_PREFIX = "wildhearth/block/";
+
     private static final int MAX_DIGEST_CACHE_ENTRIES = 1 << 20;
 
     private final TerrainGenerator generator;
@@ -118,6 +121,7 @@ final class StorageConverter {
         resource.getCustomData().forEach((key, value) -> contents.add(new SetCustomData(key, value)));
         if (resource instanceof Chunk chunk) {
             chunk.getMachines().forEach((index, machine) -> contents.add(new SetMachine(index, Optional.of(machine))));
+            contents.addAll(chunk.getBlockData().listEntries(""));
         }
         return contents;
     }
@@ -146,7 +150,12 @@ final class StorageConverter {
                 case RecordOutcome(long sequenceNumber, Outcome outcome) ->
                     writes.add(new Write.OutcomeWrite(
                             sequenceNumber, EditStatus.valueOf(outcome.status().name())));
-                case Mutation.SetConnection _, Mutation.SetPosition _, Mutation.SetTravelOrigin _ -> {}
+                case Mutation.SetBlockData(int index, String key, byte[] value) ->
+                    writes.add(new Write.DataWrite(BLOCK_DATA_PREFIX + index + "/" + key, abbreviateData(value)));
+                case Mutation.SetBlockUpdate _,
+                        Mutation.SetConnection _,
+                        Mutation.SetPosition _,
+                        Mutation.SetTravelOrigin _ -> {}
             }
         }
         return writes;

@@ -1,9 +1,12 @@
 package dev.wildhearth.api;
 
+import dev.wildhearth.world.BlockDefinition;
+import dev.wildhearth.world.ItemDefinition;
 import java.util.Optional;
+import java.util.Set;
 
 /**
- * The rules and recipes of all plug-ins. Actions and machines share one range of positive ids, which are stored in the
+ * The rules, content and recipes of all plug-ins. All rules share one range of positive ids, which are stored in the
  * world and must never change meaning. Ids below 1000 are reserved for the built-in rules.
  */
 public interface GameRegistry {
@@ -14,6 +17,25 @@ public interface GameRegistry {
 
     /** Adds a rule that runs for each step of a machine with {@code ruleId}. */
     void addMachine(int ruleId, Rule<?, MachineTransaction> rule);
+
+    /** Runs {@code rule} in place of another plug-in's or a built-in action. Only one plug-in may replace an action. */
+    void replaceAction(int ruleId, Rule<?, ActionTransaction> rule);
+
+    /** Replaces an action with one that rejects every edit. */
+    void disableAction(int ruleId);
+
+    /** Adds an interceptor. Interceptors run in ascending order of {@code ruleId}. */
+    void addInterceptor(int ruleId, Interceptor interceptor);
+
+    /** Adds the rule of all blocks of {@code blockTypes}. A type has at most one rule, and air has none. */
+    void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule);
+
+    void addBlock(BlockDefinition block);
+
+    /** Replaces another plug-in's or a built-in definition. Only one plug-in may replace a block. */
+    void replaceBlock(BlockDefinition block);
+
+    void addItem(ItemDefinition item);
 
     void addRecipe(Recipe recipe);
 

@@ -10,6 +10,9 @@ public interface Inventory {
     /** Changes the capacity or owner, or rejects the edit if the contents would not fit. */
     void setSpec(ContainerSpec spec);
 
+    /** Returns the most items of {@code itemType} in one slot: the lower of the container's and the item's limit. */
+    int getStackLimit(int itemType);
+
     ItemStack getSlot(int slotIndex);
 
     /** Returns the number of slots up to the last one that is not empty. */

@@ -2,6 +2,7 @@ package dev.wildhearth.api;
 
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import java.util.List;
@@ -14,8 +15,29 @@ import java.util.Optional;
 public interface Transaction {
     int getBlock(BlockPosition position);
 
-    /** Sets a block type from 0 to 65,535. A container or machine at the position is not affected. */
+    /** Sets a block type from 0 to 65,535. A new type removes the block's data, but not its container or machine. */
     void setBlock(BlockPosition position, int blockType);
+
+    /**
+     * Returns the data of one block, which lasts until its type changes. Every player who sees the block receives the
+     * entries whose keys start with {@code client/}.
+     */
+    CustomData getBlockData(BlockPosition position);
+
+    /**
+     * Runs the {@link BlockRule} of the block at {@code position} after {@code delayTicks}, which is at least 1. A block
+     * has one pending update, and the earlier tick is kept, so a rule that runs before its timer must schedule it again.
+     */
+    void scheduleBlockUpdate(BlockPosition position, int delayTicks);
+
+    /** Returns the worker's tick. Ticks last 50 ms and count from the Unix epoch. */
+    long getCurrentTick();
+
+    /** Returns the blocks and items of all plug-ins. */
+    GameContent getContent();
+
+    /** Returns the positions inside the world that share a face with {@code position}. */
+    List<BlockPosition> listNeighbors(BlockPosition position);
 
     Optional<Inventory> findContainer(BlockPosition position);
 

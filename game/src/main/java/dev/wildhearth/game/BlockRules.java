@@ -13,12 +13,13 @@ import dev.wildhearth.protocol.game.PlaceBlock;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Placing turns one item into a block, and breaking turns it back. */
+/** Placing turns one item into a block, and breaking turns a block into its drops. */
 final class BlockRules {
     private static final int CHEST_SLOT_COUNT = 27;
     private static final int CHEST_STACK_LIMIT = 64;
@@ -40,11 +41,11 @@ final class BlockRules {
     private static void placeBlock(PlaceBlock action, ActionTransaction transaction) {
         BlockPosition position = toBlockPosition(action.getPosition());
         int blockType = action.getBlockType();
-        if (!NaturalBlocks.isBuildable(blockType)) {
+        if (!transaction.getContent().isBuildable(blockType)) {
             throw new RejectionException("block cannot be placed: blockType=" + blockType);
         }
         // A plug-in's machine or container needs no block, and a conveyor or a later removal would take it over.
-        if (!NaturalBlocks.isReplaceable(transaction.getBlock(position))
+        if (!transaction.getContent().isReplaceable(transaction.getBlock(position))
                 || transaction.findMachine(position).isPresent()
                 || transaction.findContainer(position).isPresent()) {
             throw new RejectionException("position is occupied: position=" + position);
@@ -61,7 +62,7 @@ final class BlockRules {
         }
     }
 
-    /** An administrator breaks every block, whoever owns it. Only a buildable block becomes an item. */
+    /** An administrator breaks every block, whoever owns it. Only a buildable block has drops. */
     private static void breakBlock(BreakBlock action, ActionTransaction transaction) {
         BlockPosition position = toBlockPosition(action.getPosition());
         boolean isAdmin = transaction.getActor().hasPermission(Actor.ADMIN_PERMISSION);
@@ -69,7 +70,7 @@ final class BlockRules {
         boolean hasContainer = transaction.findContainer(position).isPresent();
         boolean hasMachine = transaction.findMachine(position).isPresent();
         boolean isEmpty = blockType == NaturalBlocks.AIR && !hasContainer && !hasMachine;
-        if (isAdmin ? isEmpty : !NaturalBlocks.isBuildable(blockType)) {
+        if (isAdmin ? isEmpty : !transaction.getContent().isBuildable(blockType)) {
             throw new RejectionException("block cannot be broken: position=" + position + " blockType=" + blockType);
         }
         var items = new ArrayList<ItemStack>();
@@ -86,15 +87,30 @@ final class BlockRules {
             transaction.removeMachine(position);
         }
         transaction.setBlock(position, NaturalBlocks.AIR);
-        if (NaturalBlocks.isBuildable(blockType)) {
-            items.add(ItemStack.of(blockType, 1));
-            transaction.declareCreated(items.getLast());
+        for (ItemStack drop : transaction.getContent().getDrops(blockType)) {
+            items.add(drop);
+            transaction.declareCreated(drop);
         }
         if (isAdmin) {
-            addItemsWithGrowth(transaction.getActorInventory(), items);
+            addItemsWithGrowth(transaction.getActorInventory(), splitStacks(items, transaction.getContent()));
         } else {
             items.forEach(transaction.getActorInventory()::addItems);
         }
+    }
+
+    /** Splits the stacks that exceed their item's own limit, as far as an inventory could hold them. */
+    private static List<ItemStack> splitStacks(List<ItemStack> items, GameContent content) {
+        var stacks = new ArrayList<ItemStack>(items.size());
+        for (ItemStack stack : items) {
+            int stackLimit = content.getStackLimit(stack.type(), stack.count());
+            for (int count = stack.count(); count > 0; count -= stackLimit) {
+                if (stacks.size() > ContainerSpec.MAX_SLOT_COUNT) {
+                    throw new RejectionException("no room: maxSlotCount=" + ContainerSpec.MAX_SLOT_COUNT);
+                }
+                stacks.add(stack.withCount(Math.min(count, stackLimit)));
+            }
+        }
+        return stacks;
     }
 
     /** Adds {@code items}, and enlarges {@code inventory} for those that do not fit, so that none is destroyed. */

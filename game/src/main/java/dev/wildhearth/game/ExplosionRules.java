@@ -75,7 +75,7 @@ final class ExplosionRules {
         blast.explosives().forEach(position -> transaction.setBlock(position, NaturalBlocks.AIR));
         blast.blockTypes().forEach((position, blockType) -> {
             if (blockType != Materials.EXPLOSIVE
-                    && NaturalBlocks.isBuildable(blockType)
+                    && transaction.getContent().isBuildable(blockType)
                     && transaction.findMachine(position).isEmpty()
                     && salvageContainer(transaction, position)) {
                 transaction.setBlock(position, NaturalBlocks.AIR);
@@ -142,7 +142,7 @@ final class ExplosionRules {
             transaction.setBlock(position, Materials.RUBBLE);
             return true;
         }
-        if (NaturalBlocks.isBuildable(blockType)
+        if (transaction.getContent().isBuildable(blockType)
                 && transaction.findContainer(position).isEmpty()
                 && transaction.findMachine(position).isEmpty()) {
             transaction.setBlock(position, NaturalBlocks.AIR);

@@ -10,13 +10,13 @@ final class FreeSpace {
     /** Each key has count 1. */
     private final Map<ItemStack, Long> countsByItem = new HashMap<>();
 
-    private final int stackLimit;
+    private final Inventory container;
 
     /** The slots that are free once partial stacks are merged. */
     private long freeSlotCount;
 
     FreeSpace(Inventory container) {
-        stackLimit = container.getSpec().stackLimit();
+        this.container = container;
         int usedSlotCount = container.getUsedSlotCount();
         for (int slotIndex = 0; slotIndex < usedSlotCount; slotIndex++) {
             ItemStack stack = container.getSlot(slotIndex);
@@ -25,14 +25,18 @@ final class FreeSpace {
             }
         }
         freeSlotCount = container.getSpec().slotCount();
-        countsByItem.values().forEach(count -> freeSlotCount -= Math.ceilDiv(count, stackLimit));
+        countsByItem.forEach(
+                (item, count) -> freeSlotCount -= Math.ceilDiv(count, container.getStackLimit(item.type())));
     }
 
     /** Returns whether {@code item} fits once {@code removedItem}, which may be empty, has left. Both have count 1. */
     boolean canAdd(ItemStack item, ItemStack removedItem) {
         return freeSlotCount > 0
-                || countsByItem.getOrDefault(item, 0L) % stackLimit != 0
+                || countsByItem.getOrDefault(item, 0L) % container.getStackLimit(item.type()) != 0
                 || item.equals(removedItem)
-                || (!removedItem.isEmpty() && (countsByItem.getOrDefault(removedItem, 0L) - 1) % stackLimit == 0);
+                || (!removedItem.isEmpty()
+                        && (countsByItem.getOrDefault(removedItem, 0L) - 1)
+                                        % container.getStackLimit(removedItem.type())
+                                == 0);
     }
 }

@@ -7,6 +7,7 @@ import dev.wildhearth.api.GameRegistry;
 public final class WildhearthPlugin implements GamePlugin {
     @Override
     public void registerRules(GameRegistry registry) {
+        BuiltInContent.registerContent(registry);
         BlockRules.registerRules(registry);
         ContainerRules.registerRules(registry);
         TradeRules.registerRules(registry);

@@ -17,6 +17,8 @@ import dev.wildhearth.runtime.operations.PrometheusMetrics;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
+import dev.wildhearth.worker.machine.BlockUpdateScheduler;
+import dev.wildhearth.worker.machine.TickClock;
 import dev.wildhearth.worker.player.GatewayConnection;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
@@ -92,19 +94,18 @@ public class EditBenchmark extends Microbenchmark {
                 WorldSettings.DEFAULTS,
                 settings.limits().quotas());
         var metrics = new WorkerMetrics(new PrometheusMetrics());
-        return new WorkerSession(
-                new WorkerContext(
-                        LocalCluster.WORKER_ID,
-                        loop,
-                        settings,
-                        WorldSettings.DEFAULTS,
-                        engine,
-                        cluster,
-                        cluster,
-                        cluster,
-                        cluster,
-                        metrics),
-                new SessionId(1));
+        var worker = new WorkerContext(
+                LocalCluster.WORKER_ID,
+                loop,
+                settings,
+                WorldSettings.DEFAULTS,
+                engine,
+                cluster,
+                cluster,
+                cluster,
+                cluster,
+                metrics);
+        return new WorkerSession(worker, new BlockUpdateScheduler(worker, new TickClock(loop)), new SessionId(1));
     }
 
     private PlayerRequest createRequest(Player player, Action action) {

@@ -12,6 +12,7 @@ import dev.wildhearth.runtime.Server;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
+import dev.wildhearth.worker.machine.BlockUpdateScheduler;
 import dev.wildhearth.worker.machine.MachineScheduler;
 import dev.wildhearth.worker.machine.TickClock;
 import dev.wildhearth.worker.player.GatewayConnection;
@@ -34,6 +35,7 @@ public final class Worker implements Server {
 
     private final WorkerContext worker;
     private final MachineScheduler machines;
+    private final BlockUpdateScheduler blockUpdates;
     private @Nullable WorkerSession session;
     private boolean isSlow;
     private boolean isStopping;
@@ -59,7 +61,8 @@ public final class Worker implements Server {
                 new WorkerMetrics(context.metrics()));
         reportStorageReachability();
         var clock = new TickClock(context.loop());
-        machines = new MachineScheduler(worker, clock, clients.machineIndex());
+        blockUpdates = new BlockUpdateScheduler(worker, clock);
+        machines = new MachineScheduler(worker, clock, clients.machineIndex(), blockUpdates);
         lastReportTick = clock.getCurrentTick();
         clock.startTicking(this::runTick);
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
@@ -146,6 +149,9 @@ public final class Worker implements Server {
         if (session == null) {
             return;
         }
+        if (worker.lockSession().isValid()) {
+            blockUpdates.startDueVisits(tick, session.stepContext);
+        }
         session.runTick();
         if (tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
             session.reportLoad(Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick));
@@ -189,7 +195,7 @@ public final class Worker implements Server {
         public void onSessionOpened(SessionId sessionId) {
             if (!isClosed) {
                 worker.commitStream().startSession(sessionId);
-                session = new WorkerSession(worker, sessionId);
+                session = new WorkerSession(worker, blockUpdates, sessionId);
             }
         }
 

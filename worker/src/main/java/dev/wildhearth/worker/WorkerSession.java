@@ -9,6 +9,7 @@ import dev.wildhearth.worker.player.PlayerService;
 import dev.wildhearth.worker.routing.ChunkLookahead;
 import dev.wildhearth.worker.routing.EditRouter;
 import dev.wildhearth.worker.routing.LoadTracker;
+import dev.wildhearth.worker.scheduling.BlockUpdateTimer;
 import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.RuleRunner;
@@ -32,12 +33,12 @@ final class WorkerSession implements SliceListener {
     private final EditRouter router;
     private final ChunkLookahead lookahead;
 
-    WorkerSession(WorkerContext worker, SessionId sessionId) {
+    WorkerSession(WorkerContext worker, BlockUpdateTimer updateTimer, SessionId sessionId) {
         this.worker = worker;
         scheduler = new EditScheduler(worker, this, largeEdits);
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(worker, leases);
-        rules = new RuleRunner(worker.engine(), worker.loop(), leases, load, sessionId);
+        rules = new RuleRunner(worker.engine(), worker.loop(), leases, load, updateTimer, sessionId);
         router = new EditRouter(worker.nodeId(), worker.loop(), worker.placement(), leases, load);
         lookahead = new ChunkLookahead(worker.world(), leases, router);
         players = new PlayerService(worker, scheduler, pipeline, rules, router, lookahead, largeEdits);

@@ -1,6 +1,8 @@
 package dev.wildhearth.world;
 
 import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetBlockData;
+import dev.wildhearth.world.Mutation.SetBlockUpdate;
 import dev.wildhearth.world.Mutation.SetMachine;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.List;
@@ -18,6 +20,8 @@ public final class Chunk extends Resource {
     private @Nullable BlockChangeTable blockChanges;
 
     private @Nullable Terrain terrain;
+    private BlockDataTable blockData = BlockDataTable.EMPTY;
+    private BlockUpdateQueue blockUpdates = BlockUpdateQueue.EMPTY;
     /** The version of the last edit that set a block. */
     long blockVersion;
 
@@ -98,10 +102,23 @@ public final class Chunk extends Resource {
         return machines.asMap();
     }
 
+    /** The result is valid until the next mutation. */
+    public BlockDataTable getBlockData() {
+        return blockData;
+    }
+
+    /** The result is valid until the next mutation. */
+    public BlockUpdateQueue getBlockUpdates() {
+        return blockUpdates;
+    }
+
     @Override
     public long estimateHeapBytes() {
         long terrainBytes = terrain == null ? 0 : terrain.estimateHeapBytes();
-        return super.estimateHeapBytes() + (blockChanges == null ? 0 : blockChanges.estimateHeapBytes()) + terrainBytes;
+        return super.estimateHeapBytes()
+                + (blockChanges == null ? 0 : blockChanges.estimateHeapBytes())
+                + blockUpdates.estimateHeapBytes()
+                + terrainBytes;
     }
 
     @Override
@@ -109,6 +126,8 @@ public final class Chunk extends Resource {
         switch (mutation) {
             case SetBlock(int blockIndex, int blockType) -> setBlock(blockIndex, blockType);
             case SetMachine(int blockIndex, Optional<Machine> machine) -> setMachine(blockIndex, machine.orElse(null));
+            case SetBlockData change -> setBlockData(change);
+            case SetBlockUpdate change -> setBlockUpdate(change);
             default -> super.apply(mutation);
         }
     }
@@ -129,6 +148,9 @@ public final class Chunk extends Resource {
         return switch (mutation) {
             case SetBlock set -> new SetBlock(set.blockIndex(), getBlock(set.blockIndex()));
             case SetMachine set -> new SetMachine(set.blockIndex(), Optional.ofNullable(getMachine(set.blockIndex())));
+            case SetBlockData set ->
+                new SetBlockData(set.blockIndex(), set.key(), blockData.getValue(set.blockIndex(), set.key()));
+            case SetBlockUpdate set -> new SetBlockUpdate(set.blockIndex(), blockUpdates.getDueTick(set.blockIndex()));
             default -> super.computeInverse(mutation);
         };
     }
@@ -143,6 +165,19 @@ public final class Chunk extends Resource {
     private void setMachine(int blockIndex, @Nullable Machine machine) {
         Machine previousMachine = machines.put(blockIndex, machine);
         contentBytes += computeMachineBytes(machine) - computeMachineBytes(previousMachine);
+    }
+
+    private void setBlockData(SetBlockData change) {
+        if (blockData.isEmpty()) {
+            blockData = new BlockDataTable();
+        }
+        contentBytes += blockData.applyChange(change);
+    }
+
+    private void setBlockUpdate(SetBlockUpdate change) {
+        BlockUpdateQueue updates = blockUpdates.isEmpty() ? new BlockUpdateQueue() : blockUpdates;
+        updates.applyChange(change);
+        blockUpdates = updates.isEmpty() ? BlockUpdateQueue.EMPTY : updates;
     }
 
     private static int computeMachineBytes(@Nullable Machine machine) {

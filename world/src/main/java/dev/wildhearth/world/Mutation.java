@@ -45,6 +45,21 @@ public sealed interface Mutation {
     @Tag(5)
     record SetCustomData(String key, byte[] value) implements Reversible {}
 
+    /**
+     * Sets an entry of a block's data. An empty {@code value} removes it. An edit that changes a public entry also has a
+     * {@link SetBlock} for its block, so that it advances the block version and reaches every viewer.
+     */
+    @Tag(20)
+    record SetBlockData(int blockIndex, String key, byte[] value) implements Reversible {
+        public boolean isPublic() {
+            return key.startsWith(BlockDataTable.PUBLIC_PREFIX);
+        }
+    }
+
+    /** Sets the tick from which a block's rule is due to run, or {@link BlockUpdateQueue#NO_TICK}. */
+    @Tag(21)
+    record SetBlockUpdate(int blockIndex, long dueTick) implements Reversible {}
+
     /** Records a player's login, which disables connections with a lower {@code epoch}. */
     @Tag(6)
     record SetConnection(long epoch, long clientId) implements Mutation {}

@@ -9,6 +9,8 @@ import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Mutation.RecordOutcome;
 import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetBlockData;
+import dev.wildhearth.world.Mutation.SetBlockUpdate;
 import dev.wildhearth.world.Mutation.SetConnection;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetCustomData;
@@ -31,8 +33,8 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     private static final Codec<List<SetCustomData>> CUSTOM_DATA_CODEC =
             Codecs.createListCodec(Codecs.derive(SetCustomData.class));
 
-    /** A chunk's versions, and its changes relative to the terrain, each packed by {@link SetBlock#pack}. */
-    public record BlockState(long version, long blockVersion, int[] blockChanges) {}
+    /** What viewers get of a chunk. Its changes are relative to the terrain, each packed by {@link SetBlock#pack}. */
+    public record BlockState(long version, long blockVersion, int[] blockChanges, List<SetBlockData> publicData) {}
 
     record State(long version, List<ContainerState> containers, Details details) {}
 
@@ -54,6 +56,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     @Tag(3)
     record PlayerDetailsWithTravelOrigin(PlayerDetails details, SetTravelOrigin travelOrigin) implements Details {}
 
+    /** Only a chunk with block data or pending updates has this form, so that other chunks keep their encoding. */
+    @Tag(20)
+    record ExtendedChunkDetails(ChunkDetails details, List<SetBlockData> blockData, List<SetBlockUpdate> blockUpdates)
+            implements Details {}
+
     /** Encodes all loaded parts of {@code resource}. */
     public static ResourceImage of(Resource resource) {
         byte[] terrain = resource instanceof Chunk chunk && chunk.hasTerrain()
@@ -64,7 +71,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
 
     public static byte[] encodeState(Resource resource) {
         Details details = switch (resource) {
-            case Chunk chunk -> captureDetails(chunk, captureMachines(chunk));
+            case Chunk chunk -> extendDetails(captureDetails(chunk, captureMachines(chunk)), chunk);
             case PlayerRecord player -> captureDetails(player);
         };
         return STATE_CODEC.encode(new State(resource.version, captureContainers(resource), details));
@@ -73,12 +80,17 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     /** Encodes the state of {@code chunk} without its block changes, which depend on when a copy was compacted. */
     public static byte[] encodeStateWithoutBlocks(Chunk chunk) {
         var details = new ChunkDetails(chunk.blockVersion, new long[0], captureMachines(chunk));
-        return STATE_CODEC.encode(new State(chunk.version, captureContainers(chunk), details));
+        return STATE_CODEC.encode(new State(chunk.version, captureContainers(chunk), extendDetails(details, chunk)));
     }
 
-    /** Encodes the state of {@code chunk} without its containers and machines. */
+    /** Encodes only the blocks of {@code chunk} and their public data. */
     public static byte[] encodeBlockState(Chunk chunk) {
-        return STATE_CODEC.encode(new State(chunk.version, List.of(), captureDetails(chunk, List.of())));
+        ChunkDetails blocks = captureDetails(chunk, List.of());
+        Details details = chunk.getBlockData().isEmpty()
+                ? blocks
+                : new ExtendedChunkDetails(
+                        blocks, chunk.getBlockData().listEntries(BlockDataTable.PUBLIC_PREFIX), List.of());
+        return STATE_CODEC.encode(new State(chunk.version, List.of(), details));
     }
 
     public static byte[] encodeCustomData(Resource resource) {
@@ -110,15 +122,22 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     /** Decodes what {@link #encodeBlockState} has, without building a {@link Chunk}. */
     public BlockState readBlockState() {
         if (state.length == 0) {
-            return new BlockState(0, 0, new int[0]);
+            return new BlockState(0, 0, new int[0], List.of());
         }
         State decoded = STATE_CODEC.decode(state);
-        if (!(decoded.details() instanceof ChunkDetails details)) {
+        Details baseDetails = decoded.details();
+        List<SetBlockData> publicData = List.of();
+        if (baseDetails instanceof ExtendedChunkDetails extended) {
+            baseDetails = extended.details();
+            publicData =
+                    extended.blockData().stream().filter(SetBlockData::isPublic).toList();
+        }
+        if (!(baseDetails instanceof ChunkDetails details)) {
             throw new DecodingException("state is not a chunk's: resourceId=" + resourceId);
         }
         int[] blockChanges = new int[details.blockChanges().length];
         Arrays.setAll(blockChanges, index -> (int) details.blockChanges()[index]);
-        return new BlockState(decoded.version(), details.blockVersion(), blockChanges);
+        return new BlockState(decoded.version(), details.blockVersion(), blockChanges, publicData);
     }
 
     public long getByteCount() {
@@ -160,6 +179,15 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         return new ChunkDetails(chunk.blockVersion, unsignedChanges, machines);
     }
 
+    private static Details extendDetails(ChunkDetails details, Chunk chunk) {
+        return chunk.getBlockData().isEmpty() && chunk.getBlockUpdates().isEmpty()
+                ? details
+                : new ExtendedChunkDetails(
+                        details,
+                        chunk.getBlockData().listEntries(""),
+                        chunk.getBlockUpdates().listUpdates());
+    }
+
     private static Details captureDetails(PlayerRecord player) {
         var details = new PlayerDetails(
                 new SetConnection(player.getEpoch(), player.getClientId()),
@@ -175,11 +203,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         resource.version = state.version();
         state.containers().forEach(container -> restoreContainer(resource, container));
         if (resource instanceof Chunk chunk && state.details() instanceof ChunkDetails details) {
-            chunk.blockVersion = details.blockVersion();
-            for (long blockChange : details.blockChanges()) {
-                chunk.apply(SetBlock.unpack((int) blockChange));
-            }
-            details.machines().forEach(chunk::apply);
+            restoreChunk(chunk, details);
+        } else if (resource instanceof Chunk chunk && state.details() instanceof ExtendedChunkDetails extended) {
+            restoreChunk(chunk, extended.details());
+            extended.blockData().forEach(chunk::apply);
+            extended.blockUpdates().forEach(chunk::apply);
         } else if (resource instanceof PlayerRecord player && state.details() instanceof PlayerDetails details) {
             restorePlayer(player, details);
         } else if (resource instanceof PlayerRecord player
@@ -189,6 +217,14 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         } else {
             throw new DecodingException("state is for another kind of resource: resourceId=" + resource.getId());
         }
+    }
+
+    private static void restoreChunk(Chunk chunk, ChunkDetails details) {
+        chunk.blockVersion = details.blockVersion();
+        for (long blockChange : details.blockChanges()) {
+            chunk.apply(SetBlock.unpack((int) blockChange));
+        }
+        details.machines().forEach(chunk::apply);
     }
 
     private static void restorePlayer(PlayerRecord player, PlayerDetails details) {

@@ -1,6 +1,8 @@
 package dev.wildhearth.world;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * Parameters that are fixed when a world is created or restored.
@@ -12,6 +14,8 @@ public record WorldSettings(
         long seed, int generatorVersion, int sideChunks, int partitionCount, int generation, long instanceId) {
     public static final int MAX_GENERATION = 2047;
     public static final WorldSettings DEFAULTS = new WorldSettings(1, 1, 6325, 256, 0, 0);
+
+    private static final int[][] FACE_OFFSETS = {{-1, 0, 0}, {1, 0, 0}, {0, 0, -1}, {0, 0, 1}, {0, -1, 0}, {0, 1, 0}};
 
     public WorldSettings {
         requireRange("generator_version", generatorVersion, 1, 1);
@@ -28,6 +32,25 @@ public record WorldSettings(
 
     public boolean contains(ResourceId resourceId) {
         return !resourceId.isChunk() || (resourceId.getChunkX() < sideChunks && resourceId.getChunkZ() < sideChunks);
+    }
+
+    public boolean containsBlock(int x, int y, int z) {
+        int sideBlocks = sideChunks * BlockPosition.CHUNK_SIDE;
+        return x >= 0 && x < sideBlocks && z >= 0 && z < sideBlocks && y >= 0 && y < BlockPosition.WORLD_HEIGHT;
+    }
+
+    /** Returns the positions inside the world that share a face with {@code position}. */
+    public List<BlockPosition> listNeighbors(BlockPosition position) {
+        var neighbors = new ArrayList<BlockPosition>(FACE_OFFSETS.length);
+        for (int[] offset : FACE_OFFSETS) {
+            int x = position.x() + offset[0];
+            int y = position.y() + offset[1];
+            int z = position.z() + offset[2];
+            if (containsBlock(x, y, z)) {
+                neighbors.add(new BlockPosition(x, y, z));
+            }
+        }
+        return neighbors;
     }
 
     /** Returns the initial log position and token counter, which exceed all values of earlier generations. */

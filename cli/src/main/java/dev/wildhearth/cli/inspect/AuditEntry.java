@@ -95,6 +95,12 @@ public record AuditEntry(
                         .orElseGet(() -> createChange("machine_removed", id, set.blockIndex()));
             case Mutation.SetCustomData set ->
                 createChange("custom_data").put("key", set.key()).put("value", set.value());
+            case Mutation.SetBlockData set ->
+                createChange("block_data", id, set.blockIndex())
+                        .put("key", set.key())
+                        .put("value", set.value());
+            case Mutation.SetBlockUpdate set ->
+                createChange("block_update", id, set.blockIndex()).put("due_tick", set.dueTick());
             case Mutation.SetConnection set -> createChange("login").put("epoch", set.epoch());
             case Mutation.SetPosition set ->
                 createChange("position").put("location", set.position().toString());

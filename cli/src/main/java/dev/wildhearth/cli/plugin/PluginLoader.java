@@ -1,13 +1,17 @@
 package dev.wildhearth.cli.plugin;
 
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.world.BlockDefinition;
+import dev.wildhearth.world.ItemDefinition;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Path;
@@ -77,6 +81,42 @@ public final class PluginLoader {
         public void addMachine(int ruleId, Rule<?, MachineTransaction> rule) {
             registry.addMachine(
                     ruleId, new TimeLimitedRule<>(rule, MachineTransaction.class, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void replaceAction(int ruleId, Rule<?, ActionTransaction> rule) {
+            registry.replaceAction(
+                    ruleId, new TimeLimitedRule<>(rule, ActionTransaction.class, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void disableAction(int ruleId) {
+            registry.disableAction(ruleId);
+        }
+
+        @Override
+        public void addInterceptor(int ruleId, Interceptor interceptor) {
+            registry.addInterceptor(ruleId, new TimeLimitedInterceptor(interceptor, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule) {
+            registry.addBlockRule(ruleId, blockTypes, new TimeLimitedBlockRule(rule, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void addBlock(BlockDefinition block) {
+            registry.addBlock(block);
+        }
+
+        @Override
+        public void replaceBlock(BlockDefinition block) {
+            registry.replaceBlock(block);
+        }
+
+        @Override
+        public void addItem(ItemDefinition item) {
+            registry.addItem(item);
         }
 
         @Override

@@ -1,15 +1,44 @@
 package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Tells workers which machines exist, so that an area's owner runs them without a visitor. */
+/** Tells workers which machines and pending block updates exist, so that an area's owner runs them without a visitor. */
 public interface MachineIndex {
-    /** One machine. */
-    record Entry(ResourceId chunkId, int blockIndex, Machine.Schedule schedule) {}
+    /**
+     * One machine, or all pending block updates of a chunk. The latter has a block index beyond the chunk, and its phase
+     * is the number of the window in which the earliest update is due. So it changes once per window, not in each tick.
+     */
+    record Entry(ResourceId chunkId, int blockIndex, Machine.Schedule schedule) {
+        /** Part of the storage format. */
+        public static final int UPDATE_WINDOW_TICKS = 64;
+
+        private static final int BLOCK_UPDATES_INDEX = 1 << 16;
+
+        public static Optional<Entry> ofBlockUpdates(Chunk chunk) {
+            if (chunk.getBlockUpdates().isEmpty()) {
+                return Optional.empty();
+            }
+            int window = Math.clamp(
+                    chunk.getBlockUpdates().getEarliestDueTick() / UPDATE_WINDOW_TICKS, 0, Integer.MAX_VALUE - 1);
+            return Optional.of(
+                    new Entry(chunk.getId(), BLOCK_UPDATES_INDEX, new Machine.Schedule(Integer.MAX_VALUE, window)));
+        }
+
+        public boolean isBlockUpdates() {
+            return blockIndex == BLOCK_UPDATES_INDEX;
+        }
+
+        /** Requires {@link #isBlockUpdates}. No update of the chunk is due before the result. */
+        public long getWindowStartTick() {
+            return (long) schedule.phaseTicks() * UPDATE_WINDOW_TICKS;
+        }
+    }
 
     /** A chunk whose machines the caller has, with the {@link ChunkListing#digest} that it received. */
     record KnownChunk(ResourceId chunkId, long digest) {}

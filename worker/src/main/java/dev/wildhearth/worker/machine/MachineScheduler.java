@@ -30,7 +30,8 @@ public final class MachineScheduler {
     /** The cancelled machines that are still in {@link #machinesByDueTick}. */
     private int cancelledCount;
 
-    public MachineScheduler(WorkerContext worker, TickClock clock, MachineIndex index) {
+    public MachineScheduler(
+            WorkerContext worker, TickClock clock, MachineIndex index, BlockUpdateScheduler blockUpdates) {
         this.worker = worker;
         this.clock = clock;
         var faultLog = new MachineFaultLog(worker.loop());
@@ -39,6 +40,7 @@ public final class MachineScheduler {
                 worker,
                 index,
                 faultLog,
+                blockUpdates,
                 machine -> scheduleAfter(machine, clock.getCurrentTick()),
                 this::cancelMachine);
     }

@@ -56,6 +56,7 @@ final class OwnedMachines {
     private final WorkerContext worker;
     private final MachineIndex index;
     private final MachineFaultLog faultLog;
+    private final BlockUpdateScheduler blockUpdates;
     private final Consumer<ScheduledMachine> onMachineAdded;
     private final Consumer<ScheduledMachine> onMachineRemoved;
     private int listingCount;
@@ -66,11 +67,13 @@ final class OwnedMachines {
             WorkerContext worker,
             MachineIndex index,
             MachineFaultLog faultLog,
+            BlockUpdateScheduler blockUpdates,
             Consumer<ScheduledMachine> onMachineAdded,
             Consumer<ScheduledMachine> onMachineRemoved) {
         this.worker = worker;
         this.index = index;
         this.faultLog = faultLog;
+        this.blockUpdates = blockUpdates;
         this.onMachineAdded = onMachineAdded;
         this.onMachineRemoved = onMachineRemoved;
         index.watchAreas(this::onAreaChanged);
@@ -167,18 +170,22 @@ final class OwnedMachines {
         }
         var machines = new ArrayList<ScheduledMachine>(listing.entries().size());
         var addedEntries = new ArrayList<MachineIndex.Entry>();
+        MachineIndex.Entry updatesEntry = null;
         for (MachineIndex.Entry entry : listing.entries()) {
             ScheduledMachine machine = removedMachines.remove(entry);
-            if (machine == null) {
+            if (entry.isBlockUpdates()) {
+                updatesEntry = entry;
+            } else if (machine == null) {
                 addedEntries.add(entry);
             } else {
                 machines.add(machine);
             }
         }
+        blockUpdates.setIndexEntry(listing.chunkId(), updatesEntry);
         removedMachines.values().forEach(onMachineRemoved);
         machineCount -= removedMachines.size();
         scheduleMachines(addedEntries, machines);
-        int excessCount = listing.entries().size() - machines.size();
+        int excessCount = listing.entries().size() - machines.size() - (updatesEntry == null ? 0 : 1);
         if (excessCount > 0) {
             machines.trimToSize();
             faultLog.reportUnscheduledMachines(listing.chunkId(), excessCount, getMaxMachineCount());

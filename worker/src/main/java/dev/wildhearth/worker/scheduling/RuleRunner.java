@@ -23,10 +23,18 @@ public final class RuleRunner implements Environment {
     private final EventLoop loop;
     private final SessionLeases leases;
     private final LoadTracker load;
+    private final BlockUpdateTimer updateTimer;
     private final SessionId sessionId;
     private long uniqueItemCount;
 
-    public RuleRunner(Engine engine, EventLoop loop, SessionLeases leases, LoadTracker load, SessionId sessionId) {
+    public RuleRunner(
+            Engine engine,
+            EventLoop loop,
+            SessionLeases leases,
+            LoadTracker load,
+            BlockUpdateTimer updateTimer,
+            SessionId sessionId) {
+        this.updateTimer = updateTimer;
         this.engine = engine;
         this.loop = loop;
         this.leases = leases;
@@ -76,5 +84,15 @@ public final class RuleRunner implements Environment {
     @Override
     public long getWallClockMillis() {
         return loop.getWallClockMillis();
+    }
+
+    @Override
+    public long getCurrentTick() {
+        return updateTimer.getCurrentTick();
+    }
+
+    @Override
+    public void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {
+        updateTimer.onBlockUpdateScheduled(chunkId, dueTick);
     }
 }

@@ -1,0 +1,42 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation.SetBlock;
+import dev.wildhearth.world.Mutation.SetBlockData;
+import java.util.Arrays;
+import java.util.List;
+
+/** A rule's access to one block's data. */
+record BlockDataAccess(WorkingSet workingSet, Chunk chunk, int blockIndex) implements CustomData {
+    @Override
+    public byte[] getValue(String key) {
+        workingSet.countAccess();
+        return chunk.getBlockData().getValue(blockIndex, key);
+    }
+
+    @Override
+    public void setValue(String key, byte[] value) {
+        CustomDataAccess.requireValidUnicode(key);
+        var change = new SetBlockData(blockIndex, key, value.clone());
+        if (Arrays.equals(change.value(), getValue(key))) {
+            return;
+        }
+        if (change.isPublic()) {
+            workingSet.getResource(chunk.getId(), true);
+            workingSet.applyMutation(chunk, new SetBlock(blockIndex, chunk.getBlock(blockIndex)));
+        }
+        workingSet.applyMutation(chunk, change);
+    }
+
+    @Override
+    public List<String> listKeys(String prefix) {
+        workingSet.countAccess();
+        return chunk.getBlockData().listKeys(blockIndex, prefix);
+    }
+
+    /** The caller must set the block, as {@link SetBlockData} requires. */
+    void removeAllValues() {
+        listKeys("").forEach(key -> workingSet.applyMutation(chunk, new SetBlockData(blockIndex, key, new byte[0])));
+    }
+}

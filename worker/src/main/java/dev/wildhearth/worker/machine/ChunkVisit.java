@@ -1,0 +1,92 @@
+package dev.wildhearth.worker.machine;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.BlockUpdate;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.scheduling.PendingEdit;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.ResourceId;
+import java.util.List;
+
+/** Loads a chunk, and starts a {@link BlockUpdateStep} for each of its due updates. It ends when they have all run. */
+final class ChunkVisit extends PendingEdit {
+    final WorkerContext worker;
+    final StepContext context;
+
+    private final BlockUpdateScheduler scheduler;
+    private final ResourceId chunkId;
+    private final boolean isIsolated;
+    private final ResourceSet resources;
+    private int unfinishedStepCount;
+
+    ChunkVisit(
+            WorkerContext worker,
+            StepContext context,
+            BlockUpdateScheduler scheduler,
+            ResourceId chunkId,
+            boolean isIsolated) {
+        this.worker = worker;
+        this.context = context;
+        this.scheduler = scheduler;
+        this.chunkId = chunkId;
+        this.isIsolated = isIsolated;
+        resources = context.rules().getEngine().prepareEmptyEdit(chunkId).getResources();
+    }
+
+    @Override
+    public ResourceSet getResources() {
+        return resources;
+    }
+
+    @Override
+    protected boolean tryExecute() {
+        var chunk = (Chunk) requireNonNull(context.rules().findResource(chunkId));
+        long currentTick = scheduler.getCurrentTick();
+        List<Mutation.SetBlockUpdate> dueUpdates =
+                chunk.getBlockUpdates().listDueUpdates(currentTick, BlockUpdate.MAX_COUNT_PER_CHUNK_TICK);
+        if (!dueUpdates.isEmpty() && !chunk.hasTerrain()) {
+            resources.addChunkWithBlocks(BlockPosition.ofBlockIndex(chunkId, 0));
+            return false;
+        }
+        scheduler.onChunkRead(chunkId, chunk.getBlockUpdates().getEarliestDueTick(), currentTick);
+        unfinishedStepCount = dueUpdates.size();
+        if (dueUpdates.isEmpty()) {
+            scheduler.onVisitFinished(chunkId);
+        }
+        for (Mutation.SetBlockUpdate due : dueUpdates) {
+            BlockUpdate update = context.rules().getEngine().prepareBlockUpdate(chunk, due.blockIndex());
+            context.scheduler().scheduleEdit(new BlockUpdateStep(this, update, isIsolated), Priority.MACHINE);
+        }
+        return true;
+    }
+
+    @Override
+    protected boolean tryRefuse(Outcome outcome) {
+        return false;
+    }
+
+    @Override
+    public void onAborted() {
+        scheduler.onVisitFinished(chunkId);
+        retryLater();
+    }
+
+    ResourceId getChunkId() {
+        return chunkId;
+    }
+
+    void retryLater() {
+        scheduler.retryVisit(chunkId);
+    }
+
+    void onStepFinished() {
+        if (--unfinishedStepCount == 0) {
+            scheduler.onVisitFinished(chunkId);
+        }
+    }
+}
