@@ -71,7 +71,19 @@ With 12 workers it saved 1 ms and no processor time. With 60 it did nothing, bec
 everything was wrong: on four workers, the region's gateway sent 45 to 60% of the bytes, and on two of the 12 it sent 62 and 78%.
 Logins are not redirected to a gateway that is full, and players do not move to one that is congested. The threshold was two thirds in these runs.
 
-LANE2
+With a threshold of 57% and no restart before the load, players were at their own gateways, which sent 11,600 messages a second. Four variants
+then alternated in one run with 60 workers, each on top of the previous one. Most machines lost 0.2 to 0.9 cores to steal. Medians in ms:
+
+| Variant | Block edit; its `batch_timer` | Trade | Edit in town | Probes per second | Workers' cores |
+|---|---|--:|--:|--:|--:|
+| 9c34c50c | 32.3; 0.9 | 44.8 | 35.3 | 16,000 | 8.5 |
+| The main gateway's message closes the batch at once, and early closes allow 8 batches in flight instead of 3 | 31.6; 0.8 | 43.5 | 33.2 | 16,200 | 8.8 |
+| No timer for lease requests or the lock leader's Raft batches, and 1 ms for the log's | 33.0; 0.8 | 44.3 | 34.8 | 16,400 | 8.2 |
+| Batches of 4 ms at workers and 2 ms at gateways | 30.8; 0.5 | 44.3 | 31.7 | 22,500 | 8.6 |
+
+The second row was adopted, mainly because it removes two rules. The last buys 1 ms with 40% more probes, and nothing for trades. The block edits' p99 fell
+from row to row, from 95 to 78 ms, but that is no evidence: four slices take 20 s, as does each node's collection period, so every collection fell into the same
+variant. Use three or five variants.
 
 ## Intervals that grew with the cluster
 

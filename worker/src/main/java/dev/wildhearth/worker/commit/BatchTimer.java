@@ -35,13 +35,12 @@ final class BatchTimer {
     }
 
     /**
-     * Closes for a message of the main gateway, which keeps the interval itself. The timer then runs late, so that it
+     * Closes at once for a message of the main gateway, which keeps the interval itself. The timer then runs late, so that it
      * does not close a batch just before that gateway's next message.
      */
     void requestCloseForGateway() {
-        Duration halfInterval = Duration.ofNanos(getInterval().toNanos() / 2);
-        pacer.setMinInterval(getInterval().plus(halfInterval));
-        pacer.requestEarlyRun(halfInterval);
+        pacer.setMinInterval(Duration.ofNanos(getInterval().toNanos() * 3 / 2));
+        pacer.requestEarlyRun(Duration.ZERO);
     }
 
     /** Closes after the shortest interval that the number of workers allows. */

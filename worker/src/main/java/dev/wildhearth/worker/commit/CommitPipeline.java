@@ -32,10 +32,7 @@ public final class CommitPipeline {
     private static final int MAX_SMALL_BATCH_COUNT = 64;
 
     /** With more batches in flight, commits are slow, and further ones would slow them more. */
-    private static final int MAX_BATCH_COUNT_FOR_EARLY_CLOSE = 3;
-
-    /** Across machines, three batches are often in flight although the log is healthy. */
-    private static final int MAX_BATCH_COUNT_FOR_DIRECT_BATCH = 8;
+    private static final int MAX_BATCH_COUNT_FOR_EARLY_CLOSE = 8;
 
     private final ArrayDeque<PendingBatch> closedBatches = new ArrayDeque<>();
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
@@ -219,7 +216,7 @@ public final class CommitPipeline {
             return false;
         }
         if (directBatch.isEmpty()) {
-            if (countUncommittedBatches() >= MAX_BATCH_COUNT_FOR_DIRECT_BATCH || !timer.tryReserveExtraBatch()) {
+            if (!mayCloseEarly() || !timer.tryReserveExtraBatch()) {
                 return false;
             }
             worker.loop().execute(this::submitBatches);
