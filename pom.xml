@@ -23,6 +23,7 @@
     <module>evidence</module>
     <module>launcher</module>
     <module>backup</module>
+    <module>undo</module>
     <module>lock</module>
     <module>commitlog</module>
     <module>chunkstore</module>

@@ -11,6 +11,11 @@
   <dependencies>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-undo</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -11,6 +11,12 @@
   <dependencies>
     <dependency>
       <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-undo</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
       <artifactId>wildhearth-simulated-runtime</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -5,6 +5,7 @@ record CheckContext(
         GeneratedWorld world,
         LeaseChecker leases,
         MachineModel machines,
+        UndoModel undos,
         ItemCensus census,
         QuotaCensus quotas,
         Findings findings) {}

@@ -63,6 +63,7 @@ public final class Checker {
                 worldFactory.apply(manifest),
                 leases,
                 new MachineModel(),
+                new UndoModel(findings),
                 new ItemCensus(),
                 new QuotaCensus(findings),
                 findings);

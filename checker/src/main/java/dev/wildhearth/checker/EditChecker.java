@@ -67,7 +67,9 @@ final class EditChecker {
     void checkEdits() {
         edits.forEach((key, evidence) -> {
             List<Effect> effects = evidence.effects();
-            if (key.playerId() == 0) {
+            if (key.playerId() == 0 && UndoModel.isUndoStep(effects.getFirst().commit())) {
+                checkCommit(effects);
+            } else if (key.playerId() == 0) {
                 checkCommit(effects);
                 statistics.merge("machine_step_count", 1L, Long::sum);
                 checkExplanation(
@@ -175,7 +177,9 @@ final class EditChecker {
     }
 
     private void checkExplanation(List<Effect> effects, EditChanges changes) {
-        changes.getDefinedTotals().forEach(census::addExpected);
+        if (!context.undos().isReverted(effects.getFirst().commit())) {
+            changes.getDefinedTotals().forEach(census::addExpected);
+        }
         changes.findMismatch()
                 .ifPresent(mismatch -> findings.addViolation(
                         Invariant.ATOMICITY,

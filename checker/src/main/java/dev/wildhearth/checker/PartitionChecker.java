@@ -134,6 +134,7 @@ final class PartitionChecker {
         deltaCount++;
         Effect effect = getResource(delta.resourceId()).applyDelta(delta, findings);
         effect.changes().forEach(context.machines()::registerChange);
+        context.undos().registerEffect(effect);
         effectConsumer.accept(effect);
     }
 

@@ -13,6 +13,7 @@ import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
 import dev.wildhearth.cli.simulate.SimulateCommand;
+import dev.wildhearth.cli.undo.UndoCommand;
 import dev.wildhearth.cli.world.WorldCommand;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.Durations;
@@ -46,6 +47,7 @@ import picocli.CommandLine.Command;
             WorldCommand.class,
             BackupCommand.class,
             AuditCommand.class,
+            UndoCommand.class,
             InspectCommand.class,
             KeysCommand.class,
             TokenCommand.class,

@@ -24,8 +24,7 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
 
     @Override
     public void setSpec(ContainerSpec spec) {
-        List<ItemStack> slots = getContainer().getSlots();
-        if (slots.size() > spec.slotCount() || slots.stream().anyMatch(stack -> stack.count() > spec.stackLimit())) {
+        if (!canHold(spec, getContainer().getSlots())) {
             throw new RejectionException("contents do not fit: spec=" + spec);
         }
         workingSet.applyMutation(resource, new SetContainer(containerKey, Optional.of(spec)));
@@ -89,6 +88,10 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
             writeSlot(slotIndex, items.withCount(presentCount - removedCount));
             remainingCount -= removedCount;
         }
+    }
+
+    static boolean canHold(ContainerSpec spec, List<ItemStack> slots) {
+        return slots.size() <= spec.slotCount() && slots.stream().allMatch(stack -> stack.count() <= spec.stackLimit());
     }
 
     /** Counts the item of {@code stack}, stopping once {@code sufficientCount} is reached. */

@@ -14,6 +14,8 @@ import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
+import dev.wildhearth.world.undo.JournalEntry;
+import dev.wildhearth.world.undo.UndoStep;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -120,6 +122,15 @@ public final class Engine {
     /** The terrain of {@code chunk} must be loaded. */
     public BlockUpdate prepareBlockUpdate(Chunk chunk, int blockIndex) {
         return new BlockUpdate(world, rules, chunk, blockIndex);
+    }
+
+    /** Returns an edit that runs no game rule or interceptor, and is charged to no quota. */
+    public PreparedEdit prepareUndoStep(UndoStep step) {
+        var rule = new UndoRule(step);
+        return prepareEdit(JournalEntry.RESOURCE_ID, QuotaLedger.NO_PAYER, resources -> {
+            rule.declareResources(resources);
+            return rule::applyStep;
+        });
     }
 
     /** Returns an edit that needs {@code resourceId} and runs no rule. */

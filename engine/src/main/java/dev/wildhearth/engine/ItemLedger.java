@@ -24,7 +24,7 @@ final class ItemLedger {
         });
     }
 
-    private void adjustBalance(ItemStack items, long change) {
+    void adjustBalance(ItemStack items, long change) {
         if (change != 0) {
             balances.merge(
                     items.withCount(1), change, (balance, addend) -> balance + addend == 0 ? null : balance + addend);

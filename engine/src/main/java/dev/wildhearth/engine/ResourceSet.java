@@ -14,6 +14,7 @@ public final class ResourceSet implements ResourceDeclaration {
     private long[] sortKeys = new long[4];
     private boolean[] needsBlocks = new boolean[4];
     private int size;
+    private int maxSize = MAX_RESOURCE_COUNT;
     private boolean needsCustomData;
 
     ResourceSet(WorldSettings world, ResourceId ownResourceId) {
@@ -68,6 +69,10 @@ public final class ResourceSet implements ResourceDeclaration {
         return new ResourceSet(world, ownResourceId);
     }
 
+    void setMaxSize(int newMaxSize) {
+        maxSize = newMaxSize;
+    }
+
     void addCustomData() {
         needsCustomData = true;
     }
@@ -86,8 +91,8 @@ public final class ResourceSet implements ResourceDeclaration {
             throw new RejectionException(
                     "outside the world: chunkId=" + resourceId + " sideChunks=" + world.sideChunks());
         }
-        if (size == MAX_RESOURCE_COUNT) {
-            throw new RuleFaultException("too many resources: maxResourceCount=" + MAX_RESOURCE_COUNT);
+        if (size == maxSize) {
+            throw new RuleFaultException("too many resources: maxResourceCount=" + maxSize);
         }
         if (size == sortKeys.length) {
             needsBlocks = Arrays.copyOf(needsBlocks, 2 * size);

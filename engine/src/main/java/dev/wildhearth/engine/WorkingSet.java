@@ -36,6 +36,8 @@ final class WorkingSet {
 
     record UndoEntry(Resource resource, Reversible inverse) {}
 
+    record Savepoint(int mutationCount, long deltaBytes, long addedBytes) {}
+
     final WorldSettings world;
     final Environment environment;
     final RuleRegistry rules;
@@ -191,6 +193,25 @@ final class WorkingSet {
         isClosed = true;
         long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
         return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId);
+    }
+
+    Savepoint createSavepoint() {
+        return new Savepoint(undoLog.size(), deltaBytes, addedBytes);
+    }
+
+    /** Discards the mutations since {@code savepoint}. Declarations of created and destroyed items stay. */
+    void rollBackTo(Savepoint savepoint) {
+        while (undoLog.size() > savepoint.mutationCount()) {
+            UndoEntry entry = undoLog.removeLast();
+            if (entry.inverse() instanceof SetSlot before
+                    && entry.resource().computeInverse(before) instanceof SetSlot after) {
+                ledger.addItems(before.stack());
+                ledger.subtractItems(after.stack());
+            }
+            ResourceChange.revertLastMutation(changes, entry.resource());
+        }
+        deltaBytes = savepoint.deltaBytes();
+        addedBytes = savepoint.addedBytes();
     }
 
     void rollBack() {

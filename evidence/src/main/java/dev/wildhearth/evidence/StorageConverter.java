@@ -25,6 +25,9 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
+import dev.wildhearth.world.undo.EditId;
+import dev.wildhearth.world.undo.JournalEntry;
+import dev.wildhearth.world.undo.Reversal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -145,6 +148,9 @@ final class StorageConverter {
                             index,
                             machine.map(Machine::ruleId).orElse(0),
                             machine.map(Machine::configuration).orElse(new byte[0])));
+                case SetCustomData(String key, byte[] value)
+                when resourceId.equals(JournalEntry.RESOURCE_ID) && key.equals(JournalEntry.DATA_KEY) ->
+                    writes.add(new Write.DataWrite(key, encodeRevertedIds(JournalEntry.decode(value))));
                 case SetCustomData(String key, byte[] value) ->
                     writes.add(new Write.DataWrite(key, abbreviateData(value)));
                 case RecordOutcome(long sequenceNumber, Outcome outcome) ->
@@ -159,6 +165,17 @@ final class StorageConverter {
             }
         }
         return writes;
+    }
+
+    private static byte[] encodeRevertedIds(JournalEntry entry) {
+        List<EditId> editIds = entry.reversals().stream()
+                .filter(Reversal::isApplied)
+                .map(Reversal::editId)
+                .toList();
+        ByteBuffer encoding = ByteBuffer.allocate(3 * Long.BYTES * editIds.size());
+        editIds.forEach(
+                id -> encoding.putLong(id.position()).putLong(id.playerId()).putLong(id.sequenceNumber()));
+        return encoding.array();
     }
 
     private static byte[] abbreviateData(byte[] value) {

@@ -1,6 +1,7 @@
 package dev.wildhearth.worker;
 
 import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.lock.SessionId;
@@ -66,6 +67,10 @@ public final class Worker implements Server {
         lastReportTick = clock.getCurrentTick();
         clock.startTicking(this::runTick);
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
+        context.network()
+                .listen(
+                        UndoProtocol.PROTOCOL,
+                        connection -> new UndoHandler(connection, () -> Optional.ofNullable(session)));
         context.network()
                 .listen(
                         EditProtocol.PROTOCOL,

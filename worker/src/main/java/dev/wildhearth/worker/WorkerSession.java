@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -12,11 +13,14 @@ import dev.wildhearth.worker.routing.LoadTracker;
 import dev.wildhearth.worker.scheduling.BlockUpdateTimer;
 import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
+import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.worker.scheduling.SliceListener;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.UndoStep;
 import java.time.Duration;
+import java.util.function.Consumer;
 
 /** All state that depends on one lock-service session. When that expires, the worker drops this object whole. */
 final class WorkerSession implements SliceListener {
@@ -48,6 +52,10 @@ final class WorkerSession implements SliceListener {
     /** Returns whether the session has no unique item ids left, so that it runs no edit, and has committed all others. */
     boolean isExhausted() {
         return !rules.hasUniqueItemIds() && pipeline.isEmpty();
+    }
+
+    void admitUndoStep(UndoStep step, Consumer<UndoProtocol.Reply> responder) {
+        scheduler.scheduleEdit(new UndoTask(rules, pipeline, step, responder), PendingEdit.Priority.LARGE);
     }
 
     void runTick() {

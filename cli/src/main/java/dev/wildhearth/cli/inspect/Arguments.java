@@ -10,8 +10,8 @@ import java.util.Arrays;
 import picocli.CommandLine.ITypeConverter;
 import picocli.CommandLine.TypeConversionException;
 
-/** Converters that validate the arguments of {@code audit} and {@code inspect}. */
-final class Arguments {
+/** Converters that validate the arguments of {@code audit}, {@code inspect} and {@code undo}. */
+public final class Arguments {
     /** {@code X,Z} in chunks. */
     static final class ChunkId implements ITypeConverter<ResourceId> {
         @Override
@@ -22,7 +22,7 @@ final class Arguments {
     }
 
     /** A decimal player id. */
-    static final class PlayerId implements ITypeConverter<ResourceId> {
+    public static final class PlayerId implements ITypeConverter<ResourceId> {
         @Override
         public ResourceId convert(String text) {
             return ResourceId.ofPlayer(Long.parseLong(text));
@@ -47,7 +47,7 @@ final class Arguments {
     }
 
     /** {@code X,Z,WIDTH,DEPTH} in chunks. */
-    static final class Rectangle implements ITypeConverter<ChunkRectangle> {
+    public static final class Rectangle implements ITypeConverter<ChunkRectangle> {
         @Override
         public ChunkRectangle convert(String text) {
             int[] values = parseIntegers(text, 4);
@@ -56,7 +56,7 @@ final class Arguments {
     }
 
     /** An ISO 8601 time with an offset, or a duration before now. */
-    static final class Time implements ITypeConverter<Instant> {
+    public static final class Time implements ITypeConverter<Instant> {
         @Override
         public Instant convert(String text) {
             return text.contains("T")

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.world;
 
+import dev.wildhearth.cli.undo.WorldRestoreCommand;
 import picocli.CommandLine.Command;
 
 /** Commands on the stored world of a running cluster. */
@@ -7,6 +8,7 @@ import picocli.CommandLine.Command;
         name = "world",
         description = "Generates the world, counts its items, or compares its copies.",
         subcommands = {
+            WorldRestoreCommand.class,
             GenerateCommand.class,
             CensusCommand.class,
             CompareCopiesCommand.class,

@@ -1,0 +1,136 @@
+package dev.wildhearth.cli.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cli.ThrottledPrinter;
+import dev.wildhearth.cli.inspect.FormatOption;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.undo.Undo;
+import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoProgress;
+import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
+import dev.wildhearth.world.undo.ChangeCounts;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** The options, progress and report that {@code undo} and {@code world restore} share. */
+final class UndoOptions {
+    private static final int MAX_PRINTED_LINES = 50;
+
+    @Mixin
+    private final DirectoryOption directoryOption = new DirectoryOption();
+
+    @Option(
+            names = "--apply",
+            description = "Changes the world, which cannot be reverted. Without it, prints a preview.")
+    private boolean appliesChanges;
+
+    @Option(
+            names = "--keep-data",
+            paramLabel = "PREFIX",
+            description = "Neither compares nor restores custom data with this key prefix. Repeatable.")
+    private List<String> keptDataPrefixes = new ArrayList<>();
+
+    @Mixin
+    private final FormatOption format = new FormatOption();
+
+    @CommandLine.Spec(CommandLine.Spec.Target.MIXEE)
+    private CommandLine.Model.@Nullable CommandSpec command;
+
+    int runUndo(Supplier<UndoSelection> selectionFactory) throws IOException {
+        UndoSelection selection;
+        try {
+            selection = selectionFactory.get().withKeptDataPrefixes(keptDataPrefixes);
+        } catch (IllegalArgumentException e) {
+            throw new CommandLine.ParameterException(requireNonNull(command).commandLine(), e.getMessage(), e);
+        }
+        var printer = new ThrottledPrinter(directoryOption.getErrorOutput());
+        if (selection.query().startMillis() > 0) {
+            // An age names a later time when the command is repeated.
+            printer.printNow("Selecting edits since "
+                    + Instant.ofEpochMilli(selection.query().startMillis()));
+        }
+        Consumer<UndoProgress> onProgress = progress -> printer.printIfDue(describeProgress(progress));
+        try (Cluster cluster = directoryOption.openCluster()) {
+            var undo = new Undo(UndoClients.open(cluster.getAdminContext(), cluster.getWorldSettings()));
+            UndoReport report =
+                    appliesChanges ? undo.revertEdits(selection, onProgress) : undo.previewEdits(selection, onProgress);
+            if (format.printsJson) {
+                directoryOption.getOutput().println(format.formatReport(report));
+            } else {
+                printReport(report, directoryOption.getOutput());
+            }
+        }
+        return CommandLine.ExitCode.OK;
+    }
+
+    private static String describeProgress(UndoProgress progress) {
+        String counts = progress.completedCount() + " of " + progress.totalCount();
+        return switch (progress.phase()) {
+            case SEARCHING -> "Finding the edits: " + counts + " partitions";
+            case TRACING -> "Finding later changes: " + counts + " partitions";
+            case REVERTING -> "Reverting: " + counts + " edits";
+        };
+    }
+
+    private static void printReport(UndoReport report, PrintWriter output) {
+        ChangeCounts changes = report.changes();
+        output.printf(
+                "Edits: reverted=%d (by earlier commands: %d) skipped=%d%n",
+                report.revertedEditCount(), report.previouslyRevertedEditCount(), report.skippedEditCount());
+        output.printf(
+                "Restored: blocks=%d containers=%d machines=%d data_entries=%d%n",
+                changes.blockCount(), changes.containerCount(), changes.machineCount(), changes.dataCount());
+        output.printf(
+                "Items: moved_back=%d recreated=%d removed=%d%n",
+                changes.movedItemCount(), changes.recreatedItemCount(), changes.removedItemCount());
+        printSection(
+                "Taken from later holders",
+                report.recoveries(),
+                output,
+                recovery -> recovery.location()
+                        + describeItems(recovery.itemType(), recovery.uniqueId(), recovery.itemCount()));
+        printSection(
+                "Not reverted",
+                report.conflicts(),
+                output,
+                conflict -> conflict.kind() + " " + conflict.location()
+                        + describeItems(conflict.itemType(), conflict.uniqueId(), conflict.itemCount()));
+        if (report.trimmedUntil() != null) {
+            output.printf("Incomplete: retention may have deleted selected edits up to %s.%n", report.trimmedUntil());
+        }
+        if (report.isPreview()) {
+            output.println("This is a preview, and nothing has changed. Add --apply to make these changes.");
+        }
+    }
+
+    private static <T> void printSection(
+            String heading, List<T> entries, PrintWriter output, Function<T, String> formatter) {
+        if (!entries.isEmpty()) {
+            output.println(heading + ":");
+        }
+        entries.stream().limit(MAX_PRINTED_LINES).forEach(entry -> output.println("  " + formatter.apply(entry)));
+        if (entries.size() > MAX_PRINTED_LINES) {
+            output.printf("  and %d more, which --json lists%n", entries.size() - MAX_PRINTED_LINES);
+        }
+    }
+
+    private static String describeItems(int itemType, long uniqueId, long itemCount) {
+        if (itemCount == 0) {
+            return "";
+        }
+        return " item_type=" + itemType + (uniqueId == 0 ? " count=" + itemCount : " unique_id=" + uniqueId);
+    }
+}

@@ -1,0 +1,115 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.checker.Verdict;
+import dev.wildhearth.simulation.Simulation;
+import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
+import dev.wildhearth.simulator.cluster.RunEvidence;
+import dev.wildhearth.simulator.cluster.SimulatedCluster;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.fault.FaultSchedule;
+import dev.wildhearth.simulator.workload.Workload;
+import dev.wildhearth.undo.UndoException;
+import dev.wildhearth.undo.UndoProgress;
+import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+class UndoFaultTest {
+    private static final List<Integer> ALL_RULE_IDS =
+            IntStream.rangeClosed(1, 101).boxed().toList();
+    private static final int MAX_FAULTY_RUN_COUNT = 12;
+
+    /** Ends an undo as the death of its process would. */
+    private static final class InterruptedUndoException extends RuntimeException {
+        private static final long serialVersionUID = 1;
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void revertingEveryEditThroughFaultsAndInterruptionsYieldsTheNewWorld(long seed) {
+        runUndos(seed, false);
+    }
+
+    /** Machines that keep running make the order of reversal arbitrary, so only the invariants are promised. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void revertingStepsOfRunningMachinesConservesItems(long seed) {
+        runUndos(seed, true);
+    }
+
+    private static void runUndos(long seed, boolean startsWithNewestEdits) {
+        var simulation = new Simulation(seed);
+        var cluster = new SimulatedCluster(simulation, SimulationSettings.DEFAULTS, ServerAssembly::new);
+        try (var evidence = new RunEvidence(cluster)) {
+            simulation.getNetwork().setDelay(Duration.ofNanos(50_000), Duration.ofMillis(10));
+            cluster.startNodes();
+            var operator = new UndoOperator(cluster);
+            Map<String, Object> expectedContents = operator.readContents(streamPlayerIds());
+            var workload = new Workload(cluster, evidence.getHistory());
+            workload.startPlayers();
+            simulation.runFor(Duration.ofSeconds(startsWithNewestEdits ? 15 : 60));
+            workload.stopPlayers();
+            workload.checkProgress();
+            assertThat(operator.readContents(streamPlayerIds())).isNotEqualTo(expectedContents);
+
+            var faults = new FaultSchedule(cluster);
+            faults.startFaults();
+            UndoSelection selection = UndoSelection.ofAuthors(List.of(), ALL_RULE_IDS);
+            long endMillis = cluster.getClockMillis();
+            for (int runCount = 1; runCount <= MAX_FAULTY_RUN_COUNT; runCount++) {
+                long startMillis = startsWithNewestEdits ? endMillis - runCount * 1200L : 0;
+                runInterruptibleUndo(
+                        operator, selection.withTimeRange(startMillis, Long.MAX_VALUE), cluster.getChoices());
+                if (!startsWithNewestEdits) {
+                    simulation.runFor(cluster.getChoices().drawDuration(100, 1500));
+                }
+            }
+            faults.stopFaults();
+            cluster.waitUntilServing();
+            cluster.waitUntilReplicated();
+            UndoReport report = operator.revertEdits(selection);
+
+            if (!startsWithNewestEdits) {
+                assertThat(report.conflicts()).isEmpty();
+                assertThat(operator.readContents(streamPlayerIds())).isEqualTo(expectedContents);
+            }
+            simulation.runFor(Duration.ofSeconds(5));
+            workload.recordFinalViews();
+            Verdict verdict = evidence.verifyRun();
+            assertThat(verdict.violations())
+                    .allMatch(violation -> faults.getUndecidableInvariants().contains(violation.invariant()));
+            assertThat(verdict.statistics()).containsEntry("reverted_edit_count", report.revertedEditCount());
+        }
+    }
+
+    static LongStream listSeeds() {
+        return LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 4));
+    }
+
+    private static void runInterruptibleUndo(UndoOperator operator, UndoSelection selection, Choices choices) {
+        try {
+            operator.undo.revertEdits(selection, progress -> {
+                if (progress.phase() == UndoProgress.Phase.REVERTING && choices.drawEvent(0.3)) {
+                    throw new InterruptedUndoException();
+                }
+            });
+        } catch (InterruptedUndoException | UndoException _) {
+            // The next run resumes.
+        }
+    }
+
+    private static LongStream streamPlayerIds() {
+        return LongStream.rangeClosed(1, 10)
+                .flatMap(number -> LongStream.of(number, PlayerTransport.FIRST_TELEPORTING_PLAYER_ID + number));
+    }
+}

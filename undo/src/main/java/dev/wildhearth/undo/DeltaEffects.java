@@ -1,0 +1,94 @@
+package dev.wildhearth.undo;
+
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditEffect.SlotChange;
+import dev.wildhearth.world.undo.EditEffect.ValueChange;
+import dev.wildhearth.world.undo.Holding;
+import dev.wildhearth.world.undo.Location;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
+
+/** The net changes of one delta that has old values. */
+record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, List<SlotChange>> items) {
+    /** Names one value. {@code element} distinguishes those of one kind at a location. */
+    private record ValueKey(Location location, Class<?> kind, Object element) {}
+
+    static DeltaEffects computeEffects(ResourceDelta delta, Predicate<Mutation> mutationFilter) {
+        List<Mutation.Reversible> mutations = delta.listReversibleMutations();
+        List<Mutation.Reversible> inverses = delta.decodeInverses();
+        var values = new LinkedHashMap<ValueKey, ValueChange>();
+        for (int index = 0; index < inverses.size(); index++) {
+            Mutation.Reversible mutation = mutations.get(index);
+            if (mutationFilter.test(mutation)) {
+                values.merge(
+                        createKey(delta.resourceId(), mutation),
+                        new ValueChange(inverses.get(index), mutation),
+                        (first, last) -> new ValueChange(first.oldValue(), last.newValue()));
+            }
+        }
+        var effects = new DeltaEffects(new LinkedHashMap<>(), new LinkedHashMap<>());
+        values.forEach((key, value) -> {
+            if (value.oldValue() instanceof Mutation.SetSlot before
+                    && value.newValue() instanceof Mutation.SetSlot after) {
+                effects.addSlotChange(delta.resourceId(), before, after);
+            } else {
+                effects.locations
+                        .computeIfAbsent(key.location(), _ -> new ArrayList<>(1))
+                        .add(value);
+            }
+        });
+        effects.locations
+                .values()
+                .removeIf(changes -> changes.stream().allMatch(value -> value.hasNewValue(value.oldValue())));
+        effects.items.values().removeIf(slots -> sumAddedCount(slots) == 0);
+        return effects;
+    }
+
+    /** Passes each holding that {@code delta} changed to {@code consumer}, with the signed change of its count. */
+    static void forEachItemChange(ResourceDelta delta, BiConsumer<Holding, Long> consumer) {
+        computeEffects(delta, Mutation.SetSlot.class::isInstance)
+                .items
+                .forEach((holding, slots) -> consumer.accept(holding, sumAddedCount(slots)));
+    }
+
+    private static long sumAddedCount(List<SlotChange> slots) {
+        return slots.stream().mapToLong(SlotChange::addedCount).sum();
+    }
+
+    private static ValueKey createKey(ResourceId resourceId, Mutation.Reversible mutation) {
+        Object element = switch (mutation) {
+            case Mutation.SetSlot set -> set.slotIndex();
+            case Mutation.SetBlockData set -> set.key();
+            default -> "";
+        };
+        return new ValueKey(Location.of(resourceId, mutation), mutation.getClass(), element);
+    }
+
+    private void addSlotChange(ResourceId resourceId, Mutation.SetSlot before, Mutation.SetSlot after) {
+        if (before.stack().type() == after.stack().type()
+                && before.stack().uniqueId() == after.stack().uniqueId()) {
+            addItems(resourceId, after, after.stack().count() - before.stack().count());
+        } else {
+            addItems(resourceId, before, -before.stack().count());
+            addItems(resourceId, after, after.stack().count());
+        }
+    }
+
+    private void addItems(ResourceId resourceId, Mutation.SetSlot slot, int addedCount) {
+        if (addedCount != 0) {
+            items.computeIfAbsent(
+                            new Holding(
+                                    resourceId,
+                                    slot.containerKey(),
+                                    slot.stack().withCount(1)),
+                            _ -> new ArrayList<>(1))
+                    .add(new SlotChange(slot.slotIndex(), addedCount));
+        }
+    }
+}

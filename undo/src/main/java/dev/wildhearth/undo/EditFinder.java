@@ -1,0 +1,86 @@
+package dev.wildhearth.undo;
+
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditScan;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.undo.EditId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Reads the edits of a selection from the audit trail. */
+final class EditFinder {
+    /** A generous estimate of the heap that a mutation and its share of a plan occupy. */
+    private static final long HEAP_BYTES_PER_MUTATION = 1024;
+
+    private static final long MAX_MUTATION_COUNT = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MUTATION;
+
+    /** {@code edits} is in execution order. */
+    record Result(List<RecordedEdit> edits, Optional<Long> trimmedUntilMillis) {}
+
+    private final History history;
+    private final UndoSelection selection;
+    private final Map<EditId, RecordedEdit> edits = new HashMap<>();
+    private long mutationCount;
+
+    private EditFinder(History history, UndoSelection selection) {
+        this.history = history;
+        this.selection = selection;
+    }
+
+    static Result findEdits(History history, UndoSelection selection) {
+        return new EditFinder(history, selection).readEdits();
+    }
+
+    private Result readEdits() {
+        AuditQuery query = selection.query();
+        AuditScan.Coverage coverage = history.clients()
+                .scanAuditTrail(
+                        query.withPositions(query.afterPosition(), history.endPosition()),
+                        UndoProgress.Phase.SEARCHING,
+                        history.onProgress(),
+                        (editId, delta) -> {
+                            if (selectsEdit(delta)) {
+                                addDelta(editId, delta);
+                            }
+                        });
+        history.readEdits(
+                edits.values().stream()
+                        .filter(edit -> !edit.hasAllDeltas())
+                        .map(RecordedEdit::id)
+                        .collect(Collectors.toSet()),
+                query.filter().withRectangle(null).withResources(List.of()),
+                UndoProgress.Phase.SEARCHING,
+                this::addDelta);
+        edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));
+        return new Result(RecordedEdit.sortByExecution(edits.values()), coverage.trimmedUntilMillis());
+    }
+
+    /** An edit that only records its outcome in a selected resource has not changed that resource's contents. */
+    private boolean selectsEdit(ResourceDelta delta) {
+        ResourceDelta.Cause cause = delta.cause();
+        boolean selectsResource = selection.query().filter().resourceIds().length > 0;
+        return !cause.isUndoStep()
+                && (selection.getPlayerIds().isEmpty()
+                        || selection.getPlayerIds().contains(cause.getAuthorId()))
+                && (hasRevertedMutation(delta) || (cause.deltaCount() > 1 && !selectsResource));
+    }
+
+    private boolean hasRevertedMutation(ResourceDelta delta) {
+        return delta.mutations().stream().anyMatch(selection::revertsMutation);
+    }
+
+    private void addDelta(EditId editId, ResourceDelta delta) {
+        if (edits.computeIfAbsent(editId, RecordedEdit::new).deltas().put(delta.resourceId(), delta) == null) {
+            mutationCount +=
+                    delta.mutations().size() + ResourceDelta.CODEC.encode(delta).length * 4L / HEAP_BYTES_PER_MUTATION;
+        }
+        if (mutationCount > MAX_MUTATION_COUNT) {
+            throw new UndoException(
+                    "the selection does not fit the heap; divide it by time, and revert the newest part first: max_change_count="
+                            + MAX_MUTATION_COUNT);
+        }
+    }
+}

@@ -1,0 +1,79 @@
+package dev.wildhearth.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.Engine;
+import dev.wildhearth.engine.Environment;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.engine.Quotas;
+import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.JournalEntry;
+import dev.wildhearth.world.undo.UndoStep;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Runs undo steps with the workers' engine on private copies of the cluster's resources, which it reads on demand. */
+final class PreviewWorld implements UndoTarget, Environment {
+    private final UndoClients clients;
+    private final Engine engine;
+    private final Map<ResourceId, Resource> resources = new HashMap<>();
+
+    /** {@code stepNumber} is that of the journal's last entry. */
+    PreviewWorld(UndoClients clients, long stepNumber) {
+        this.clients = clients;
+        engine = new Engine(new RuleRegistry(List.of()), clients.getWorld(), Quotas.DEFAULTS);
+        Resource journal = Resource.createInitial(JournalEntry.RESOURCE_ID);
+        journal.apply(new JournalEntry(0, stepNumber, List.of()).toMutation());
+        resources.put(journal.getId(), journal);
+    }
+
+    @Override
+    public void readResources(Collection<ResourceId> resourceIds, Consumer<Resource> consumer) {
+        loadResources(resourceIds.stream());
+        resourceIds.forEach(resourceId -> consumer.accept(requireNonNull(resources.get(resourceId))));
+    }
+
+    @Override
+    public Optional<JournalEntry> runStep(UndoStep step) {
+        PreparedEdit edit = engine.prepareUndoStep(step);
+        ExecutionResult result;
+        do {
+            loadResources(IntStream.range(0, edit.getResources().size()).mapToObj(edit.getResources()::getResourceId));
+            result = engine.executeEdit(edit, this);
+        } while (result instanceof ExecutionResult.Incomplete);
+        return result instanceof ExecutionResult.Applied
+                ? Optional.of(JournalEntry.readFrom(requireNonNull(resources.get(JournalEntry.RESOURCE_ID))))
+                : Optional.empty();
+    }
+
+    @Override
+    public @Nullable Resource findResource(ResourceId resourceId) {
+        return resources.get(resourceId);
+    }
+
+    @Override
+    public long allocateUniqueItemId() {
+        throw new UnsupportedOperationException("an undo step allocates no item id");
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return 0;
+    }
+
+    private void loadResources(Stream<ResourceId> resourceIds) {
+        clients.readResources(
+                resourceIds.filter(id -> !resources.containsKey(id)).toList(),
+                resource -> resources.put(resource.getId(), resource));
+    }
+}

@@ -1,0 +1,25 @@
+package dev.wildhearth.undo;
+
+import java.util.function.Consumer;
+
+/**
+ * Reverts edits of a running world, for the command line and the console. Its methods block, and throw {@link
+ * UndoException} if the cluster fails or the thread is interrupted. {@code onProgress} may run on the event loop.
+ */
+public final class Undo {
+    private final UndoClients clients;
+
+    public Undo(UndoClients clients) {
+        this.clients = clients;
+    }
+
+    /** Returns what {@link #revertEdits} would report if the world stayed as it is, and changes nothing. */
+    public UndoReport previewEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
+        return new UndoRun(clients, selection, true, onProgress).runPasses();
+    }
+
+    /** Reverts the selected edits that no undo has reverted yet, newest first. A repeated call therefore resumes. */
+    public UndoReport revertEdits(UndoSelection selection, Consumer<UndoProgress> onProgress) {
+        return new UndoRun(clients, selection, false, onProgress).runPasses();
+    }
+}

@@ -1,0 +1,84 @@
+package dev.wildhearth.undo;
+
+import dev.wildhearth.world.undo.ChangeCounts;
+import dev.wildhearth.world.undo.Conflict;
+import dev.wildhearth.world.undo.Holding;
+import dev.wildhearth.world.undo.Reversal;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What an undo has done, or would do. It includes what earlier commands did to the selected edits.
+ *
+ * @param revertedEditCount the edits that are reverted, in whole or in part
+ * @param previouslyRevertedEditCount those of them that an earlier command reverted
+ * @param skippedEditCount the edits of which nothing is reverted; a later command attempts them again
+ * @param recoveries the items that were taken from holders to which others had moved them
+ * @param conflicts what was not reverted, by kind and location
+ * @param trimmedUntil the time up to which retention may have deleted selected edits; null if it has deleted none
+ */
+public record UndoReport(
+        boolean isPreview,
+        long revertedEditCount,
+        long previouslyRevertedEditCount,
+        long skippedEditCount,
+        ChangeCounts changes,
+        List<Recovery> recoveries,
+        List<ConflictTotal> conflicts,
+        @Nullable String trimmedUntil) {
+    /** Items that were taken from {@code location}. */
+    public record Recovery(String location, int itemType, long uniqueId, long itemCount) {}
+
+    /** The item fields are 0 unless {@code kind} concerns items. */
+    public record ConflictTotal(Conflict.Kind kind, String location, int itemType, long uniqueId, long itemCount) {}
+
+    static UndoReport summarizeReversals(
+            boolean isPreview,
+            Collection<Reversal> reversals,
+            long previouslyRevertedEditCount,
+            Optional<Long> trimmedUntilMillis) {
+        var recoveredCounts = new LinkedHashMap<Holding, Long>();
+        var conflictCounts = new LinkedHashMap<Conflict, Long>();
+        for (Reversal reversal : reversals) {
+            reversal.usedClaims().forEach(claim -> recoveredCounts.merge(claim.source(), claim.count(), Long::sum));
+            for (Conflict conflict : reversal.conflicts()) {
+                conflictCounts.merge(
+                        new Conflict(conflict.kind(), conflict.location(), conflict.item(), 0),
+                        conflict.itemCount(),
+                        Long::sum);
+            }
+        }
+        var recoveries = new ArrayList<Recovery>();
+        recoveredCounts.forEach((source, count) -> recoveries.add(new Recovery(
+                source.getLocation().toString(),
+                source.item().type(),
+                source.item().uniqueId(),
+                count)));
+        var conflicts = new ArrayList<ConflictTotal>();
+        conflictCounts.forEach((conflict, count) -> conflicts.add(new ConflictTotal(
+                conflict.kind(),
+                conflict.location().toString(),
+                conflict.item().type(),
+                conflict.item().uniqueId(),
+                count)));
+        conflicts.sort(Comparator.comparingLong(ConflictTotal::itemCount).reversed());
+        long revertedEditCount = reversals.stream().filter(Reversal::isApplied).count();
+        return new UndoReport(
+                isPreview,
+                revertedEditCount,
+                previouslyRevertedEditCount,
+                reversals.size() - revertedEditCount,
+                reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add),
+                recoveries,
+                conflicts,
+                trimmedUntilMillis
+                        .map(millis -> Instant.ofEpochMilli(millis).toString())
+                        .orElse(null));
+    }
+}

@@ -1,0 +1,155 @@
+package dev.wildhearth.undo;
+
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.undo.ClaimTable;
+import dev.wildhearth.world.undo.Conflict;
+import dev.wildhearth.world.undo.EditEffect;
+import dev.wildhearth.world.undo.EditId;
+import dev.wildhearth.world.undo.JournalEntry;
+import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.Reversal;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * One undo or preview, in three passes. The first stops the selected machines, which would otherwise move items while
+ * their earlier steps are reverted. The second skips every edit whose items cannot all return, because reverting an
+ * older edit may supply them. The third returns as many of the remaining items as it can.
+ */
+final class UndoRun {
+    private final UndoClients clients;
+    private final UndoSelection selection;
+    private final boolean isPreview;
+    private final Consumer<UndoProgress> onProgress;
+
+    private final UndoTarget target;
+    private final StepSequence steps;
+
+    /** The last result for each selected edit. */
+    private final Map<EditId, Reversal> reversals = new LinkedHashMap<>();
+
+    /** What earlier commands have reverted, whether or not it is selected. */
+    private final Map<EditId, Reversal> previousReversals = new HashMap<>();
+
+    private final Set<EditId> attemptedIds = new HashSet<>();
+
+    /** The edits that no pass has reverted yet, in execution order. */
+    private final Map<EditId, RecordedEdit> pendingEdits = new LinkedHashMap<>();
+
+    private History history;
+
+    /** An edit before this position may have been reverted by a step that the audit trail no longer has. */
+    private long journalTrimmedPosition;
+
+    UndoRun(UndoClients clients, UndoSelection selection, boolean isPreview, Consumer<UndoProgress> onProgress) {
+        this.clients = clients;
+        this.selection = selection;
+        this.isPreview = isPreview;
+        this.onProgress = onProgress;
+        // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
+        UndoClients.JournalState journal = clients.readJournalState();
+        history = openHistory(journal.position());
+        target = isPreview ? new PreviewWorld(clients, journal.stepNumber()) : clients;
+        steps = new StepSequence(target, clients.drawRunId(), journal.stepNumber(), onProgress);
+    }
+
+    UndoReport runPasses() {
+        EditFinder.Result found = EditFinder.findEdits(history, selection);
+        if (!found.edits().isEmpty()) {
+            readJournal(found.edits().getFirst().id().position());
+        }
+        found.edits().forEach(this::addEdit);
+        runPass(
+                pendingEdits.values().stream()
+                        .filter(RecordedEdit::startsMachineWithoutItems)
+                        .toList(),
+                false);
+        runPass(List.copyOf(pendingEdits.values()), false);
+        runPass(List.copyOf(pendingEdits.values()), true);
+        return UndoReport.summarizeReversals(
+                isPreview,
+                reversals.values(),
+                reversals.keySet().stream()
+                        .filter(previousReversals::containsKey)
+                        .count(),
+                found.trimmedUntilMillis());
+    }
+
+    private History openHistory(long endPosition) {
+        return new History(
+                clients,
+                endPosition,
+                editId -> attemptedIds.contains(editId) || previousReversals.containsKey(editId),
+                onProgress);
+    }
+
+    private void readJournal(long afterPosition) {
+        AuditQuery query = AuditQuery.ofPositions(afterPosition, history.endPosition())
+                .withFilter(DeltaFilter.ALL.withResources(List.of(JournalEntry.RESOURCE_ID)));
+        journalTrimmedPosition = clients.scanAuditTrail(query, UndoProgress.Phase.SEARCHING, onProgress, (_, delta) -> {
+                    for (Mutation mutation : delta.mutations()) {
+                        if (mutation instanceof Mutation.SetCustomData(String key, byte[] value)
+                                && key.equals(JournalEntry.DATA_KEY)) {
+                            JournalEntry.decode(value).reversals().stream()
+                                    .filter(Reversal::isApplied)
+                                    .forEach(reversal -> previousReversals.put(reversal.editId(), reversal));
+                        }
+                    }
+                })
+                .trimmedPosition();
+    }
+
+    private void addEdit(RecordedEdit edit) {
+        findFinalResult(edit).ifPresentOrElse(reversal -> reversals.put(edit.id(), reversal), () -> {
+            attemptedIds.add(edit.id());
+            pendingEdits.put(edit.id(), edit);
+        });
+    }
+
+    /** {@code edits} is in execution order. */
+    private void runPass(List<RecordedEdit> edits, boolean allowsMissingItems) {
+        List<EditEffect> effects = LaterChanges.computeEffects(history, edits, selection);
+        ClaimTable claims = selection.followsItems()
+                ? ItemTracer.findClaims(history, target, effects, selection.getPlayerIds())
+                : new ClaimTable();
+        boolean hasChangedMachines = false;
+        for (Reversal reversal : steps.revertEffects(effects.reversed(), claims, allowsMissingItems)) {
+            reversals.put(reversal.editId(), reversal);
+            hasChangedMachines |= reversal.changes().machineCount() > 0;
+            if (reversal.isApplied()) {
+                pendingEdits.remove(reversal.editId());
+            }
+        }
+        if (!isPreview && hasChangedMachines) {
+            addLastMachineSteps();
+        }
+    }
+
+    private void addLastMachineSteps() {
+        UndoSelection laterEdits = selection.withAfterPosition(history.endPosition());
+        history = openHistory(Math.max(history.endPosition(), clients.fetchLogPosition()));
+        EditFinder.findEdits(history, laterEdits).edits().stream()
+                .filter(edit -> edit.getCause().isMachineStep())
+                .forEach(this::addEdit);
+    }
+
+    /** Returns the result for an edit that must not be attempted. */
+    private Optional<Reversal> findFinalResult(RecordedEdit edit) {
+        Reversal previous = previousReversals.get(edit.id());
+        if (previous != null
+                || (edit.hasAllDeltas() && edit.hasOldValues() && edit.id().position() >= journalTrimmedPosition)) {
+            return Optional.ofNullable(previous);
+        }
+        Location location = edit.streamLocations().findFirst().orElseThrow();
+        return Optional.of(
+                Reversal.ofSkipped(edit.id(), List.of(Conflict.ofLocation(Conflict.Kind.NOT_RECORDED, location))));
+    }
+}

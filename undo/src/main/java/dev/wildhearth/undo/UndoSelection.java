@@ -1,0 +1,104 @@
+package dev.wildhearth.undo;
+
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.ChunkRectangle;
+import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import java.time.Instant;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The edits to revert: each one that has a delta which matches {@code query}, with all of its other deltas. If the query
+ * names players, one of them must be the edit's author.
+ *
+ * @param followsItems whether items that others have moved since are taken from their present holders
+ * @param keptDataPrefixes custom data under these key prefixes is neither compared nor restored
+ */
+public record UndoSelection(AuditQuery query, boolean followsItems, List<String> keptDataPrefixes) {
+    /** The engine's own data, such as quota totals, which follows from other state. */
+    private static final String RESERVED_KEY_PREFIX = "wildhearth/";
+
+    /** Selects the edits of {@code playerIds}, which must not be empty, and of their machines. */
+    public static UndoSelection ofPlayers(List<Long> playerIds) {
+        return ofAuthors(playerIds, List.of());
+    }
+
+    /** Selects the edits that have one of {@code playerIds} and one of {@code ruleIds}. At most one list may be empty. */
+    public static UndoSelection ofAuthors(List<Long> playerIds, List<Integer> ruleIds) {
+        if (playerIds.isEmpty() && ruleIds.isEmpty()) {
+            throw new IllegalArgumentException("an undo needs a player or a rule");
+        }
+        if (ruleIds.contains(ResourceDelta.Cause.UNDO_RULE_ID)) {
+            throw new IllegalArgumentException(
+                    "an undo cannot be reverted: ruleId=" + ResourceDelta.Cause.UNDO_RULE_ID);
+        }
+        List<Long> validIds = playerIds.stream()
+                .map(ResourceId::ofPlayer)
+                .map(ResourceId::getPlayerId)
+                .toList();
+        return new UndoSelection(
+                AuditQuery.ALL.withFilter(DeltaFilter.ALL.withPlayers(validIds).withRules(List.copyOf(ruleIds))),
+                true,
+                List.of());
+    }
+
+    /** Selects everyone's edits that changed {@code area}. */
+    public static UndoSelection ofArea(ChunkRectangle area) {
+        return new UndoSelection(AuditQuery.ALL.withRectangle(area), false, List.of());
+    }
+
+    /** Selects everyone's edits that changed the contents of {@code resourceId}. */
+    public static UndoSelection ofResource(ResourceId resourceId) {
+        return new UndoSelection(
+                AuditQuery.ALL.withFilter(DeltaFilter.ALL.withResources(List.of(resourceId))), false, List.of());
+    }
+
+    /** A null {@code area} is the whole world. */
+    public UndoSelection withArea(@Nullable ChunkRectangle area) {
+        return withQuery(query.withFilter(query.filter().withRectangle(area)));
+    }
+
+    /** {@code startMillis} is inclusive and {@code endMillis} exclusive. */
+    public UndoSelection withTimeRange(long startMillis, long endMillis) {
+        if (startMillis >= endMillis) {
+            throw new IllegalArgumentException("the time range is empty: start=%s end=%s"
+                    .formatted(Instant.ofEpochMilli(startMillis), Instant.ofEpochMilli(endMillis)));
+        }
+        return withQuery(query.withTimeRange(startMillis, endMillis));
+    }
+
+    /** Excludes the edits up to and including the log position {@code afterPosition}. */
+    public UndoSelection withAfterPosition(long afterPosition) {
+        if (afterPosition < 0) {
+            throw new IllegalArgumentException("position must be at least 0: position=" + afterPosition);
+        }
+        return withQuery(query.withPositions(afterPosition, query.endPosition()));
+    }
+
+    public UndoSelection withFollowsItems(boolean newFollowsItems) {
+        return new UndoSelection(query, newFollowsItems, keptDataPrefixes);
+    }
+
+    public UndoSelection withKeptDataPrefixes(List<String> prefixes) {
+        return new UndoSelection(query, followsItems, List.copyOf(prefixes));
+    }
+
+    List<Long> getPlayerIds() {
+        return query.filter().playerIds();
+    }
+
+    boolean revertsMutation(Mutation mutation) {
+        if (mutation instanceof Mutation.SetCustomData set) {
+            return !set.key().startsWith(RESERVED_KEY_PREFIX)
+                    && keptDataPrefixes.stream().noneMatch(set.key()::startsWith);
+        }
+        return mutation instanceof Mutation.Reversible && !(mutation instanceof Mutation.SetBlockUpdate);
+    }
+
+    private UndoSelection withQuery(AuditQuery newQuery) {
+        return new UndoSelection(newQuery, followsItems, keptDataPrefixes);
+    }
+}

@@ -1,0 +1,31 @@
+package dev.wildhearth.world.undo;
+
+/**
+ * What an undo has changed. A location or item counts once for each reverted edit that changed it.
+ *
+ * @param dataCount entries of custom data and block data
+ * @param movedItemCount items that returned to the container that an edit took them from
+ * @param recreatedItemCount items that an edit had consumed
+ * @param removedItemCount items that an edit had produced
+ */
+public record ChangeCounts(
+        long blockCount,
+        long containerCount,
+        long machineCount,
+        long dataCount,
+        long movedItemCount,
+        long recreatedItemCount,
+        long removedItemCount) {
+    public static final ChangeCounts ZERO = new ChangeCounts(0, 0, 0, 0, 0, 0, 0);
+
+    public ChangeCounts add(ChangeCounts other) {
+        return new ChangeCounts(
+                blockCount + other.blockCount,
+                containerCount + other.containerCount,
+                machineCount + other.machineCount,
+                dataCount + other.dataCount,
+                movedItemCount + other.movedItemCount,
+                recreatedItemCount + other.recreatedItemCount,
+                removedItemCount + other.removedItemCount);
+    }
+}

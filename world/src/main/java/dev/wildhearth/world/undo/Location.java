@@ -1,0 +1,35 @@
+package dev.wildhearth.world.undo;
+
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import java.util.Optional;
+
+/** What is restored as a whole: a block with its container, machine and data, an inventory's size, or a custom data entry. */
+public record Location(ResourceId resourceId, int blockIndex, Optional<String> dataKey) {
+    public static Location ofBlock(ResourceId resourceId, int blockIndex) {
+        return new Location(resourceId, blockIndex, Optional.empty());
+    }
+
+    public static Location of(ResourceId resourceId, Mutation.Reversible mutation) {
+        return switch (mutation) {
+            case Mutation.SetBlock set -> ofBlock(resourceId, set.blockIndex());
+            case Mutation.SetSlot set -> ofBlock(resourceId, set.containerKey());
+            case Mutation.SetContainer set -> ofBlock(resourceId, set.containerKey());
+            case Mutation.SetMachine set -> ofBlock(resourceId, set.blockIndex());
+            case Mutation.SetBlockData set -> ofBlock(resourceId, set.blockIndex());
+            case Mutation.SetBlockUpdate set -> ofBlock(resourceId, set.blockIndex());
+            case Mutation.SetCustomData set -> new Location(resourceId, 0, Optional.of(set.key()));
+        };
+    }
+
+    @Override
+    public String toString() {
+        if (dataKey.isPresent()) {
+            return resourceId + " key=" + dataKey.get();
+        }
+        return resourceId.isChunk()
+                ? "block" + BlockPosition.ofBlockIndex(resourceId, blockIndex)
+                : resourceId.toString();
+    }
+}
