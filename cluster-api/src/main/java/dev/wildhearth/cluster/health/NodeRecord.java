@@ -10,6 +10,9 @@ final class NodeRecord {
     /** A node must be an outlier for over two windows of samples, so that two pauses are not enough. */
     private static final int VERDICT_SCORE = 9;
 
+    /** A new process is slow while it loads classes and opens connections, so it must be an outlier for longer. */
+    private static final int STARTUP_ROUNDS = SlowNodeJudge.countRounds(Duration.ofSeconds(8));
+
     private static final int MIN_RECOVERY_ROUNDS = SlowNodeJudge.countRounds(Duration.ofSeconds(10));
     private static final int MAX_RECOVERY_ROUNDS = SlowNodeJudge.countRounds(Duration.ofMinutes(20));
 
@@ -35,8 +38,11 @@ final class NodeRecord {
     private int normalRoundCount;
 
     private int roundsSinceVerdict = RELAPSE_ROUNDS;
+    private int silentRoundCount;
+    private int remainingStartupRounds;
 
     void recordOutlier(Verdict newEvidence, double newExcess) {
+        silentRoundCount = 0;
         excess = newExcess;
         evidence = newEvidence;
         score = Math.min(score + 1, VERDICT_SCORE);
@@ -45,17 +51,20 @@ final class NodeRecord {
 
     /** {@code isNormal} is false for a delay that is only a little below that of an outlier. */
     void recordNonOutlier(boolean isNormal) {
+        silentRoundCount = 0;
         evidence = null;
         score = Math.max(score - 1, 0);
         normalRoundCount = isNormal ? Math.min(normalRoundCount + 1, MAX_RECOVERY_ROUNDS) : 0;
     }
 
-    /** Keeps the score, because a very slow node answers in few rounds. */
+    /** A short silence keeps the score, because a very slow node answers in few rounds. A long one is a restart. */
     void recordSilence() {
         evidence = null;
         normalRoundCount = Math.min(normalRoundCount + 1, MAX_RECOVERY_ROUNDS);
-        if (normalRoundCount > VERDICT_SCORE) {
+        silentRoundCount = Math.min(silentRoundCount + 1, MAX_RECOVERY_ROUNDS);
+        if (silentRoundCount > VERDICT_SCORE) {
             score = 0;
+            remainingStartupRounds = STARTUP_ROUNDS;
         }
     }
 
@@ -67,6 +76,7 @@ final class NodeRecord {
                     ? Math.min(2 * recoveryRounds, MAX_RECOVERY_ROUNDS)
                     : MIN_RECOVERY_ROUNDS;
         }
+        remainingStartupRounds = Math.max(remainingStartupRounds - 1, 0);
         suspectedRoundCount = score == 0 ? 0 : suspectedRoundCount + 1;
         verdict = currentVerdict.orElse(null);
         roundsSinceVerdict = verdict == null ? Math.min(roundsSinceVerdict + 1, RELAPSE_ROUNDS) : 0;
@@ -101,6 +111,8 @@ final class NodeRecord {
 
     /** Returns the evidence for a first verdict, if the node has been an outlier for long enough and still is one. */
     Optional<Verdict> findNewVerdict() {
-        return verdict == null && score == VERDICT_SCORE ? Optional.ofNullable(evidence) : Optional.empty();
+        return verdict == null && score == VERDICT_SCORE && remainingStartupRounds == 0
+                ? Optional.ofNullable(evidence)
+                : Optional.empty();
     }
 }

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * Decides which nodes of one role are slow. It does no I/O, and counts rounds instead of time, so that a local pause
  * does not count against any node.
  *
- * <p>A node is an outlier while a delay exceeds both a threshold and a multiple of its role's median. A
+ * <p>A node is an outlier while a delay exceeds both a threshold, beyond the noise, and a multiple of its role's median. A
  * lasting outlier gets a verdict only if all outliers together are so few that the rest can do their work. Otherwise
  * the slowness is shared, and moving work would only add to it.
  */
@@ -32,8 +32,11 @@ final class SlowNodeJudge {
     static final List<Role> JUDGED_ROLES =
             List.of(Role.LOCK, Role.COMMITLOG, Role.CHUNKSTORE, Role.WORKER, Role.GATEWAY);
 
-    /** An edit passes a replica, worker or store up to five times, so this adds up to 60 ms. */
-    private static final long THRESHOLD_MICROS = 12_000;
+    /** An edit passes a replica up to five times, so this adds up to 60 ms. */
+    private static final long REPLICA_THRESHOLD_MICROS = 12_000;
+
+    /** An edit passes a worker or store up to three times. */
+    private static final long WORKER_AND_STORE_THRESHOLD_MICROS = 18_000;
 
     /** An edit has only one round trip from its gateway, and moving players costs the most. */
     private static final long GATEWAY_THRESHOLD_MICROS = 40_000;
@@ -41,10 +44,16 @@ final class SlowNodeJudge {
     /** A stall of this length in each second delays 4% of the node's edits, and so sets their p99. */
     private static final long LAG_THRESHOLD_MICROS = 40_000;
 
+    /** The delays of healthy nodes vary in proportion to their median. */
+    private static final int NOISE_FACTOR = 2;
+
     private static final int OUTLIER_FACTOR = 3;
 
     /** Below this multiple, the other gateways are nearly as loaded, and could not carry all players. */
     private static final int GATEWAY_OUTLIER_FACTOR = 6;
+
+    /** A role is congested while its typical round trip is this far above the baseline; gateways three times as far. */
+    private static final long CONGESTION_MICROS = 8000;
 
     /** A gateway with this many times the typical players, plus the margin, needs to lose only the excess. */
     private static final double OVERFULL_FACTOR = 1.2;
@@ -154,14 +163,19 @@ final class SlowNodeJudge {
     private double computeExcess(Verdict evidence) {
         int factor = role == Role.GATEWAY ? GATEWAY_OUTLIER_FACTOR : OUTLIER_FACTOR;
         return (double) evidence.delayMicros()
-                / Math.max(getThresholdMicros(evidence.signal()), factor * evidence.typicalDelayMicros());
+                / Math.max(
+                        getThresholdMicros(evidence.signal()) + NOISE_FACTOR * evidence.typicalDelayMicros(),
+                        factor * evidence.typicalDelayMicros());
     }
 
     private long getThresholdMicros(Signal signal) {
-        return switch (signal) {
-            case LOOP_LAG -> LAG_THRESHOLD_MICROS;
-            case ROUND_TRIP, WRITE_AGE -> role == Role.GATEWAY ? GATEWAY_THRESHOLD_MICROS : THRESHOLD_MICROS;
-        };
+        if (signal == Signal.LOOP_LAG) {
+            return LAG_THRESHOLD_MICROS;
+        }
+        if (role == Role.GATEWAY) {
+            return GATEWAY_THRESHOLD_MICROS;
+        }
+        return isReplicaRole() ? REPLICA_THRESHOLD_MICROS : WORKER_AND_STORE_THRESHOLD_MICROS;
     }
 
     /** Returns verdicts on the nodes of at most one machine, the slowest. */
@@ -183,7 +197,7 @@ final class SlowNodeJudge {
     /** Returns whether most nodes already queue, so that they should take no more work. Replicas take none. */
     private boolean isRoleCongested() {
         return !isReplicaRole()
-                && typicalRoundTripMicros - baselineMicros >= RECOVERY_FRACTION * getThresholdMicros(Signal.ROUND_TRIP);
+                && typicalRoundTripMicros - baselineMicros >= CONGESTION_MICROS * (role == Role.GATEWAY ? 3 : 1);
     }
 
     private boolean isReplicaRole() {

@@ -39,6 +39,7 @@ class SlowNodeJudgeTest {
     @ParameterizedTest(name = "{0}")
     @CsvSource({
         "below the threshold,         12, 1, 1,  11,  1, 0",
+        "noise of a busy network,     60, 4, 1,  25,  4, 0",
         "below the multiple,          12, 1, 1,  80, 30, 0",
         "all are slow,                12, 1, 12, 80,  2, 0",
         "the only node,                1, 1, 1,  80,  2, 0",
@@ -62,6 +63,18 @@ class SlowNodeJudgeTest {
         runRounds(60, index -> index < slowCount ? highMillis : lowMillis);
 
         assertThat(verdicts).hasSize(expectedCount);
+        assertThat(verdictCount).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"7, 0", "9, 1"})
+    void toleratesSlowStartOfRestartedNode(int slowSeconds, int expectedCount) {
+        listWorkers(4, 1);
+        runRounds(3, index -> index == 0 ? NO_ANSWER : 2);
+
+        runRounds(slowSeconds, index -> index == 0 ? 400 : 2);
+        runRounds(5, _ -> 2);
+
         assertThat(verdictCount).isEqualTo(expectedCount);
     }
 
@@ -103,8 +116,8 @@ class SlowNodeJudgeTest {
         listWorkers(4, 1);
 
         for (int cycle = 0; cycle < 20; cycle++) {
-            runRounds(5, index -> index == 0 ? 13 : 2);
-            runRounds(30, index -> index == 0 ? 10 : 2);
+            runRounds(5, index -> index == 0 ? 23 : 2);
+            runRounds(30, index -> index == 0 ? 18 : 2);
         }
 
         assertThat(verdictCount).isOne();
@@ -144,8 +157,8 @@ class SlowNodeJudgeTest {
     @Test
     void muchSlowerNodeReplacesMildOutlierOnce() {
         listWorkers(6, 1);
-        runRounds(20, index -> index == 0 ? 15 : 2);
-        IntUnaryOperator getRoundTripMillis = index -> index == 0 ? 15 : index == 1 ? 100 : 2;
+        runRounds(20, index -> index == 0 ? 25 : 2);
+        IntUnaryOperator getRoundTripMillis = index -> index == 0 ? 25 : index == 1 ? 100 : 2;
 
         runRounds(3, getRoundTripMillis);
         assertThat(listSlowIndexes()).containsExactly(1);

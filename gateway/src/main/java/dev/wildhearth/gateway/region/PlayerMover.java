@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -75,6 +76,7 @@ public final class PlayerMover {
 
     private final Metrics.Counter redirectCounter;
     private final Metrics.Counter shedCounter;
+    private final Metrics.Gauge misplacedGauge;
     private final Map<MovablePlayer, Progress> players = new LinkedHashMap<>();
     /** The number of players when shedding began, or 0. */
     private int sheddingStartCount;
@@ -93,6 +95,8 @@ public final class PlayerMover {
                 context.metrics().getCounter("gateway_redirects_total", "Players asked to use another gateway");
         shedCounter = context.metrics()
                 .getCounter("gateway_shed_players_total", "Players moved off a slow or overloaded gateway");
+        misplacedGauge = context.metrics()
+                .getGauge("gateway_misplaced_players", "Redirectable players whose region belongs to another gateway");
         lastReviewNanos = context.loop().getMonotonicNanos();
         context.loop().scheduleRepeating(REVIEW_PERIOD, this::reviewPlayers);
     }
@@ -109,17 +113,21 @@ public final class PlayerMover {
     public void reportPlayers(boolean isOverloaded, Consumer<PlacementProtocol.GatewayReport> onReport) {
         int playerCount = players.size();
         var slots = new IntArrayList(playerCount);
+        var misplacedCount = new AtomicInteger();
         Consumer<MovablePlayer> collector = player -> {
             if (player.isRedirectable()) {
-                slots.add(selector.getSlot(player.getPosition()));
+                int slot = selector.getSlot(player.getPosition());
+                slots.add(slot);
+                if (!selector.isHome(slot, player.getPlayerId())) {
+                    misplacedCount.incrementAndGet();
+                }
             }
         };
-        Batches.scanItems(
-                context.loop(),
-                players.keySet(),
-                collector,
-                () -> onReport.accept(PlacementProtocol.GatewayReport.create(
-                        isOverloaded, playerCount - slots.size(), slots.toIntArray())));
+        Batches.scanItems(context.loop(), players.keySet(), collector, () -> {
+            misplacedGauge.set(misplacedCount.get());
+            onReport.accept(PlacementProtocol.GatewayReport.create(
+                    isOverloaded, playerCount - slots.size(), slots.toIntArray()));
+        });
     }
 
     /** Returns the address at which a player who is about to log in at {@code position} should do so instead. */

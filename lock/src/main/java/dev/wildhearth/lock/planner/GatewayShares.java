@@ -20,7 +20,8 @@ final class GatewayShares {
     /** All overloaded gateways together lose one step in this time, because stores serve a view for each moved player. */
     private static final long LOWER_INTERVAL_NANOS = Duration.ofMillis(500).toNanos();
 
-    private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(3).toNanos();
+    /** A gateway reports congestion for up to 4 s after one stall. */
+    private static final long MIN_OVERLOAD_NANOS = Duration.ofSeconds(5).toNanos();
     /** Each overload that recurs doubles the delay before the share rises again, up to the maximum. */
     private static final long MIN_RECOVERY_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
 
@@ -31,6 +32,12 @@ final class GatewayShares {
     // A gateway is full above the mean load times the factor, plus the margin.
     private static final double FULL_LOAD_FACTOR = 1.04;
     private static final int FULL_LOAD_MARGIN = 25;
+
+    // A login wave lasts this long after the total load has last grown by the factor.
+    private static final long LOGIN_WAVE_NANOS = Duration.ofSeconds(5).toNanos();
+    private static final double LOGIN_WAVE_FACTOR = 1.1;
+    /** In a login wave, the mean soon overtakes a gateway that has under half of the standard load. */
+    private static final int MIN_FULL_LOAD_IN_LOGIN_WAVE = 1600;
 
     private static final class Gateway {
         int share;
@@ -52,6 +59,8 @@ final class GatewayShares {
     private final Predicate<NodeId> isSlow;
     private final NavigableMap<NodeId, Gateway> gateways = new TreeMap<>();
     private long nextLowerNanos;
+    private long referenceTotalLoad;
+    private long loginWaveEndNanos = Long.MIN_VALUE;
 
     GatewayShares(List<GatewayPlan.Share> shares, Predicate<NodeId> isSlow, long nowNanos) {
         this.isSlow = isSlow;
@@ -81,7 +90,10 @@ final class GatewayShares {
         long congestedCount = gateways.values().stream()
                 .filter(gateway -> gateway.isOverloaded)
                 .count();
-        boolean mayLower = congestedCount < gateways.size() && 3 * (congestedCount - 1) < gateways.size();
+        boolean isLoginWave = detectLoginWave(nowNanos);
+        // Shedding adds logins, so it cannot relieve congestion that logins cause.
+        boolean mayLower =
+                !isLoginWave && congestedCount < gateways.size() && 3 * (congestedCount - 1) < gateways.size();
         if (mayLower && nowNanos >= nextLowerNanos && !overloaded.isEmpty()) {
             nextLowerNanos = nowNanos + LOWER_INTERVAL_NANOS * overloaded.size();
             // A lower share would not relieve a gateway that has fewer players already, and would delay its refill.
@@ -96,11 +108,23 @@ final class GatewayShares {
                 raiseShare(gateway, nowNanos);
             }
         });
-        double meanLoad = computeMeanLoad();
+        double fullLoad = Math.max(
+                FULL_LOAD_FACTOR * computeMeanLoad() + FULL_LOAD_MARGIN, isLoginWave ? MIN_FULL_LOAD_IN_LOGIN_WAVE : 0);
         var shares = new ArrayList<GatewayPlan.Share>();
         gateways.forEach((gatewayId, gateway) -> shares.add(new GatewayPlan.Share(
-                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, meanLoad))));
+                gatewayId, gateway.share, gateway.isShedding, computeCapacity(gateway, fullLoad))));
         return shares;
+    }
+
+    private boolean detectLoginWave(long nowNanos) {
+        long totalLoad =
+                gateways.values().stream().mapToLong(gateway -> gateway.load).sum();
+        if (totalLoad > LOGIN_WAVE_FACTOR * referenceTotalLoad) {
+            loginWaveEndNanos = nowNanos + LOGIN_WAVE_NANOS;
+            referenceTotalLoad = totalLoad;
+        }
+        referenceTotalLoad = Math.min(referenceTotalLoad, totalLoad);
+        return nowNanos < loginWaveEndNanos;
     }
 
     /** The players of a slow gateway count toward the others. */
@@ -109,8 +133,8 @@ final class GatewayShares {
                 / Math.max(1, gateways.keySet().stream().filter(isSlow.negate()).count());
     }
 
-    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double meanLoad) {
-        if (gateway.load > FULL_LOAD_FACTOR * meanLoad + FULL_LOAD_MARGIN) {
+    private static GatewayPlan.Capacity computeCapacity(Gateway gateway, double fullLoad) {
+        if (gateway.load > fullLoad) {
             return GatewayPlan.Capacity.FULL;
         }
         return gateway.isOverloaded ? GatewayPlan.Capacity.CONGESTED : GatewayPlan.Capacity.AVAILABLE;

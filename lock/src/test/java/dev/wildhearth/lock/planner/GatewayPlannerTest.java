@@ -160,6 +160,22 @@ class GatewayPlannerTest {
     }
 
     @Test
+    void neitherShedsNorClosesGatewayThatLeadsLoginWave() {
+        startCluster(4, 12);
+        NodeId gateway = listedGateways.getFirst();
+        overloadedGateways.add(gateway);
+
+        for (int second = 0; second < 12; second++) {
+            addPlayers(100, () -> random.nextInt(SLOT_COUNT / 4));
+            Collections.fill(playerGateways, gateway);
+            runSeconds(1);
+        }
+
+        assertThat(plan.shares())
+                .contains(new GatewayPlan.Share(gateway, Shares.FULL, false, GatewayPlan.Capacity.CONGESTED));
+    }
+
+    @Test
     void waitsLongerAfterEachRecurringOverload() {
         startCluster(4, 12);
         NodeId gateway = listedGateways.getFirst();
