@@ -10,6 +10,7 @@ import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.protocol.game.TransferItems;
 import dev.wildhearth.world.Blast;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.NaturalBlocks;
 import java.util.List;
 
@@ -22,7 +23,8 @@ final class BuiltInPredictor implements Predictor {
             case PlaceBlock placement -> predictPlacement(placement, view, changes);
             case BreakBlock removal -> predictRemoval(removal.getPosition(), view, changes);
             case IgniteExplosive ignition ->
-                VisibleBlast.traceChain(view, ignition.getPosition()).ifPresent(blast -> predictBlast(blast, changes));
+                VisibleBlast.traceChain(view, ignition.getPosition())
+                        .ifPresent(blast -> predictBlast(blast, view.getContent(), changes));
             case ExchangeItems exchange ->
                 changes.moveItems(null, exchange.getContainer(), exchange.getDeposit())
                         .moveItems(exchange.getContainer(), null, exchange.getWithdrawal());
@@ -35,9 +37,9 @@ final class BuiltInPredictor implements Predictor {
     }
 
     private static void predictPlacement(PlaceBlock placement, VisibleWorld view, Prediction.Builder changes) {
-        if (NaturalBlocks.isBuildable(placement.getBlockType())
-                && NaturalBlocks.isReplaceable(
-                        view.getBlock(placement.getPosition()).orElse(NaturalBlocks.AIR))) {
+        if (view.getContent().isBuildable(placement.getBlockType())
+                && view.getContent()
+                        .isReplaceable(view.getBlock(placement.getPosition()).orElse(NaturalBlocks.AIR))) {
             changes.setBlock(placement.getPosition(), placement.getBlockType())
                     .removeItems(null, Actions.createItems(placement.getBlockType(), 1));
         }
@@ -45,17 +47,20 @@ final class BuiltInPredictor implements Predictor {
 
     private static void predictRemoval(Position position, VisibleWorld view, Prediction.Builder changes) {
         int blockType = view.getBlock(position).orElse(NaturalBlocks.AIR);
-        if (NaturalBlocks.isBuildable(blockType)) {
+        if (view.getContent().isBuildable(blockType)) {
             view.getContainer(position).orElse(List.of()).forEach(items -> changes.moveItems(position, null, items));
-            changes.setBlock(position, NaturalBlocks.AIR).addItems(null, Actions.createItems(blockType, 1));
+            changes.setBlock(position, NaturalBlocks.AIR);
+            view.getContent()
+                    .getDrops(blockType)
+                    .forEach(drop -> changes.addItems(null, Actions.createItems(drop.type(), drop.count())));
         }
     }
 
     /** Whether a chest survives depends on its owner and contents, so no special block is predicted. */
-    private static void predictBlast(Blast blast, Prediction.Builder changes) {
+    private static void predictBlast(Blast blast, GameContent content, Prediction.Builder changes) {
         blast.explosives().forEach(position -> clearBlock(position, changes));
         blast.blockTypes().forEach((position, blockType) -> {
-            if (blockType != NaturalBlocks.AIR && blockType < NaturalBlocks.FIRST_SPECIAL_TYPE) {
+            if (content.isBuildable(blockType) && blockType < NaturalBlocks.FIRST_SPECIAL_TYPE) {
                 clearBlock(position, changes);
             }
         });

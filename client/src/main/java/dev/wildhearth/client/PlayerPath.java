@@ -46,7 +46,7 @@ final class PlayerPath {
     private @Nullable Waypoint current;
     private long waypointCount;
 
-    /** Earlier waypoints start from a position that the first login did not accept. */
+    /** Earlier waypoints start from a position that the first login did not accept, or precede a teleport. */
     private long firstConnectedIndex;
 
     /** The speed limit as applied to the application's moves when they were made. */
@@ -111,7 +111,10 @@ final class PlayerPath {
         return login;
     }
 
-    void applyCorrection(Position position) {
+    void applyCorrection(Position position, boolean isTeleport) {
+        if (isTeleport) {
+            firstConnectedIndex = waypointCount;
+        }
         long nowNanos = scheduler.getMonotonicNanos();
         gatewayPosition = position;
         current = new Waypoint(position, waypointCount++, true);

@@ -1,17 +1,18 @@
 package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.Items;
+import dev.wildhearth.world.GameContent;
 import java.util.ArrayList;
 import java.util.List;
 
 /** A copy of an inventory or container. It selects the same slots as the server, so that no stack jumps. */
-record PredictedSlots(List<Items> slots, int stackLimit) {
+record PredictedSlots(List<Items> slots, int stackLimit, GameContent content) {
     PredictedSlots {
         slots = new ArrayList<>(slots);
     }
 
     PredictedSlots copy() {
-        return new PredictedSlots(slots, stackLimit);
+        return new PredictedSlots(slots, stackLimit, content);
     }
 
     /** Removes as many of {@code items} as are present, and returns whether all were. */
@@ -37,7 +38,8 @@ record PredictedSlots(List<Items> slots, int stackLimit) {
         for (int index = 0; index < slots.size() && remainingCount > 0; index++) {
             int presentCount = slots.get(index).getCount();
             if (usesEmptySlots ? presentCount == 0 : holdsItem(index, item)) {
-                int addedCount = Math.clamp(stackLimit - presentCount, 0, remainingCount);
+                int addedCount =
+                        Math.clamp(content.getStackLimit(item.getType(), stackLimit) - presentCount, 0, remainingCount);
                 changeCount(index, item, addedCount);
                 remainingCount -= addedCount;
             }

@@ -1,5 +1,6 @@
 package dev.wildhearth.client;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
@@ -10,6 +11,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.game.TradeOffer;
+import dev.wildhearth.world.GameContent;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -95,6 +97,17 @@ public final class PredictedView implements ClientListener, VisibleWorld {
     @Override
     public List<TradeOffer> getTradeOffers() {
         return confirmed.getTradeOffers();
+    }
+
+    @Override
+    public GameContent getContent() {
+        return confirmed.getContent();
+    }
+
+    /** Block data is not predicted, except that a block whose type will change has none. */
+    @Override
+    public Map<String, ByteString> getBlockData(Position position) {
+        return getBlock(position).equals(confirmed.getBlock(position)) ? confirmed.getBlockData(position) : Map.of();
     }
 
     @Override
@@ -197,6 +210,8 @@ public final class PredictedView implements ClientListener, VisibleWorld {
         Optional<List<Items>> slots = part instanceof ViewPart.Container(Position position)
                 ? confirmed.getContainer(position)
                 : Optional.of(confirmed.getInventory());
-        return header.version() < 0 || slots.isEmpty() ? null : new PredictedSlots(slots.get(), header.stackLimit());
+        return header.version() < 0 || slots.isEmpty()
+                ? null
+                : new PredictedSlots(slots.get(), header.stackLimit(), getContent());
     }
 }

@@ -1,9 +1,12 @@
 package dev.wildhearth.client;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.TradeOffer;
+import dev.wildhearth.world.GameContent;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -24,6 +27,16 @@ public interface VisibleWorld {
 
     /** Returns the offers that other players have made to this one. */
     List<TradeOffer> getTradeOffers();
+
+    /** Returns the game's blocks and items, which arrive with the login. */
+    default GameContent getContent() {
+        return GameContent.EMPTY;
+    }
+
+    /** Returns the entries of a block's data whose keys start with {@code client/}, or none if it is not loaded. */
+    default Map<String, ByteString> getBlockData(Position position) {
+        return Map.of();
+    }
 
     default long countInventoryItems(int itemType) {
         return getInventory().stream()

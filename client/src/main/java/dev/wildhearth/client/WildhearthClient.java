@@ -345,7 +345,7 @@ public final class WildhearthClient {
             }
             containers.applyUpdates(frame.getContainerUpdatesList());
             if (frame.hasCorrectedPosition()) {
-                path.applyCorrection(frame.getCorrectedPosition());
+                path.applyCorrection(frame.getCorrectedPosition(), frame.getIsTeleport());
             }
             listener.onFrameReceived(receivedFrame);
             for (EditReply reply : frame.getEditRepliesList()) {

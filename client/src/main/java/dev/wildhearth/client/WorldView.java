@@ -2,8 +2,10 @@ package dev.wildhearth.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.protocol.BlockDataUpdate;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;
+import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.DataEntry;
 import dev.wildhearth.protocol.Items;
@@ -14,6 +16,7 @@ import dev.wildhearth.protocol.Slot;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Terrain;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
@@ -22,6 +25,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -41,6 +45,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
     private static final class ChunkView {
         final Terrain terrain;
         final Int2IntOpenHashMap changedBlocks = new Int2IntOpenHashMap(0);
+        final Map<Position, Map<String, ByteString>> blockData = new HashMap<>();
         long version;
 
         ChunkView(Terrain terrain) {
@@ -68,6 +73,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
     private final List<Items> inventory = new ArrayList<>();
     private final SortedMap<String, ByteString> playerData = new TreeMap<>();
     private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
+    private GameContent content = GameContent.EMPTY;
     private int worldSideBlocks;
 
     @Override
@@ -79,14 +85,23 @@ public final class WorldView implements ClientListener, VisibleWorld {
 
     @Override
     public OptionalInt getBlock(Position position) {
-        ChunkView chunk = findChunk(
-                Math.floorDiv(position.getX(), BlockPosition.CHUNK_SIDE),
-                Math.floorDiv(position.getZ(), BlockPosition.CHUNK_SIDE));
+        ChunkView chunk = findChunk(position);
         if (chunk == null || position.getY() < 0 || position.getY() >= BlockPosition.WORLD_HEIGHT) {
             return OptionalInt.empty();
         }
         int blockIndex = new BlockPosition(position.getX(), position.getY(), position.getZ()).getBlockIndex();
         return OptionalInt.of(chunk.getBlock(blockIndex));
+    }
+
+    @Override
+    public Map<String, ByteString> getBlockData(Position position) {
+        ChunkView chunk = findChunk(position);
+        return chunk == null ? Map.of() : Map.copyOf(chunk.blockData.getOrDefault(position, Map.of()));
+    }
+
+    @Override
+    public GameContent getContent() {
+        return content;
     }
 
     public OptionalLong getChunkVersion(int chunkX, int chunkZ) {
@@ -148,6 +163,16 @@ public final class WorldView implements ClientListener, VisibleWorld {
                 chunk.applyChanges(delta.getVersion(), delta.getBlockChangesList());
             }
         }
+        for (ChunkVersion confirmation : frame.getConfirmedChunksList()) {
+            ChunkView chunk = findChunk(confirmation.getChunkX(), confirmation.getChunkZ());
+            if (chunk != null) {
+                chunk.blockData.clear();
+            }
+        }
+        frame.getBlockDataUpdatesList().forEach(this::applyBlockDataUpdate);
+        if (frame.hasContent()) {
+            content = ContentDecoder.decodeContent(frame.getContent());
+        }
         frame.getContainerUpdatesList().forEach(this::applyContainerUpdate);
         frame.getPlayerUpdatesList().forEach(this::applyPlayerUpdate);
         frame.getNearbyPlayers().getRemovedPlayerIdsList().forEach(nearbyPlayers::remove);
@@ -180,6 +205,22 @@ public final class WorldView implements ClientListener, VisibleWorld {
 
     private @Nullable ChunkView findChunk(int chunkX, int chunkZ) {
         return chunks.get(ResumeState.computeChunkKey(chunkX, chunkZ));
+    }
+
+    private @Nullable ChunkView findChunk(Position position) {
+        return findChunk(
+                Math.floorDiv(position.getX(), BlockPosition.CHUNK_SIDE),
+                Math.floorDiv(position.getZ(), BlockPosition.CHUNK_SIDE));
+    }
+
+    private void applyBlockDataUpdate(BlockDataUpdate update) {
+        ChunkView chunk = findChunk(update.getPosition());
+        if (chunk != null) {
+            Map<String, ByteString> entries =
+                    chunk.blockData.computeIfAbsent(update.getPosition(), _ -> new HashMap<>());
+            entries.compute(update.getKey(), (_, _) -> update.getValue().isEmpty() ? null : update.getValue());
+            chunk.blockData.remove(update.getPosition(), Map.of());
+        }
     }
 
     private void applyContainerUpdate(ContainerUpdate update) {

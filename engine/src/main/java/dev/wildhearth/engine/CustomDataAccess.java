@@ -4,6 +4,7 @@ import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.Teleport;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -21,6 +22,9 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         if (key.startsWith(QuotaLedger.KEY_PREFIX)) {
             throw new RejectionException("custom data key is reserved: prefix=" + QuotaLedger.KEY_PREFIX);
         }
+        if (key.equals(Teleport.DATA_KEY)) {
+            throw new RejectionException("custom data key is reserved: key=" + key);
+        }
         workingSet.applyMutation(resource, new Mutation.SetCustomData(key, value.clone()));
     }
 
@@ -28,7 +32,7 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
     public List<String> listKeys(String prefix) {
         workingSet.countAccess();
         List<String> keys = resource.listCustomKeys(prefix);
-        keys.removeIf(key -> key.startsWith(QuotaLedger.KEY_PREFIX));
+        keys.removeIf(key -> key.equals(Teleport.DATA_KEY) || key.startsWith(QuotaLedger.KEY_PREFIX));
         return keys;
     }
 

@@ -10,12 +10,14 @@ import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -113,6 +115,14 @@ abstract class RuleContext implements Transaction {
     }
 
     @Override
+    public void teleportPlayer(long playerId, BlockPosition destination) {
+        requireInsideWorld(destination);
+        Resource player = getPlayer(playerId);
+        var teleport = new Teleport(player.getVersion() + 1, destination);
+        workingSet.applyMutation(player, new Mutation.SetCustomData(Teleport.DATA_KEY, teleport.encodeValue()));
+    }
+
+    @Override
     public Optional<Machine> findMachine(BlockPosition position) {
         return Optional.ofNullable(getChunk(position, false).getMachine(position.getBlockIndex()))
                 .map(RuleContext::copyMachine);
@@ -168,6 +178,12 @@ abstract class RuleContext implements Transaction {
     @Override
     public boolean isInsideWorld(int x, int y, int z) {
         return workingSet.world.containsBlock(x, y, z);
+    }
+
+    void requireInsideWorld(BlockPosition position) {
+        if (!isInsideWorld(position.x(), position.y(), position.z())) {
+            throw new RejectionException("outside the world: position=" + position);
+        }
     }
 
     private Chunk getChunk(BlockPosition position, boolean withBlocks) {

@@ -8,6 +8,7 @@ import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.SpawnRule;
 import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemDefinition;
@@ -41,13 +42,15 @@ public final class RuleRegistry implements GameRegistry {
     private final Int2ObjectMap<BlockDefinition> blockReplacements = new Int2ObjectOpenHashMap<>();
 
     private final GameContent content;
+    private @Nullable Registration<SpawnRule> spawnRule;
+    private boolean hasMovementCheck;
 
     public RuleRegistry(Iterable<? extends GamePlugin> plugins) {
         plugins.forEach(plugin -> plugin.registerRules(this));
         applyReplacements(actions, actionReplacements, "no action to replace: ruleId=");
         applyReplacements(blocks, blockReplacements, "no block to replace: type=");
         interceptors.sort(Comparator.comparingInt(Registration::ruleId));
-        content = new GameContent(List.copyOf(blocks.values()), List.copyOf(items.values()), false);
+        content = new GameContent(List.copyOf(blocks.values()), List.copyOf(items.values()), hasMovementCheck);
     }
 
     @Override
@@ -91,6 +94,21 @@ public final class RuleRegistry implements GameRegistry {
     }
 
     @Override
+    public void setSpawnRule(int ruleId, SpawnRule rule) {
+        if (spawnRule != null) {
+            throw new IllegalArgumentException(
+                    "spawn rule is set twice: ruleId=%d previousRuleId=%d".formatted(ruleId, spawnRule.ruleId()));
+        }
+        reserveId(ruleId, rule);
+        spawnRule = new Registration<>(ruleId, rule);
+    }
+
+    @Override
+    public void enableMovementCheck() {
+        hasMovementCheck = true;
+    }
+
+    @Override
     public void addBlock(BlockDefinition block) {
         putOnce(blocks, block.type(), block, "block is defined twice: type=");
     }
@@ -124,6 +142,10 @@ public final class RuleRegistry implements GameRegistry {
     /** Returns the interceptors by ascending id. */
     List<Registration<Interceptor>> getInterceptors() {
         return interceptors;
+    }
+
+    Optional<Registration<SpawnRule>> findSpawnRule() {
+        return Optional.ofNullable(spawnRule);
     }
 
     boolean hasBlockRules() {

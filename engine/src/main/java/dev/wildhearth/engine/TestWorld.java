@@ -9,13 +9,16 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.Teleport;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
@@ -64,6 +67,21 @@ public final class TestWorld {
                 .advanceVersion(List.of());
     }
 
+    /** Runs the spawn rule, if any, for {@code actor} at the default spawn position. A rejection fails the test. */
+    public BlockPosition spawnPlayer(Actor actor) {
+        Optional<PlayerSpawn> spawn = engine.prepareSpawn(actor);
+        spawn.ifPresent(present -> requireSaved(executeEdit(present::getEdit)));
+        createPlayer(actor.playerId());
+        return spawn.map(PlayerSpawn::getPosition).orElse(actor.position());
+    }
+
+    /** Returns where a rule has last teleported the player. */
+    public Optional<BlockPosition> findTeleportDestination(long playerId) {
+        return Optional.ofNullable((PlayerRecord) resources.get(ResourceId.ofPlayer(playerId)))
+                .map(PlayerRecord::findPendingTeleport)
+                .map(Teleport::destination);
+    }
+
     /** Runs a player's edit. */
     public Outcome runAction(Actor actor, int actionId, byte[] payload) {
         return runAction(actor, actionId, payload, List.of());
@@ -83,7 +101,10 @@ public final class TestWorld {
                 new ResourceSet(WorldSettings.DEFAULTS, origin.getChunkId()),
                 QuotaLedger.NO_PAYER,
                 workingSet -> body.accept(new MachineContext(workingSet, origin, tick)));
-        Outcome outcome = executeEdit(() -> edit);
+        requireSaved(executeEdit(() -> edit));
+    }
+
+    private static void requireSaved(Outcome outcome) {
         if (!outcome.equals(Outcome.SAVED)) {
             throw new AssertionError("transaction was rejected: reason=" + outcome.reason());
         }

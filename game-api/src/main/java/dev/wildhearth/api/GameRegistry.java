@@ -30,6 +30,12 @@ public interface GameRegistry {
     /** Adds the rule of all blocks of {@code blockTypes}. A type has at most one rule, and air has none. */
     void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule);
 
+    /** Sets the rule for new players. Only one plug-in may set it. */
+    void setSpawnRule(int ruleId, SpawnRule rule);
+
+    /** Makes gateways stop players at {@linkplain BlockDefinition#isSolid solid} blocks. */
+    void enableMovementCheck();
+
     void addBlock(BlockDefinition block);
 
     /** Replaces another plug-in's or a built-in definition. Only one plug-in may replace a block. */

@@ -60,6 +60,9 @@ public interface Transaction {
 
     Inventory getInventory(long playerId);
 
+    /** Moves a player, who if offline starts there at the next login. Check an untrusted id with {@link #hasPlayer}. */
+    void teleportPlayer(long playerId, BlockPosition destination);
+
     Optional<Machine> findMachine(BlockPosition position);
 
     /** Starts or replaces the machine at {@code position}. */

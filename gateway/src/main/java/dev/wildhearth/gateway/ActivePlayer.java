@@ -22,6 +22,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Teleport;
 import java.time.Duration;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
@@ -39,10 +40,14 @@ final class ActivePlayer {
     private final @Nullable Viewer viewer;
     private final PlayerPresence presence;
     private final PositionSaver positionSaver;
+    private final Runnable contentSender = this::sendContent;
     private final EventLoop.@Nullable Timer stampTimer;
 
     /** Edits since the last call of {@link #takeEditCount}. */
     private int editCount;
+
+    /** Whether a teleport has rejected an edit since that call. */
+    private boolean hasStalePosition;
 
     /** Sends the welcome and starts the views. */
     ActivePlayer(
@@ -106,12 +111,19 @@ final class ActivePlayer {
                     sender::requestLoadFlush);
             viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
         }
-        var effects = new EditEffects(services.views(), viewer, effectReporter);
+        var effects = new EditEffects(services.views(), viewer, effectReporter, () -> hasStalePosition = true);
         edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, effects, onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
         sender.attachViews(viewer, presence);
         stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
+        if (sender.getFeatures().contains(Feature.CONTENT)) {
+            sendContent();
+            services.router().getContent().addListener(contentSender);
+        }
+        if (movement.hasPendingTeleport()) {
+            sendCorrection();
+        }
         positionSaver.saveIfDistant();
     }
 
@@ -119,10 +131,19 @@ final class ActivePlayer {
         return viewer != null;
     }
 
+    /** Returns 0 after a teleport's rejection, so that a connection without views subscribes to its record again. */
     int takeEditCount() {
-        int count = editCount;
+        int count = hasStalePosition ? 0 : editCount;
+        hasStalePosition = false;
         editCount = 0;
         return count;
+    }
+
+    void applyTeleport(Teleport teleport) {
+        if (movement.tryApplyTeleport(teleport)) {
+            sendCorrection();
+            publishPosition();
+        }
     }
 
     void setVisible(boolean isVisible) {
@@ -187,6 +208,7 @@ final class ActivePlayer {
         if (stampTimer != null) {
             stampTimer.cancel();
         }
+        services.router().getContent().removeListener(contentSender);
         services.presence().removePlayer(presence);
         positionSaver.savePosition(onLoggedOut);
     }
@@ -199,11 +221,30 @@ final class ActivePlayer {
     }
 
     private void handleMove(Position target) {
+        boolean hadPendingTeleport = movement.hasPendingTeleport();
         movement.moveToward(services.clampPosition(target));
-        Actor actor = movement.getActor();
-        if (!actor.position().equals(services.findPosition(target))) {
-            sender.startReply().setCorrectedPosition(WireValues.toPosition(actor.position()));
+        if (hadPendingTeleport && !movement.hasPendingTeleport()) {
+            // Until this request has run, a worker rejects edits from other positions than the destination.
+            positionSaver.savePosition(() -> {});
         }
+        if (!movement.getActor().position().equals(services.findPosition(target))) {
+            sendCorrection();
+        }
+        publishPosition();
+    }
+
+    private void sendContent() {
+        sender.startReply().setContent(services.router().getContent().getMessage());
+    }
+
+    private void sendCorrection() {
+        sender.startReply()
+                .setCorrectedPosition(WireValues.toPosition(movement.getActor().position()))
+                .setIsTeleport(movement.hasPendingTeleport());
+    }
+
+    private void publishPosition() {
+        Actor actor = movement.getActor();
         presence.setPosition(actor.position());
         if (viewer != null && viewer.moveActor(actor)) {
             sender.requestImmediateFlush();

@@ -6,7 +6,9 @@ import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
+import dev.wildhearth.gateway.view.NearbyBlocks;
 import dev.wildhearth.gateway.view.PlayerEntry;
+import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.world.Actor;
@@ -14,6 +16,8 @@ import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.Teleport;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
@@ -44,6 +48,9 @@ final class LoginAttempt {
             long position,
             long minViewPosition) {}
 
+    private static final Duration BLOCK_POLL_INTERVAL = Duration.ofMillis(10);
+    private static final int MAX_BLOCK_POLL_COUNT = 200;
+
     private final GatewayServices services;
     private final RequestQueue requests;
     private final Consumer<Result> onLoggedIn;
@@ -55,6 +62,9 @@ final class LoginAttempt {
     private @Nullable PlayerLimits limits;
     private @Nullable PlayerEntry player;
     private PlayerReply.@Nullable LoggedIn loggedIn;
+    private @Nullable NearbyBlocks nearbyBlocks;
+    private int blockPollCount;
+    private Consumer<Teleport> onTeleported = _ -> {};
     private boolean isRequested;
     private boolean isComplete;
     private boolean isRegistered;
@@ -85,6 +95,11 @@ final class LoginAttempt {
         subscribeToRecord();
     }
 
+    /** {@code listener} receives each teleport that follows the login, possibly more than once. */
+    void setTeleportListener(Consumer<Teleport> listener) {
+        onTeleported = listener;
+    }
+
     /** Has no effect while subscribed. A later login that happened meanwhile is detected. */
     void subscribeToRecord() {
         if (player == null) {
@@ -110,6 +125,9 @@ final class LoginAttempt {
     /** Ends the subscription to the player record, and any login in progress. */
     void close() {
         unsubscribeFromRecord();
+        if (nearbyBlocks != null) {
+            nearbyBlocks.close();
+        }
         if (isRegistered) {
             isRegistered = false;
             services.players().removeConnection(identity.playerId(), this);
@@ -125,9 +143,29 @@ final class LoginAttempt {
             isRequested = true;
             requestLogin(playerRecord);
         } else if (loggedIn != null && playerRecord.getEpoch() == loggedIn.epoch() && !isComplete) {
-            completeLogin(playerRecord, loggedIn.position());
+            completeWhenBlocksArrive(playerRecord, loggedIn.position());
         } else {
             refuseIfSuperseded(playerRecord);
+            Teleport teleport = playerRecord.findPendingTeleport();
+            if (teleport != null && isRegistered) {
+                onTeleported.accept(teleport);
+            }
+        }
+    }
+
+    /** With the movement check, the hello's position is checked like any move, which needs the blocks on its way. */
+    private void completeWhenBlocksArrive(PlayerRecord playerRecord, long loginPosition) {
+        var movement = new Movement(services, identity, playerRecord);
+        if (nearbyBlocks == null) {
+            nearbyBlocks = services.views()
+                    .createNearbyBlocks(new ViewAllowance(
+                            limits == null ? null : limits.getViewBucket(), movement.getActor(), services.loop()));
+        }
+        movement.attachBlocks(nearbyBlocks);
+        if (nearbyBlocks.isLoaded() || ++blockPollCount > MAX_BLOCK_POLL_COUNT) {
+            completeLogin(playerRecord, moveToHelloPosition(movement), loginPosition);
+        } else {
+            services.loop().schedule(BLOCK_POLL_INTERVAL, this::advanceLogin);
         }
     }
 
@@ -139,7 +177,9 @@ final class LoginAttempt {
                         services.loop().getMonotonicNanos(),
                         services.loop().getWallClockMillis());
             }
-            BlockPosition start = createMovement(playerRecord).getActor().position();
+            BlockPosition start = moveToHelloPosition(new Movement(services, identity, playerRecord))
+                    .getActor()
+                    .position();
             SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord).createTravelOrigin();
             redirectToHome(start);
             boolean needsSpawn = playerRecord.getPosition().isEmpty() && !hello.hasPosition();
@@ -168,7 +208,7 @@ final class LoginAttempt {
      * The login was committed after all that the client can have seen. So its position exposes a forged cursor, and
      * replaces a missing one.
      */
-    private void completeLogin(PlayerRecord playerRecord, long loginPosition) {
+    private void completeLogin(PlayerRecord playerRecord, Movement movement, long loginPosition) {
         isComplete = true;
         if (limits != null) {
             limits.chargeRecord(playerRecord, services.loop().getMonotonicNanos());
@@ -182,15 +222,13 @@ final class LoginAttempt {
                     "cursor was not issued by this world: position=" + minViewPosition));
             return;
         }
-        var result = new Result(
-                hello, createMovement(playerRecord), requireNonNull(player), limits, loginPosition, minViewPosition);
+        var result = new Result(hello, movement, requireNonNull(player), limits, loginPosition, minViewPosition);
         // The token and the known chunks would otherwise stay in memory for the whole connection.
         hello = Hello.newBuilder().setClientId(hello.getClientId()).build();
         onLoggedIn.accept(result);
     }
 
-    private Movement createMovement(PlayerRecord playerRecord) {
-        var movement = new Movement(services, identity, playerRecord);
+    private Movement moveToHelloPosition(Movement movement) {
         if (hello.hasPosition()) {
             movement.moveToward(services.clampPosition(hello.getPosition()));
         }
@@ -220,7 +258,8 @@ final class LoginAttempt {
                     hello.getClientId(),
                     hello.getResume(),
                     travelOrigin,
-                    needsSpawn);
+                    needsSpawn,
+                    identity.permissions());
         }
 
         @Override

@@ -1,24 +1,48 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.gateway.view.NearbyBlocks;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
+import dev.wildhearth.world.PathSearch;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Teleport;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
-/** A player's position, which follows the client's moves as fast as the speed limit allows. */
+/** A player's position, which follows the client's moves as far as the speed limit and solid blocks allow. */
 final class Movement {
+    /** After a teleport, moves that the client may have sent before it are ignored for at most this long. */
+    private static final long TELEPORT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
+
+    /** The client's first move after a teleport ends at most this far from the destination. */
+    private static final int MAX_ARRIVAL_BLOCKS = 8;
+
+    private final GatewayServices services;
     private final EventLoop loop;
     private final TravelAllowance allowance;
     private final BlockPosition startPosition;
     private Actor actor;
 
+    /** Null while moves are not checked against blocks. */
+    private @Nullable NearbyBlocks nearbyBlocks;
+
+    private long teleportNumber;
+    private long completedTeleportNumber;
+    private long teleportDeadlineNanos;
+
+    /** The position before the last teleport. */
+    private BlockPosition departure;
+
     /** Continues from the saved position, with the travel time that the player's earlier connections left unused. */
     Movement(GatewayServices services, PlayerIdentity identity, PlayerRecord player) {
+        this.services = services;
         loop = services.loop();
         startPosition = player.getPosition().orElseGet(() -> computeSpawnPosition(services.world()));
         actor = new Actor(identity.playerId(), startPosition, identity.permissions());
@@ -28,6 +52,11 @@ final class Movement {
                         - computeDistance(origin.position(), startPosition) / blocksPerSecond)
                 .orElse(TravelAllowance.BURST_SECONDS);
         allowance = new TravelAllowance(blocksPerSecond, unusedSeconds, loop.getMonotonicNanos());
+        departure = startPosition;
+        Teleport teleport = player.findPendingTeleport();
+        if (teleport != null) {
+            tryApplyTeleport(teleport);
+        }
     }
 
     /** Returns the position of a new player: on the ground or water at the center of the world. */
@@ -52,17 +81,82 @@ final class Movement {
         }
     }
 
-    /** Moves in a straight line toward {@code target}, as far as the speed limit allows. */
+    /** Moves the player to the destination, and returns true, unless {@code teleport} is already known. */
+    boolean tryApplyTeleport(Teleport teleport) {
+        if (teleport.number() <= teleportNumber) {
+            return false;
+        }
+        teleportNumber = teleport.number();
+        teleportDeadlineNanos = loop.getMonotonicNanos() + TELEPORT_TIMEOUT_NANOS;
+        departure = actor.position();
+        actor = new Actor(actor.playerId(), teleport.destination(), actor.permissions());
+        requestNearbyBlocks();
+        return true;
+    }
+
+    /** Returns whether the client has not yet moved on from the last teleport's destination. */
+    boolean hasPendingTeleport() {
+        return teleportNumber != completedTeleportNumber;
+    }
+
+    long getCompletedTeleportNumber() {
+        return completedTeleportNumber;
+    }
+
+    /** Checks later moves against {@code blocks}, whenever the game has the movement check. The caller closes them. */
+    void attachBlocks(NearbyBlocks blocks) {
+        nearbyBlocks = blocks;
+        requestNearbyBlocks();
+    }
+
+    /** Moves toward {@code target}, as far as the speed limit and solid blocks allow. */
     void moveToward(BlockPosition target) {
-        BlockPosition reached =
-                actor.hasPermission(Actor.TELEPORT_PERMISSION) ? target : limitMove(actor.position(), target);
+        if (hasPendingTeleport() && mayPrecedeTeleport(target)) {
+            return;
+        }
+        completedTeleportNumber = teleportNumber;
+        BlockPosition reached = actor.hasPermission(Actor.TELEPORT_PERMISSION)
+                ? target
+                : avoidSolidBlocks(limitMove(actor.position(), target));
         actor = new Actor(actor.playerId(), reached, actor.permissions());
+        requestNearbyBlocks();
     }
 
     /** Returns the position, and the earliest time at which the speed limit allowed the player to be there. */
     SetTravelOrigin createTravelOrigin() {
         long unusedMillis = Math.round(1e3 * allowance.getUnusedSeconds(loop.getMonotonicNanos()));
         return new SetTravelOrigin(actor.position(), loop.getWallClockMillis() - unusedMillis);
+    }
+
+    private boolean mayPrecedeTeleport(BlockPosition target) {
+        double distance = computeDistance(actor.position(), target);
+        return loop.getMonotonicNanos() - teleportDeadlineNanos < 0
+                && (distance > MAX_ARRIVAL_BLOCKS || distance > computeDistance(departure, target));
+    }
+
+    private GameContent getContent() {
+        return services.router().getContent().getDefinitions();
+    }
+
+    private void requestNearbyBlocks() {
+        if (nearbyBlocks != null
+                && getContent().hasMovementCheck()
+                && !actor.hasPermission(Actor.TELEPORT_PERMISSION)) {
+            nearbyBlocks.followPlayer(actor.position());
+        }
+    }
+
+    /** A block that has not arrived counts as solid. */
+    private BlockPosition avoidSolidBlocks(BlockPosition target) {
+        GameContent content = getContent();
+        NearbyBlocks blocks = nearbyBlocks;
+        if (blocks == null || !content.hasMovementCheck()) {
+            return target;
+        }
+        return PathSearch.findReachablePosition(services.world(), actor.position(), target, position -> {
+            int blockType = blocks.getBlock(position);
+            return blockType == NearbyBlocks.UNKNOWN_TYPE || content.isSolid(blockType);
+        });
     }
 
     private static double computeDistance(BlockPosition start, BlockPosition end) {

@@ -243,6 +243,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private void activatePlayer(LoginAttempt.Result result) {
         sender.applyHello(result.hello());
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
+        requireNonNull(login).setTeleportListener(activePlayer::applyTeleport);
         player = activePlayer;
         services.views().getLoginBacklog().removeLogin();
         movablePlayer = new ConnectedPlayer(

@@ -55,12 +55,13 @@ final class PositionSaver {
     void savePosition(Runnable onAnswered) {
         long playerId = movement.getActor().playerId();
         SetTravelOrigin origin = movement.createTravelOrigin();
+        long teleportNumber = movement.getCompletedTeleportNumber();
         savedPosition = origin.position();
         isSavedPositionOld = false;
         requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {
             @Override
             protected PlayerRequest createRequest(long requestId, ResourceId routingChunk, boolean wasRedirected) {
-                return new PlayerRequest.SavePosition(requestId, playerId, epoch, origin);
+                return new PlayerRequest.SavePosition(requestId, playerId, epoch, origin, teleportNumber);
             }
 
             @Override

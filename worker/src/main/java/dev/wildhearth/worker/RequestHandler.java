@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.worker.player.GatewayConnection;
+import dev.wildhearth.world.GameContent;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -14,9 +15,15 @@ import java.util.function.Supplier;
 final class RequestHandler implements ConnectionHandler<EditProtocol.Requests> {
     private final EventLoop loop;
     private final GatewayConnection gateway;
+    private final Supplier<GameContent> activeContent;
     private final Supplier<Optional<WorkerSession>> servingSession;
 
-    RequestHandler(EventLoop loop, GatewayConnection gateway, Supplier<Optional<WorkerSession>> servingSession) {
+    RequestHandler(
+            EventLoop loop,
+            GatewayConnection gateway,
+            Supplier<Optional<WorkerSession>> servingSession,
+            Supplier<GameContent> activeContent) {
+        this.activeContent = activeContent;
         this.loop = loop;
         this.gateway = gateway;
         this.servingSession = servingSession;
@@ -24,6 +31,7 @@ final class RequestHandler implements ConnectionHandler<EditProtocol.Requests> {
 
     @Override
     public void onMessage(EditProtocol.Requests message) {
+        gateway.announceContent(activeContent.get());
         WorkerSession session = servingSession.get().orElse(null);
         List<PlayerRequest> requests = message.requests();
         if (requests.isEmpty()) {

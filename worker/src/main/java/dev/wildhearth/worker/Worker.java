@@ -77,7 +77,8 @@ public final class Worker implements Server {
                         connection -> new RequestHandler(
                                 context.loop(),
                                 new GatewayConnection(context.loop(), connection),
-                                () -> Optional.ofNullable(session)));
+                                () -> Optional.ofNullable(session),
+                                () -> worker.engine().getContent()));
     }
 
     @Override

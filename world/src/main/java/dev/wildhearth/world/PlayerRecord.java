@@ -31,6 +31,9 @@ public final class PlayerRecord extends Resource {
     private @Nullable BlockPosition position;
     private @Nullable SetTravelOrigin travelOrigin;
 
+    /** Saves each edit a search of the custom data. */
+    private boolean hasTeleport;
+
     PlayerRecord(ResourceId id) {
         super(id);
         apply(new SetContainer(
@@ -58,6 +61,10 @@ public final class PlayerRecord extends Resource {
 
     public Optional<SetTravelOrigin> getTravelOrigin() {
         return Optional.ofNullable(travelOrigin);
+    }
+
+    public @Nullable Teleport findPendingTeleport() {
+        return hasTeleport ? Teleport.decodeValue(getCustomValue(Teleport.DATA_KEY)) : null;
     }
 
     public long getLastSequenceNumber() {
@@ -94,6 +101,11 @@ public final class PlayerRecord extends Resource {
             case SetConnection newConnection -> connection = newConnection;
             case SetPosition(BlockPosition newPosition) -> position = newPosition;
             case SetTravelOrigin origin -> travelOrigin = origin;
+            case Mutation.SetCustomData data
+            when data.key().equals(Teleport.DATA_KEY) -> {
+                super.apply(data);
+                hasTeleport = data.value().length > 0;
+            }
             default -> super.apply(mutation);
         }
     }

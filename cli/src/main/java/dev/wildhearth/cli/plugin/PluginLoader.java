@@ -8,6 +8,7 @@ import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.MachineTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.SpawnRule;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.world.BlockDefinition;
@@ -102,6 +103,16 @@ public final class PluginLoader {
         @Override
         public void addBlockRule(int ruleId, Set<Integer> blockTypes, BlockRule rule) {
             registry.addBlockRule(ruleId, blockTypes, new TimeLimitedBlockRule(rule, createGuard(ruleId), false));
+        }
+
+        @Override
+        public void setSpawnRule(int ruleId, SpawnRule rule) {
+            registry.setSpawnRule(ruleId, new TimeLimitedSpawnRule(rule, createGuard(ruleId)));
+        }
+
+        @Override
+        public void enableMovementCheck() {
+            registry.enableMovementCheck();
         }
 
         @Override

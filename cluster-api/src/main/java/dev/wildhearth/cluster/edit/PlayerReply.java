@@ -2,6 +2,9 @@ package dev.wildhearth.cluster.edit;
 
 import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.codec.Tag;
+import dev.wildhearth.world.BlockDefinition;
+import dev.wildhearth.world.GameContent;
+import dev.wildhearth.world.ItemDefinition;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
@@ -66,4 +69,22 @@ public sealed interface PlayerReply {
     /** The edit ran so long ago that its outcome is forgotten. The client has broken the limit on outstanding edits. */
     @Tag(8)
     record OutcomeUnknown(long requestId) implements PlayerReply {}
+
+    /** Answers no request. It is a message by itself, which precedes a connection's replies and follows each change. */
+    @Tag(40)
+    record Content(List<BlockDefinition> blocks, List<ItemDefinition> items, boolean hasMovementCheck)
+            implements PlayerReply {
+        public static Content of(GameContent content) {
+            return new Content(content.getBlocks(), content.getItems(), content.hasMovementCheck());
+        }
+
+        @Override
+        public long requestId() {
+            return 0;
+        }
+
+        public GameContent toGameContent() {
+            return new GameContent(blocks, items, hasMovementCheck);
+        }
+    }
 }

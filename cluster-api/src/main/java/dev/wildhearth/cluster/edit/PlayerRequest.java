@@ -5,6 +5,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
+import java.util.List;
 
 /** A request on one player's record. Any of them may be resent, to any worker. */
 public sealed interface PlayerRequest {
@@ -19,6 +20,7 @@ public sealed interface PlayerRequest {
      *
      * @param isResume whether the login requires that {@code clientId} made the previous one
      * @param needsSpawn whether a player without a saved position gets a free position near {@code travelOrigin}
+     * @param permissions for the spawn rule
      */
     @Tag(1)
     record Login(
@@ -28,12 +30,17 @@ public sealed interface PlayerRequest {
             long clientId,
             boolean isResume,
             SetTravelOrigin travelOrigin,
-            boolean needsSpawn)
+            boolean needsSpawn,
+            List<String> permissions)
             implements PlayerRequest {}
 
-    /** Saves {@code travelOrigin} and its position as the player's, if {@code epoch} is current. */
+    /**
+     * Saves {@code travelOrigin} and its position as the player's, if {@code epoch} is current.
+     *
+     * @param teleportNumber the last teleport that the client has completed, or 0
+     */
     @Tag(2)
-    record SavePosition(long requestId, long playerId, long epoch, SetTravelOrigin travelOrigin)
+    record SavePosition(long requestId, long playerId, long epoch, SetTravelOrigin travelOrigin, long teleportNumber)
             implements PlayerRequest {}
 
     /**

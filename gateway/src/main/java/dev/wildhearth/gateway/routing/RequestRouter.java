@@ -40,6 +40,7 @@ public final class RequestRouter {
 
     private static final int SUSPENSION_CHECKS = 20;
 
+    private final ActiveContent content = new ActiveContent();
     private final NodeContext context;
     private final PlacementView placement;
     private final RoutingMode mode;
@@ -78,6 +79,10 @@ public final class RequestRouter {
         var queue = new RequestQueue(this);
         queues.add(queue);
         return queue;
+    }
+
+    public ActiveContent getContent() {
+        return content;
     }
 
     /** Returns whether this gateway is cut off from the cluster. */

@@ -152,6 +152,10 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     public void onMessage(EditProtocol.Replies message) {
         router.getIsolationDetector().recordWorkerMessage(workerId);
         silentCheckCount = 0;
+        if (message.replies().size() == 1 && message.replies().getFirst() instanceof PlayerReply.Content content) {
+            router.getContent().replaceContent(content.toGameContent());
+            return;
+        }
         if (EditProtocol.Replies.STALLED.equals(message)) {
             return;
         }

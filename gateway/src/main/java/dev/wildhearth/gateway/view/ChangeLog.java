@@ -2,7 +2,9 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,6 +19,12 @@ final class ChangeLog<T> {
     private static final int RETAINED_BYTES = 32 << 10;
 
     private static final byte[] EMPTY = new byte[0];
+
+    /** A reader that lacks more attachments than this may need a snapshot. One edit's always fit. */
+    private static final int MAX_ATTACHMENT_BYTES = 128 << 10;
+
+    /** Whole fields of a frame that follow the change at {@code offset}. */
+    private record Attachment(long offset, byte[] fields) {}
 
     private final T subject;
 
@@ -39,6 +47,11 @@ final class ChangeLog<T> {
     private int trailerSize;
     private long startOffset;
     private long position;
+
+    /** Allocated with the first one. */
+    private @Nullable List<Attachment> attachments;
+
+    private int attachmentBytes;
 
     ChangeLog(T subject) {
         this.subject = subject;
@@ -69,6 +82,21 @@ final class ChangeLog<T> {
         System.arraycopy(trailer, 0, buffer, size, trailer.length);
         trailerSize = trailer.length;
         position = logPosition;
+    }
+
+    /** Like {@link #append}, for nonempty {@code changes} whose readers also get the encoded frame {@code fields}. */
+    void appendWithAttachment(byte[] trailer, byte[] changes, byte[] fields, long logPosition) {
+        if (fields.length > 0) {
+            if (attachmentBytes > MAX_ATTACHMENT_BYTES) {
+                discardChanges();
+            }
+            if (attachments == null) {
+                attachments = new ArrayList<>();
+            }
+            attachments.add(new Attachment(startOffset + size, fields));
+            attachmentBytes += fields.length;
+        }
+        append(trailer, changes, logPosition);
     }
 
     /** Records a gap, after which every present reader needs a snapshot. */
@@ -108,6 +136,13 @@ final class ChangeLog<T> {
         }
         int startIndex = (int) (offset - startOffset);
         frame.appendField(fieldNumber, buffer, startIndex, size + trailerSize - startIndex);
+        if (attachments != null) {
+            for (Attachment attachment : attachments) {
+                if (attachment.offset() >= offset) {
+                    frame.appendRaw(attachment.fields(), 0, attachment.fields().length);
+                }
+            }
+        }
         frame.includePosition(position);
         return true;
     }
@@ -125,5 +160,7 @@ final class ChangeLog<T> {
         startOffset += size;
         size = 0;
         buffer = EMPTY;
+        attachments = null;
+        attachmentBytes = 0;
     }
 }

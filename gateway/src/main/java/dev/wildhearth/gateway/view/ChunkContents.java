@@ -9,14 +9,16 @@ import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.Terrain;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What a snapshot of a chunk needs beyond its {@link ChunkEntry}. The terrain bytes are those of the store, and are never
- * decoded. An unedited chunk is this one object, because the collector's work grows with the number of objects.
+ * What a snapshot of a chunk needs beyond its {@link ChunkEntry}. The terrain bytes are those of the store, and only the
+ * movement check decodes them. An unedited chunk is this one object, because the collector's work grows with the number of objects.
  */
 final class ChunkContents {
     /** After this many new block changes, a store's compacted copy is cheaper to send. */
@@ -128,6 +130,16 @@ final class ChunkContents {
         frame.appendFieldPrefix(ChunkSnapshot.TERRAIN_FIELD_NUMBER, terrainBytes);
         pagePool.appendBytes(firstTerrainPage, terrainBytes, frame);
         return frame.getSizeBytes() - startOffset;
+    }
+
+    /** Returns a copy that has only the blocks. */
+    Chunk copyBlocks() {
+        var blocks = (Chunk) Resource.createInitial(entry.chunkId);
+        blocks.setTerrain(Terrain.wrap(pagePool.copyBytes(firstTerrainPage, terrainBytes)));
+        if (changes != null) {
+            changes.applyChanges(blocks);
+        }
+        return blocks;
     }
 
     /** Frees the terrain. The contents must not be used afterwards. */

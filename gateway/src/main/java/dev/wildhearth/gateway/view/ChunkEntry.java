@@ -1,9 +1,11 @@
 package dev.wildhearth.gateway.view;
 
+import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.PackedChanges;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
@@ -18,6 +20,8 @@ final class ChunkEntry {
     static final long UNKNOWN_VERSION = -1;
     static final long NOT_FETCHING = -1;
 
+    private static final byte[] NO_FIELDS = new byte[0];
+
     final ResourceId chunkId;
     private final ChangeLog<ChunkEntry> packedLog = new ChangeLog<>(this);
 
@@ -27,6 +31,16 @@ final class ChunkEntry {
     /** Null unless they are cached. {@link ContentCache} owns this field. */
     @Nullable
     ChunkContents contents;
+
+    /** Null if the chunk has none. It is not evicted, because a confirmation needs it too. */
+    @Nullable
+    PublicBlockData publicData;
+
+    /** The decoded blocks. {@link NearbyBlocks} creates them on demand, and drops them with their last user. */
+    @Nullable
+    Chunk blocks;
+
+    int blockUserCount;
 
     int referenceCount;
     boolean isSubscribed;
@@ -82,6 +96,9 @@ final class ChunkEntry {
     /** Adopts the versions of {@code state}. Readers need a snapshot if that skips a change. */
     void applySnapshot(ResourceImage.BlockState state, long logPosition) {
         if (state.blockVersion() != blockVersion) {
+            blocks = null;
+            publicData = null;
+            state.publicData().forEach(this::applyPublicData);
             packedLog.invalidate();
             if (plainLog != null) {
                 plainLog.invalidate();
@@ -110,23 +127,41 @@ final class ChunkEntry {
         version = delta.version();
         position = Math.max(position, logPosition);
         int blockChangeCount = 0;
+        ByteWriter dataFields = null;
         for (Mutation mutation : delta.mutations()) {
             if (mutation instanceof Mutation.SetBlock) {
                 blockChangeCount++;
                 blockVersion = version;
+            } else if (mutation instanceof Mutation.SetBlockData change && change.isPublic()) {
+                byte[] field = applyPublicData(change);
+                dataFields = dataFields == null ? new ByteWriter() : dataFields;
+                dataFields.writeRaw(field, 0, field.length);
             } else if (containerLogs != null) {
                 publishContainerChange(containerLogs, mutation);
             }
         }
+        if (blocks != null) {
+            blocks.applyBlockChanges(delta);
+        }
+        byte[] attachment = dataFields == null ? NO_FIELDS : dataFields.toByteArray();
         if (blockChangeCount > 0 && packedLog.hasReaders()) {
-            packedLog.append(
+            packedLog.appendWithAttachment(
                     PackedChanges.encodeTrailer(chunkId.getChunkX(), chunkId.getChunkZ(), version),
                     PackedChanges.encodeChanges(listBlockChanges(delta, blockChangeCount)),
+                    attachment,
                     position);
         }
         if (blockChangeCount > 0 && plainLog != null && plainLog.hasReaders()) {
-            publishPlainChanges(plainLog, listBlockChanges(delta, blockChangeCount));
+            publishPlainChanges(plainLog, listBlockChanges(delta, blockChangeCount), attachment);
         }
+    }
+
+    /** Returns the frame field that reports {@code change}. */
+    private byte[] applyPublicData(Mutation.SetBlockData change) {
+        PublicBlockData data = publicData == null ? new PublicBlockData(chunkId) : publicData;
+        byte[] field = data.applyChange(change);
+        publicData = data.isEmpty() ? null : data;
+        return field;
     }
 
     private static int[] listBlockChanges(ResourceDelta delta, int changeCount) {
@@ -140,7 +175,7 @@ final class ChunkEntry {
         return changes;
     }
 
-    private void publishPlainChanges(ChangeLog<ChunkEntry> log, int[] blockChanges) {
+    private void publishPlainChanges(ChangeLog<ChunkEntry> log, int[] blockChanges, byte[] attachment) {
         ChunkDelta.Builder changes = ChunkDelta.newBuilder();
         for (int change : blockChanges) {
             changes.addBlockChanges(change);
@@ -150,7 +185,7 @@ final class ChunkEntry {
                 .setChunkZ(chunkId.getChunkZ())
                 .setVersion(version)
                 .build();
-        log.append(header.toByteArray(), changes.build().toByteArray(), position);
+        log.appendWithAttachment(header.toByteArray(), changes.build().toByteArray(), attachment, position);
     }
 
     private void publishContainerChange(Int2ObjectMap<ChangeLog<BlockPosition>> logs, Mutation mutation) {

@@ -217,7 +217,7 @@ final class ChunkView {
         int chunkX = entry.chunkId.getChunkX();
         int chunkZ = entry.chunkId.getChunkZ();
         int cell = getCell(chunkX, chunkZ);
-        if ((clientVersions[cell] < 0 && !budget.hasRemaining())
+        if (((clientVersions[cell] < 0 || entry.publicData != null) && !budget.hasRemaining())
                 || !cache.hasReached(entry, minPosition)
                 || !mayShow.test(entry)
                 || !tryCompareOffer(entry, cell)) {
@@ -236,6 +236,11 @@ final class ChunkView {
             budget.consume(snapshotBytes);
             allowance.chargeBytes(snapshotBytes);
             service.getMetrics().snapshots().increment();
+        }
+        if (entry.publicData != null) {
+            int dataBytes = entry.publicData.writeEntries(frame);
+            budget.consume(dataBytes);
+            allowance.chargeBytes(dataBytes);
         }
         frame.includePosition(entry.getPosition());
         synchronizedCells.set(cell);

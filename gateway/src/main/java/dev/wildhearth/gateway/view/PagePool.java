@@ -51,6 +51,17 @@ final class PagePool {
         }
     }
 
+    /** Returns a copy of the string of {@code length} bytes that starts in {@code firstPage}. */
+    byte[] copyBytes(int firstPage, int length) {
+        byte[] bytes = new byte[length];
+        int page = firstPage;
+        for (int offset = 0; offset < length; offset += PAGE_BYTES) {
+            System.arraycopy(getSlab(page), getSlabOffset(page), bytes, offset, Math.min(PAGE_BYTES, length - offset));
+            page = nextPages.getInt(page);
+        }
+        return bytes;
+    }
+
     void freePages(int firstPage) {
         for (int page = firstPage; page != NO_PAGE; ) {
             int nextPage = nextPages.set(page, firstFreePage);

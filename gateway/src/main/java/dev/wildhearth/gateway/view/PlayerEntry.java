@@ -57,7 +57,7 @@ public final class PlayerEntry {
         if (log.hasReaders()) {
             publishChanges(delta);
         }
-        if (player.getEpoch() != previousEpoch) {
+        if (player.getEpoch() != previousEpoch || player.findPendingTeleport() != null) {
             listeners.forEach(Runnable::run);
         }
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.view;
 
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.ChunkChecksums;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import java.util.Arrays;
 
@@ -71,6 +72,12 @@ final class SnapshotChanges {
             checksum += ChunkChecksums.hashChange(changes[index]);
         }
         return checksum;
+    }
+
+    void applyChanges(Chunk chunk) {
+        for (int index = 0; index < size; index++) {
+            chunk.apply(Mutation.SetBlock.unpack(changes[index]));
+        }
     }
 
     private void removeOverwrittenChanges() {

@@ -49,7 +49,7 @@ public final class ViewService {
         loadScheduler = new LoadScheduler(context.loop());
     }
 
-    /** Subscribes to a player record. {@code listener} runs after each snapshot and each change of the epoch. */
+    /** Subscribes to a player record. {@code listener} runs after each snapshot, change of the epoch and teleport. */
     public PlayerEntry subscribePlayer(long playerId, Runnable listener) {
         PlayerEntry entry = playersById.get(playerId);
         if (entry == null) {
@@ -83,6 +83,11 @@ public final class ViewService {
     public EffectReporter startEffectReports(PlayerEntry player, Consumer<EarlyEffect> earlyEffectSink) {
         player.effectReporter = new EffectReporter(source, player, earlyEffectSink);
         return player.effectReporter;
+    }
+
+    /** The caller must close the result. */
+    public NearbyBlocks createNearbyBlocks(ViewAllowance allowance) {
+        return new NearbyBlocks(this, allowance);
     }
 
     public LoginBacklog getLoginBacklog() {

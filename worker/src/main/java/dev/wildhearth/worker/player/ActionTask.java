@@ -15,6 +15,7 @@ import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -156,6 +157,12 @@ final class ActionTask extends PlayerTask {
             // The outcome was uncommitted and has been discarded, so the rule must run after all.
             action.restoreRule();
             return false;
+        } else if (isFromBeforeTeleport(player)) {
+            commitOutcome(
+                    player,
+                    new ArrayList<>(),
+                    Teleport.STALE_POSITION,
+                    getWorker().loop().getMonotonicNanos());
         } else if (action.isPastDeadline()) {
             commitOutcome(
                     player,
@@ -166,6 +173,12 @@ final class ActionTask extends PlayerTask {
             return tryRunRule(player);
         }
         return true;
+    }
+
+    private boolean isFromBeforeTeleport(PlayerRecord player) {
+        Teleport teleport = player.findPendingTeleport();
+        return teleport != null
+                && !teleport.destination().equals(action.request.actor().position());
     }
 
     private void repeatOutcome(@Nullable Outcome outcome) {

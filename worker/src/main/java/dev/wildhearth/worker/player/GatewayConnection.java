@@ -6,9 +6,11 @@ import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.world.GameContent;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The replies to one gateway. */
 public final class GatewayConnection {
@@ -16,6 +18,7 @@ public final class GatewayConnection {
     private final Pacer replyPacer;
     private List<PlayerReply> replies = new ArrayList<>();
     private BatchAdvice advice = BatchAdvice.NONE;
+    private @Nullable GameContent announcedContent;
     private boolean isClosed;
 
     public GatewayConnection(EventLoop loop, Connection<EditProtocol.Replies> connection) {
@@ -25,6 +28,16 @@ public final class GatewayConnection {
 
     public void markClosed() {
         isClosed = true;
+    }
+
+    /** Sends {@code content} unless the gateway has it. */
+    @SuppressWarnings(
+            "ReferenceEquality") // This runs for every message, and the instance changes only with the plug-ins.
+    public void announceContent(GameContent content) {
+        if (content != announcedContent) {
+            announcedContent = content;
+            connection.send(new EditProtocol.Replies(List.of(PlayerReply.Content.of(content)), advice));
+        }
     }
 
     public void answerPing(boolean isStalled) {

@@ -95,7 +95,7 @@ public final class PlayerService {
             var action = new Action(rules, worker.loop(), edit, arrivalNanos, router.isHot(edit.anchorChunk()));
             return new ActionTask(taskContext, admission, accounting, action, gateway);
         }
-        return new ConnectionTask(taskContext, request, gateway);
+        return new ConnectionTask(taskContext, rules, request, gateway);
     }
 
     private void admitTasks(List<PlayerTask> tasks, List<PlayerTask> firstTasks) {
