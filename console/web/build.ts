@@ -3,6 +3,7 @@ import { readFile, writeFile } from "node:fs/promises";
 import { build } from "esbuild";
 
 const { outputFiles } = await build({
+  absWorkingDir: import.meta.dirname,
   entryPoints: ["src/main.ts"],
   outfile: "../src/main/resources/console/console.js",
   banner: { js: "// Generated from console/web by `npm run build`. Third-party notices: licenses.txt." },
@@ -17,7 +18,7 @@ for (const file of outputFiles) {
   if (!process.argv.includes("--check")) {
     await writeFile(file.path, file.text);
   } else if ((await readFile(file.path, "utf8")) !== file.text) {
-    console.error(`error: the bundle is stale; run \`npm ci && npm run build\` in console/web: file=${file.path}`);
+    console.error(`error: the bundle is stale; run \`npm ci && npm run build\`: file=${file.path}`);
     process.exitCode = 1;
   }
 }

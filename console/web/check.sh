@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
-# Type-checks, lints and tests the console's web code. `./wildhearth test` runs it.
+# Type-checks, lints and tests the TypeScript SDK and the console's web code. `./wildhearth test` runs it.
 set -euo pipefail
-cd "$(dirname "$0")"
+cd "$(dirname "$0")/../.."
 
 if ! command -v npm >/dev/null; then
   echo "error: the console's tests need Node.js 20.19 or later and npm on PATH" >&2

@@ -1,5 +1,5 @@
+import { CHUNK_SIDE } from "@wildhearth/client";
 import { fetchJson, pollWhileVisible, type Leases, type Players, type WorldSummary } from "../api";
-import { CHUNK_SIDE } from "../client/terrain";
 import { createElement, createSwatch, formatCount, getElement, getTypedElement, setText } from "../dom";
 import { reportResult } from "../panels/errors";
 import { Camera } from "./camera";

@@ -1,5 +1,5 @@
+import { CHUNK_SIDE } from "@wildhearth/client";
 import type { Leases, Players, Point } from "../api";
-import { CHUNK_SIDE } from "../client/terrain";
 import { formatCount } from "../dom";
 import { clamp, type Camera } from "./camera";
 import type { Layer } from "./map-view";

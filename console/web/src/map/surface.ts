@@ -1,4 +1,4 @@
-import { CHUNK_SIDE, getBlockIndex, WORLD_HEIGHT } from "../client/terrain";
+import { CHUNK_SIDE, getBlockIndex, WORLD_HEIGHT } from "@wildhearth/client";
 import { getContext } from "../dom";
 import { AIR, getMaterialRgb, isContainer, WATER } from "../materials";
 import { clamp } from "./camera";

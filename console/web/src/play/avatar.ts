@@ -1,7 +1,5 @@
+import { CHUNK_SIDE, WORLD_HEIGHT, type PlayerClient, type Position } from "@wildhearth/client";
 import type { Point } from "../api";
-import type { PlayerClient } from "../client/player-client";
-import { CHUNK_SIDE, WORLD_HEIGHT } from "../client/terrain";
-import type { Position } from "../client/world-view";
 import { findTopBlock, SEA_LEVEL, type Column } from "../map/surface";
 import { WATER } from "../materials";
 

@@ -1,10 +1,16 @@
-import type { Items } from "../../generated/wildhearth/player_pb";
+import {
+  breakBlock,
+  connectWebSocket,
+  exchangeItems,
+  grantItems,
+  IndexedDbStorage,
+  placeBlock,
+  PlayerClient,
+  type Container,
+  type Items,
+  type ViewAction,
+} from "@wildhearth/client";
 import { fetchJson, getRelayUrl, type Point } from "../api";
-import { breakBlock, exchangeItems, grantItems, placeBlock, type ViewAction } from "../client/actions";
-import { IndexedDbStorage } from "../client/indexed-db-storage";
-import { PlayerClient } from "../client/player-client";
-import { connectWebSocket } from "../client/transport";
-import type { Container } from "../client/world-view";
 import { getElement, getTypedElement, setText } from "../dom";
 import type { MapView } from "../map/map-view";
 import { getMaterialName, isContainer, STARTER_ITEMS } from "../materials";

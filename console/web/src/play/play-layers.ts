@@ -1,6 +1,4 @@
-import type { PlayerClient } from "../client/player-client";
-import { CHUNK_SIDE } from "../client/terrain";
-import type { Chunk } from "../client/world-view";
+import { CHUNK_SIDE, type Chunk, type PlayerClient } from "@wildhearth/client";
 import type { Layer, MapView } from "../map/map-view";
 import { Surface } from "../map/surface";
 import { isChunkInView, isWithinReach, REACH_BLOCKS } from "./avatar";

@@ -1,5 +1,4 @@
-import type { Items } from "../../generated/wildhearth/player_pb";
-import type { Slots } from "../client/world-view";
+import { type Items, type Slots } from "@wildhearth/client";
 import { createElement } from "../dom";
 import { getMaterialColor, getMaterialName } from "../materials";
 

@@ -1,6 +1,6 @@
 import { create } from "@bufbuild/protobuf";
 import { BinaryReader } from "@bufbuild/protobuf/wire";
-import { ChunkDeltaSchema, type ChunkDelta } from "../../generated/wildhearth/player_pb";
+import { ChunkDeltaSchema, type ChunkDelta } from "./generated/wildhearth/player_pb.js";
 
 const TRAILER_TAG = 0;
 const BOX_TAG = 1;

@@ -1,6 +1,6 @@
 import { fromBinary, toBinary } from "@bufbuild/protobuf";
-import { ChunkSnapshotSchema, type ChunkSnapshot } from "../../generated/wildhearth/player_pb";
-import { toChunkKey } from "./world-view";
+import { ChunkSnapshotSchema, type ChunkSnapshot } from "./generated/wildhearth/player_pb.js";
+import { toChunkKey } from "./world-view.js";
 
 export interface ChunkCoordinates {
   chunkX: number;

@@ -5,10 +5,10 @@ import {
   ExchangeItemsSchema,
   GrantItemsSchema,
   PlaceBlockSchema,
-} from "../../generated/wildhearth/game_pb";
-import type { Action, ExpectedBlock } from "./edit-window";
-import type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction";
-import type { Position } from "./world-view";
+} from "./generated/wildhearth/game_pb.js";
+import type { Action, ExpectedBlock } from "./edit-window.js";
+import type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction.js";
+import type { Position } from "./world-view.js";
 
 /** What an action means in the view from which it is submitted. */
 export interface Intent {

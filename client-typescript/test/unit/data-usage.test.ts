@@ -1,10 +1,10 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
-import { Feature } from "../../generated/wildhearth/player_pb";
-import type { ChunkStorage } from "../../src/client/chunk-cache";
-import { computeChunkChecksum } from "../../src/client/chunk-checksum";
-import { decodePackedDelta } from "../../src/client/packed-changes";
+import { Feature } from "../../src/generated/wildhearth/player_pb";
+import type { ChunkStorage } from "../../src/chunk-cache";
+import { computeChunkChecksum } from "../../src/chunk-checksum";
+import { decodePackedDelta } from "../../src/packed-changes";
 import { FakeGateway } from "./fake-gateway";
 
 /** The example of docs/protocol.md. */

@@ -1,8 +1,8 @@
-import { Feature, Outcome, type EditReply, type ServerFrame } from "../../generated/wildhearth/player_pb";
-import { INVENTORY, PredictedEdit, toBlocksPart, toSlotsPart } from "./predicted-edit";
-import { addItems, removeItems, type ItemChange, type Prediction, type VisibleWorld } from "./prediction";
-import { CHUNK_SIDE, getBlockIndex } from "./terrain";
-import { toChunkKey, toPositionKey, type Chunk, type Position, type Slots, type WorldView } from "./world-view";
+import { Feature, Outcome, type EditReply, type ServerFrame } from "./generated/wildhearth/player_pb.js";
+import { INVENTORY, PredictedEdit, toBlocksPart, toSlotsPart } from "./predicted-edit.js";
+import { addItems, removeItems, type ItemChange, type Prediction, type VisibleWorld } from "./prediction.js";
+import { CHUNK_SIDE, getBlockIndex } from "./terrain.js";
+import { toChunkKey, toPositionKey, type Chunk, type Position, type Slots, type WorldView } from "./world-view.js";
 
 const DEFAULT_STACK_LIMIT = 64;
 

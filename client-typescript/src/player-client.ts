@@ -9,17 +9,17 @@ import {
   Feature,
   type ServerFrame,
   type Welcome,
-} from "../../generated/wildhearth/player_pb";
-import type { ViewAction } from "./actions";
-import { CachedView } from "./cached-view";
-import type { ChunkStorage } from "./chunk-cache";
-import { EditWindow, type EditResult } from "./edit-window";
-import { decodePackedDelta } from "./packed-changes";
-import { PredictedView } from "./predicted-view";
-import { GatewayList, Standby, type ConnectToAddress } from "./redirects";
-import { isSamePosition, SpeedLimit } from "./speed-limit";
-import type { Connection, ConnectionHandler } from "./transport";
-import { WorldView, type Position } from "./world-view";
+} from "./generated/wildhearth/player_pb.js";
+import type { ViewAction } from "./actions.js";
+import { CachedView } from "./cached-view.js";
+import type { ChunkStorage } from "./chunk-cache.js";
+import { EditWindow, type EditResult } from "./edit-window.js";
+import { decodePackedDelta } from "./packed-changes.js";
+import { PredictedView } from "./predicted-view.js";
+import { GatewayList, Standby, type ConnectToAddress } from "./redirects.js";
+import { isSamePosition, SpeedLimit } from "./speed-limit.js";
+import type { Connection, ConnectionHandler } from "./transport.js";
+import { WorldView, type Position } from "./world-view.js";
 
 export interface ClientOptions {
   /** Opens a connection. Successive values of `attemptIndex` should select different gateways. */

@@ -1,7 +1,7 @@
 import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Outcome, type EditReply, type ExpectedBlockSchema } from "../../generated/wildhearth/player_pb";
-import { isSamePosition } from "./speed-limit";
-import type { Position } from "./world-view";
+import { Outcome, type EditReply, type ExpectedBlockSchema } from "./generated/wildhearth/player_pb.js";
+import { isSamePosition } from "./speed-limit.js";
+import type { Position } from "./world-view.js";
 
 export type ExpectedBlock = MessageInitShape<typeof ExpectedBlockSchema>;
 

@@ -9,7 +9,7 @@ const STORAGE = "new client.IndexedDbStorage('chunks', 80_000)";
 
 test("keeps the recently used values within its limit, for another tab", async (context) => {
   const { outputFiles } = await build({
-    entryPoints: [fileURLToPath(new URL("../../src/client/indexed-db-storage.ts", import.meta.url))],
+    entryPoints: [fileURLToPath(new URL("../../src/indexed-db-storage.ts", import.meta.url))],
     bundle: true,
     globalName: "client",
     write: false,

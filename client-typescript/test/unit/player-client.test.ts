@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Disconnect_Code, Outcome } from "../../generated/wildhearth/player_pb";
+import { Disconnect_Code, Outcome } from "../../src/generated/wildhearth/player_pb";
 import { FakeGateway } from "./fake-gateway";
 
 test("resends unanswered edits unchanged, even if the server has applied them", async (context) => {

@@ -1,5 +1,5 @@
-import type { RateLimit } from "../../generated/wildhearth/player_pb";
-import type { Position } from "./world-view";
+import type { RateLimit } from "./generated/wildhearth/player_pb.js";
+import type { Position } from "./world-view.js";
 
 /** The distance of this much travel is left unused, because the network can shorten the time between two moves. */
 const JITTER_SECONDS = 0.25;

@@ -1,7 +1,7 @@
-import type { ChunkEffect, EditReply } from "../../generated/wildhearth/player_pb";
-import type { Prediction } from "./prediction";
-import { CHUNK_SIDE } from "./terrain";
-import { toChunkKey, toPositionKey, type Position } from "./world-view";
+import type { ChunkEffect, EditReply } from "./generated/wildhearth/player_pb.js";
+import type { Prediction } from "./prediction.js";
+import { CHUNK_SIDE } from "./terrain.js";
+import { toChunkKey, toPositionKey, type Position } from "./world-view.js";
 
 /** The key of the inventory, whose version is the last sequence number that it includes. */
 export const INVENTORY = "inventory";

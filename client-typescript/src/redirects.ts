@@ -1,6 +1,6 @@
 import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
-import { ClientFrameSchema, ServerFrameSchema, type HelloSchema } from "../../generated/wildhearth/player_pb";
-import type { Connection, ConnectionHandler } from "./transport";
+import { ClientFrameSchema, ServerFrameSchema, type HelloSchema } from "./generated/wildhearth/player_pb.js";
+import type { Connection, ConnectionHandler } from "./transport.js";
 
 export type ConnectToAddress = (address: string, handler: ConnectionHandler) => Connection;
 

@@ -1,4 +1,4 @@
-import type { ChunkStorage } from "./chunk-cache";
+import type { ChunkStorage } from "./chunk-cache.js";
 
 const VALUES = "values";
 /** By key: `Usage`. It is apart from the values, so that a read rewrites none and an eviction reads none. */

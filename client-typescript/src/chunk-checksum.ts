@@ -1,4 +1,4 @@
-import type { ChunkSnapshot } from "../../generated/wildhearth/player_pb";
+import type { ChunkSnapshot } from "./generated/wildhearth/player_pb.js";
 
 const CRC_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
   let remainder = byte;

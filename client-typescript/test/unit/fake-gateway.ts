@@ -8,10 +8,10 @@ import {
   Outcome,
   ServerFrameSchema,
   type ClientFrame,
-} from "../../generated/wildhearth/player_pb";
-import { placeBlock } from "../../src/client/actions";
-import { PlayerClient, type ClientOptions } from "../../src/client/player-client";
-import type { ConnectionHandler } from "../../src/client/transport";
+} from "../../src/generated/wildhearth/player_pb";
+import { placeBlock } from "../../src/actions";
+import { PlayerClient, type ClientOptions } from "../../src/player-client";
+import type { ConnectionHandler } from "../../src/transport";
 
 /** The gateway's side of a client's latest connection, on simulated time. */
 export class FakeGateway {

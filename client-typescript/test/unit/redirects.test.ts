@@ -7,10 +7,10 @@ import {
   Disconnect_Code,
   ServerFrameSchema,
   type ClientFrame,
-} from "../../generated/wildhearth/player_pb";
-import { placeBlock } from "../../src/client/actions";
-import { PlayerClient } from "../../src/client/player-client";
-import type { Connection, ConnectionHandler } from "../../src/client/transport";
+} from "../../src/generated/wildhearth/player_pb";
+import { placeBlock } from "../../src/actions";
+import { PlayerClient } from "../../src/player-client";
+import type { Connection, ConnectionHandler } from "../../src/transport";
 
 const WELCOME = {
   playerId: 7n,

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
-import { Feature, Outcome } from "../../generated/wildhearth/player_pb";
-import { breakBlock, exchangeItems, placeBlock } from "../../src/client/actions";
-import { getBlockIndex } from "../../src/client/terrain";
+import { Feature, Outcome } from "../../src/generated/wildhearth/player_pb";
+import { breakBlock, exchangeItems, placeBlock } from "../../src/actions";
+import { getBlockIndex } from "../../src/terrain";
 import { FakeGateway } from "./fake-gateway";
 
 const STONE = 1;

@@ -1,5 +1,5 @@
-import type { Items } from "../../generated/wildhearth/player_pb";
-import type { Position, Slots } from "./world-view";
+import type { Items } from "./generated/wildhearth/player_pb.js";
+import type { Position, Slots } from "./world-view.js";
 
 export type ItemCount = Pick<Items, "type" | "count"> & { uniqueId?: bigint };
 

@@ -6,10 +6,10 @@ import {
   type ChunkSnapshot,
   type ServerFrame,
   type ViewArea,
-} from "../../generated/wildhearth/player_pb";
-import { ChunkCache, type ChunkCoordinates, type ChunkStorage } from "./chunk-cache";
-import { computeChunkChecksum } from "./chunk-checksum";
-import { toChunkKey } from "./world-view";
+} from "./generated/wildhearth/player_pb.js";
+import { ChunkCache, type ChunkCoordinates, type ChunkStorage } from "./chunk-cache.js";
+import { computeChunkChecksum } from "./chunk-checksum.js";
+import { toChunkKey } from "./world-view.js";
 
 const VIEW_MARGIN_CHUNKS = 3;
 /** The gateway waits for the offer, so a storage that takes longer counts as empty. */

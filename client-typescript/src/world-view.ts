@@ -1,5 +1,5 @@
-import type { ContainerUpdate, Items, PlayerUpdate, ServerFrame } from "../../generated/wildhearth/player_pb";
-import { applyBlockChanges, decodeTerrain } from "./terrain";
+import type { ContainerUpdate, Items, PlayerUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
+import { applyBlockChanges, decodeTerrain } from "./terrain.js";
 
 export interface Position {
   x: number;

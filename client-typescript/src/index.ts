@@ -1,0 +1,13 @@
+export * from "./actions.js";
+export type { ChunkStorage } from "./chunk-cache.js";
+export type { Action, EditResult, ExpectedBlock } from "./edit-window.js";
+export * as game from "./generated/wildhearth/game_pb.js";
+export * as protocol from "./generated/wildhearth/player_pb.js";
+export type { Items } from "./generated/wildhearth/player_pb.js";
+export { IndexedDbStorage } from "./indexed-db-storage.js";
+export * from "./player-client.js";
+export type { PredictedView } from "./predicted-view.js";
+export type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction.js";
+export { CHUNK_SIDE, getBlockIndex, WORLD_HEIGHT } from "./terrain.js";
+export * from "./transport.js";
+export type { Chunk, Container, Position, Slots, WorldView } from "./world-view.js";
