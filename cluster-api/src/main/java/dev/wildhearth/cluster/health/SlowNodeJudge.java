@@ -55,6 +55,11 @@ final class SlowNodeJudge {
     /** A role is congested while its typical round trip is this far above the baseline; gateways three times as far. */
     private static final long CONGESTION_MICROS = 8000;
 
+    // An outlier below these multiples of its limit and of the median must last longer, because a move costs more.
+    private static final int MAX_MILD_EXCESS = 2;
+    private static final int MAX_MILD_FACTOR = 10;
+    private static final int MILD_OUTLIER_ROUNDS = countRounds(Duration.ofSeconds(15));
+
     /** A gateway with this many times the typical players, plus the margin, needs to lose only the excess. */
     private static final double OVERFULL_FACTOR = 1.2;
 
@@ -182,6 +187,7 @@ final class SlowNodeJudge {
     private List<Verdict> findNewVerdicts() {
         List<Verdict> candidates = records.values().stream()
                 .flatMap(record -> record.findNewVerdict().stream()
+                        .filter(verdict -> !isMild(verdict) || record.getSuspectedRoundCount() >= MILD_OUTLIER_ROUNDS)
                         .filter(verdict -> cooldown.allowsVerdict(verdict.nodeId(), record.getSuspectedRoundCount())))
                 .sorted(Comparator.comparingDouble(this::computeExcess))
                 .toList();
@@ -192,6 +198,12 @@ final class SlowNodeJudge {
         return candidates.stream()
                 .filter(verdict -> topology.getHost(verdict.nodeId()).equals(host))
                 .toList();
+    }
+
+    /** Returns whether the delay is one that healthy machines on shared hosts reach for a few seconds. */
+    private boolean isMild(Verdict evidence) {
+        return computeExcess(evidence) < MAX_MILD_EXCESS
+                && evidence.delayMicros() < MAX_MILD_FACTOR * evidence.typicalDelayMicros();
     }
 
     /** Returns whether most nodes already queue, so that they should take no more work. Replicas take none. */

@@ -79,6 +79,17 @@ class SlowNodeJudgeTest {
     }
 
     @Test
+    void judgesMildOutlierOnNoisyNetworkOnlyIfItLasts() {
+        listWorkers(4, 1);
+
+        runRounds(14, index -> index == 0 ? 35 : 4);
+        assertThat(verdictCount).isZero();
+        runRounds(2, index -> index == 0 ? 35 : 4);
+
+        assertThat(listSlowIndexes()).containsExactly(0);
+    }
+
+    @Test
     void waitsWhileTheOtherNodesAreCongested() {
         listWorkers(4, 1);
         runRounds(1, _ -> 2);

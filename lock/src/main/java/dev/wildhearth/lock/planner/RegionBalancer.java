@@ -13,8 +13,15 @@ import java.util.stream.DoubleStream;
  * membership changes few homes. Loads are counts of events, whose noise is about their square root.
  */
 final class RegionBalancer {
-    /** An imbalance must last for this many steps, so that a single burst moves nothing. */
-    private static final int MIN_IMBALANCED_STEP_COUNT = 3;
+    /** Balancing starts at this score. Each step of imbalance adds 1, and a balanced step resets it. */
+    private static final int START_SCORE = 15;
+
+    /** A step of severe imbalance adds this much, which still ignores a single burst. */
+    private static final int SEVERE_STEP_SCORE = 5;
+
+    // An imbalance is severe from this multiple of the tolerance, or if a node lacks this fraction of its load.
+    private static final int SEVERE_EXCESS_FACTOR = 2;
+    private static final double SEVERE_DEFICIT_FRACTION = 0.9;
 
     private static final int NOISE_DEVIATION_COUNT = 3;
     private static final int FAIR_LOAD_ITERATION_COUNT = 5;
@@ -25,7 +32,7 @@ final class RegionBalancer {
     private static final double EXCESS_FRACTION_PER_STEP = 0.25;
 
     private final double toleratedFraction;
-    private int imbalancedStepCount;
+    private int imbalanceScore;
 
     /** Balancing starts when a node has {@code toleratedFraction} more than its fair load, beyond the noise. */
     RegionBalancer(double toleratedFraction) {
@@ -50,9 +57,12 @@ final class RegionBalancer {
         boolean isImbalanced = layout.hasRemovedNode()
                 || layout.findDonor(tolerance).isPresent()
                 || layout.getMaxDeficit() > maxDeficit;
-        if (imbalancedStepCount < MIN_IMBALANCED_STEP_COUNT) {
-            imbalancedStepCount = isImbalanced ? imbalancedStepCount + 1 : 0;
-            if (imbalancedStepCount < MIN_IMBALANCED_STEP_COUNT) {
+        if (imbalanceScore < START_SCORE) {
+            boolean isSevere = layout.hasRemovedNode()
+                    || layout.findDonor(SEVERE_EXCESS_FACTOR * tolerance).isPresent()
+                    || layout.getMaxDeficit() > SEVERE_DEFICIT_FRACTION * fairLoad;
+            imbalanceScore = isImbalanced ? imbalanceScore + (isSevere ? SEVERE_STEP_SCORE : 1) : 0;
+            if (imbalanceScore < START_SCORE) {
                 return regions;
             }
         }
@@ -60,7 +70,7 @@ final class RegionBalancer {
                 TOTAL_FRACTION_PER_STEP * fairLoad * baseLoads.size() + EXCESS_FRACTION_PER_STEP * layout.sumExcess();
         if (moveExcess(layout, budget, (noise + tolerance) / 2, maxDeficit)) {
             // Further steps would only follow the noise.
-            imbalancedStepCount = 0;
+            imbalanceScore = 0;
         }
         layout.limitRegionCount(MAX_REGIONS_PER_NODE * baseLoads.size());
         return layout.toRegions();
