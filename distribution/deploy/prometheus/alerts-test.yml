@@ -187,3 +187,13 @@ tests:
     exp_alerts:
     - exp_labels: {severity: ticket, node: "n"}
       exp_annotations: {summary: "n has 80% of the default gateway.max_connections."}
+- interval: 5s
+  input_series:
+  - {series: 'wildhearth_store_backup_end_timestamp_seconds{node="n"}', values: 0+5x100}
+  alert_rule_test:
+  - {alertname: WildhearthBackupLagging, eval_time: 10m}
+  - alertname: WildhearthBackupLagging
+    eval_time: 20m
+    exp_alerts:
+    - exp_labels: {severity: ticket}
+      exp_annotations: {summary: "The continuous backup lacks over five minutes of edits."}

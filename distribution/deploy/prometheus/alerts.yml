@@ -86,3 +86,7 @@ groups:
     for: 10m
     labels: {severity: ticket}
     annotations: {summary: "{{ $labels.node }} has 80% of the default gateway.max_connections."}
+  - alert: WildhearthBackupLagging
+    expr: time() - max(max_over_time(wildhearth_store_backup_end_timestamp_seconds[1d]) > 0) > 300
+    labels: {severity: ticket}
+    annotations: {summary: "The continuous backup lacks over five minutes of edits."}

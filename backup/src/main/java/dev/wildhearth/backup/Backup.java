@@ -1,7 +1,7 @@
 package dev.wildhearth.backup;
 
-import dev.wildhearth.cluster.store.ItemCounter;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,16 +31,12 @@ public final class Backup {
         return manifest;
     }
 
-    /** Verifies every checksum, decodes every resource, and compares their items with the manifest's census. */
-    public void verifyContents(ProgressListener progress) throws IOException {
-        var _ = verifyPluginJars();
-        var counter = new ItemCounter();
-        int partitionCount = manifest.world().partitionCount();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            readPartition(partition, image -> counter.addResource(image.toResource()));
-            progress.onProgress(ProgressListener.Phase.VERIFYING, partition + 1, partitionCount);
-        }
-        manifest.verifyCensus(counter);
+    public Path getDirectory() {
+        return checksums.directory();
+    }
+
+    static boolean isComplete(Path directory) {
+        return Files.exists(directory.resolve(ChecksumList.FILE_NAME));
     }
 
     void readPartition(int partition, PartitionFile.ImageConsumer consumer) throws IOException {

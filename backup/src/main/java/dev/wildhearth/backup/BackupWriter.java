@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.ProcessLock;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,45 +13,120 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
- * Writes a backup, with one page in flight at a time.
+ * Writes a full backup, {@code threadCount} partitions at a time. It keeps the complete partitions of an interrupted backup
+ * of the same snapshot.
  *
  * @param bytesPerSecond limit on the rate of exported resources, before compression
  */
 public record BackupWriter(
-        WorldSnapshot snapshot, ClusterDirectory source, long bytesPerSecond, ProgressListener progress) {
-    /** Writes the checksum list, which makes the backup complete, only after all other files are durable and verified. */
-    public Manifest writeBackup(Path directory) throws IOException, InterruptedException {
-        Instant createdAt = Instant.now();
+        WorldSnapshot snapshot,
+        ClusterDirectory source,
+        long bytesPerSecond,
+        int threadCount,
+        ProgressListener progress) {
+    /** Holds the files in progress, and a manifest without a census that identifies the snapshot. */
+    private static final String PARTIAL_DIRECTORY_NAME = ".partial";
+
+    private static final String LOCK_FILE_NAME = ".lock";
+
+    static Optional<Manifest> findInterruptedBackup(Path directory) throws IOException {
+        Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);
+        return Files.exists(partialDirectory.resolve(Manifest.FILE_NAME))
+                ? Optional.of(Manifest.readFrom(partialDirectory))
+                : Optional.empty();
+    }
+
+    static void createOutputDirectory(Path directory) throws IOException {
         if (!DurableFiles.isAbsentOrEmpty(directory)) {
             throw new BackupException("output directory is not empty: output=" + directory);
         }
         DurableFiles.createDirectories(directory);
         Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwx------"));
-        var fileNames = new ArrayList<>(copyClusterFiles(directory));
-        var counter = new ItemCounter();
-        int partitionCount = snapshot.world().partitionCount();
-        for (int partition = 0; partition < partitionCount; partition++) {
-            fileNames.add(exportPartition(partition, directory));
-            counter.addSubtotal(snapshot.countItems(partition));
-            progress.onProgress(ProgressListener.Phase.EXPORTING, partition + 1, partitionCount);
+    }
+
+    static ProcessLock lockOutputDirectory(Path directory) throws BackupException {
+        return ProcessLock.tryAcquire(directory.resolve(LOCK_FILE_NAME))
+                .orElseThrow(() -> new BackupException("another backup is running: directory=" + directory));
+    }
+
+    /** Writes the checksum list, which makes the backup complete, only after all other files are durable and verified. */
+    public Manifest writeBackup(Path directory) throws IOException {
+        Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);
+        if (!Files.exists(partialDirectory) || Backup.isComplete(directory)) {
+            createOutputDirectory(directory);
+            DurableFiles.createDirectories(partialDirectory);
         }
-        var manifest = new Manifest(
-                Manifest.FORMAT_VERSION, createdAt.toString(), snapshot.world(), counter.toCensus(snapshot.position()));
-        manifest.writeTo(directory);
-        fileNames.add(Manifest.FILE_NAME);
-        ChecksumList checksums = ChecksumList.computeFor(directory, fileNames);
-        new Backup(checksums).verifyContents(progress);
-        checksums.writeFile();
+        try (var _ = lockOutputDirectory(partialDirectory)) {
+            String createdAt = startOrResume(directory, partialDirectory).createdAt();
+            var fileNames = new ArrayList<>(copyClusterFiles(directory));
+            int partitionCount = snapshot.world().partitionCount();
+            Runnable onExported = progress.startPhase(ProgressListener.Phase.EXPORTING, partitionCount);
+            var counter = new ItemCounter();
+            ParallelTasks.runTasks(partitionCount, threadCount, partition -> {
+                        exportPartition(partition, directory, partialDirectory);
+                        ItemCounter.Subtotal subtotal = snapshot.countItems(partition);
+                        onExported.run();
+                        return subtotal;
+                    })
+                    .forEach(counter::addSubtotal);
+            IntStream.range(0, partitionCount)
+                    .mapToObj(PartitionFile::formatName)
+                    .forEach(fileNames::add);
+            Manifest manifest = createManifest(createdAt, counter);
+            manifest.writeTo(directory);
+            fileNames.add(Manifest.FILE_NAME);
+            ChecksumList checksums = ChecksumList.computeFor(directory, fileNames);
+            try {
+                var _ = RestorePoint.of(new Backup(checksums)).verifyContents(progress);
+            } catch (BackupException e) {
+                deleteOutput(directory);
+                throw e;
+            }
+            checksums.writeFile();
+            DurableFiles.deleteRecursively(partialDirectory);
+            return manifest;
+        }
+    }
+
+    private Manifest startOrResume(Path directory, Path partialDirectory) throws IOException {
+        Optional<Manifest> interrupted = findInterruptedBackup(directory);
+        if (interrupted.isPresent()) {
+            if (interrupted.get().world().equals(snapshot.world())
+                    && interrupted.get().getPosition() == snapshot.position()) {
+                return interrupted.get();
+            }
+            deleteOutput(directory);
+        } else if (DurableFiles.listDirectory(directory).size() > 1) {
+            throw new BackupException("output directory is not empty: output=" + directory);
+        }
+        Manifest manifest = createManifest(Instant.now().toString(), new ItemCounter());
+        manifest.writeTo(partialDirectory);
         return manifest;
+    }
+
+    /** Durably deletes the partitions, so that no later attempt keeps them. */
+    private static void deleteOutput(Path directory) {
+        DurableFiles.listDirectory(directory).stream()
+                .filter(PartitionFile::hasPartitionName)
+                .forEach(DurableFiles::deleteRecursively);
+        DurableFiles.syncRecursively(directory);
+    }
+
+    private Manifest createManifest(String createdAt, ItemCounter counter) {
+        return new Manifest(
+                Manifest.FORMAT_VERSION, createdAt, snapshot.world(), counter.toCensus(snapshot.position()));
     }
 
     private Set<String> copyClusterFiles(Path directory) {
         DurableFiles.copyFile(source.getConfigFile(), directory.resolve(Backup.CONFIG_FILE_NAME));
         Path pluginDirectory = directory.resolve(Backup.PLUGIN_PREFIX);
+        DurableFiles.deleteRecursively(pluginDirectory);
         snapshot.copyPlugins(pluginDirectory);
         var fileNames = new TreeSet<>(Set.of(Backup.CONFIG_FILE_NAME));
         ClusterDirectory.listJars(pluginDirectory)
@@ -58,18 +134,24 @@ public record BackupWriter(
         return fileNames;
     }
 
-    private String exportPartition(int partition, Path directory) throws IOException, InterruptedException {
+    private void exportPartition(int partition, Path directory, Path partialDirectory)
+            throws IOException, InterruptedException {
         String fileName = PartitionFile.formatName(partition);
-        PartitionFile.writeResources(directory.resolve(fileName), startKey -> {
+        if (Files.exists(directory.resolve(fileName))) {
+            return;
+        }
+        int activeThreadCount = Math.min(threadCount, snapshot.world().partitionCount());
+        PartitionFile.writeResources(partialDirectory.resolve(fileName), startKey -> {
             long startNanos = System.nanoTime();
             StoreAdminProtocol.ExportPage page = snapshot.exportPage(partition, startKey);
             long byteCount = page.images().stream()
                     .mapToLong(ResourceImage::getByteCount)
                     .sum();
-            Thread.sleep(
-                    Duration.ofSeconds(byteCount).dividedBy(bytesPerSecond).minusNanos(System.nanoTime() - startNanos));
+            Thread.sleep(Duration.ofSeconds(byteCount * activeThreadCount)
+                    .dividedBy(bytesPerSecond)
+                    .minusNanos(System.nanoTime() - startNanos));
             return page;
         });
-        return fileName;
+        DurableFiles.renameDirectory(partialDirectory.resolve(fileName), directory.resolve(fileName));
     }
 }

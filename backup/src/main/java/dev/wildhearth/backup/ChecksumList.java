@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -19,9 +20,13 @@ record ChecksumList(Path directory, SortedMap<String, String> digestsByFileName)
 
     static ChecksumList computeFor(Path directory, List<String> fileNames) throws IOException {
         var digests = new TreeMap<String, String>();
-        for (String fileName : fileNames) {
-            digests.put(fileName, FileDigests.computeSha256(directory.resolve(fileName)));
-        }
+        ParallelTasks.runTasks(
+                        fileNames.size(),
+                        ParallelTasks.CORE_COUNT,
+                        index -> Map.entry(
+                                fileNames.get(index),
+                                FileDigests.computeSha256(directory.resolve(fileNames.get(index)))))
+                .forEach(entry -> digests.put(entry.getKey(), entry.getValue()));
         return new ChecksumList(directory, digests);
     }
 

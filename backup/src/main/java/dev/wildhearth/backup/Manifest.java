@@ -12,6 +12,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 
 /**
  * Describes a backup.
@@ -37,6 +38,14 @@ public record Manifest(int formatVersion, String createdAt, WorldSettings world,
                     .formatted(version, FORMAT_VERSION));
         }
         return MAPPER.treeToValue(document, Manifest.class);
+    }
+
+    public long getPosition() {
+        return census.position();
+    }
+
+    public Instant getCreationTime() {
+        return Instant.parse(createdAt);
     }
 
     void writeTo(Path directory) throws IOException {

@@ -13,6 +13,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /** The snapshots that the stores of a running cluster keep at a marker. */
 public record MarkerSnapshot(Cluster cluster, AdminSession session, long position) implements WorldSnapshot {
@@ -20,6 +21,14 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
     public static MarkerSnapshot capture(Cluster cluster) {
         AdminSession session = AdminSession.open(cluster);
         return new MarkerSnapshot(cluster, session, session.holdMarker());
+    }
+
+    /** Returns the snapshots at an earlier marker, if the stores still keep them. */
+    static Optional<MarkerSnapshot> reopen(Cluster cluster, long position) {
+        AdminSession session = AdminSession.open(cluster);
+        return session.tryHoldMarker(position)
+                ? Optional.of(new MarkerSnapshot(cluster, session, position))
+                : Optional.empty();
     }
 
     @Override

@@ -38,9 +38,12 @@ final class PartitionFile {
         return String.format(Locale.ROOT, "partition-%04d.zst", partition);
     }
 
+    static boolean hasPartitionName(Path file) {
+        return String.valueOf(file.getFileName()).matches("partition-\\d+\\.zst");
+    }
+
     static void writeResources(Path file, PageSource source) throws IOException, InterruptedException {
-        try (var output = new DataOutputStream(
-                new ZstdOutputStream(Files.newOutputStream(file, StandardOpenOption.CREATE_NEW)).setChecksum(true))) {
+        try (var output = new DataOutputStream(new ZstdOutputStream(Files.newOutputStream(file)).setChecksum(true))) {
             Optional<Long> nextKey = Optional.of(0L);
             while (nextKey.isPresent()) {
                 StoreAdminProtocol.ExportPage page = source.fetchPage(nextKey.get());

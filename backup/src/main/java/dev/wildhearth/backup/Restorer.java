@@ -1,13 +1,7 @@
 package dev.wildhearth.backup;
 
-import dev.wildhearth.chunkstore.PartitionImporter;
-import dev.wildhearth.chunkstore.storage.RocksRowStore;
-import dev.wildhearth.cluster.log.PartitionMap;
-import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.WorldSection;
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -16,15 +10,15 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * Creates a new cluster directory from a backup. It builds and verifies everything in a staging directory, which it then
  * renames, so no node can start on a partial world.
+ *
+ * @param loadsStores if false, each store waits for a {@link StoreLoader} on its own host
  */
-public record Restorer(Backup backup, ProgressListener progress) {
-    private static final long DATABASE_MEMORY_BYTES = 256L << 20;
+public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener progress) {
+    private static final String REQUEST_FILE_NAME = "request";
     private static final String LOCK_FILE_NAME = "restore.lock";
     private static final String RESULT_FILE_NAME = "result";
 
@@ -38,12 +32,12 @@ public record Restorer(Backup backup, ProgressListener progress) {
         try (var _ = lockStagingDirectory(stagingDirectory)) {
             try {
                 if (!isResultOf(stagingDirectory, target)) {
-                    Path stagedRoot = stagingDirectory.resolve("cluster");
-                    DurableFiles.deleteRecursively(stagedRoot);
-                    ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, restoredConfig);
-                    populateCluster(staged);
+                    ClusterDirectory staged = stageCluster(stagingDirectory, restoredConfig);
+                    if (loadsStores) {
+                        var _ = new StoreLoader(point, staged).loadStores(progress);
+                    }
                     DurableFiles.replaceFile(stagingDirectory.resolve(RESULT_FILE_NAME), describeResult(staged));
-                    DurableFiles.renameDirectory(stagedRoot, target.root());
+                    DurableFiles.renameDirectory(staged.root(), target.root());
                 }
                 return WorldSection.readSettings(target, target.loadConfig());
             } finally {
@@ -65,11 +59,11 @@ public record Restorer(Backup backup, ProgressListener progress) {
     }
 
     private String describeResult(ClusterDirectory directory) {
-        return backup.getManifest().createdAt() + " " + DurableFiles.readText(directory.getWorldIdentityFile());
+        return point.describeContents() + " " + DurableFiles.readText(directory.getWorldIdentityFile());
     }
 
     private WorldSettings deriveWorld(ClusterConfig config) throws BackupException {
-        WorldSettings saved = backup.getManifest().world();
+        WorldSettings saved = point.getBase().getManifest().world();
         WorldSettings configured = config.getSettings(WorldSection.NAME, saved);
         int generation = Math.max(saved.generation(), configured.generation()) + 1;
         if (generation > WorldSettings.MAX_GENERATION) {
@@ -99,38 +93,29 @@ public record Restorer(Backup backup, ProgressListener progress) {
                 .orElseThrow(() -> new BackupException("another restore is running: staging_directory=" + directory));
     }
 
-    private void populateCluster(ClusterDirectory directory) throws IOException {
-        for (Path jar : backup.verifyPluginJars()) {
-            DurableFiles.copyFile(jar, directory.root().resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
+    /** Keeps the cluster of an interrupted restore with the same point and configuration. */
+    private ClusterDirectory stageCluster(Path stagingDirectory, ClusterConfig config) throws IOException {
+        Path stagedRoot = stagingDirectory.resolve("cluster");
+        Path requestFile = stagingDirectory.resolve(REQUEST_FILE_NAME);
+        // By default, each attempt selects other ports.
+        String request =
+                point.describeContents() + "\n" + config.withBasePort(1).toYaml();
+        if (Files.exists(stagedRoot)
+                && Files.exists(requestFile)
+                && DurableFiles.readText(requestFile).equals(request)) {
+            var staged = new ClusterDirectory(stagedRoot);
+            staged.saveConfig(
+                    config.withSection(WorldSection.NAME, WorldSection.readSettings(staged, staged.loadConfig())));
+            return staged;
         }
-        ClusterConfig config = directory.loadConfig();
-        WorldSettings world = WorldSection.readSettings(directory, config);
-        PartitionMap map = PartitionMap.createInitial(config, world.partitionCount());
-        // The copies with one index in their assignments form a whole world.
-        List<ItemCounter> countersByCopyIndex =
-                Stream.generate(ItemCounter::new).limit(PartitionMap.COPY_COUNT).toList();
-        int completedCount = 0;
-        for (NodeId store : config.getNodes(Role.CHUNKSTORE)) {
-            DurableFiles.createDirectories(directory.getBootstrapDirectory(store));
-            try (var rows = new RocksRowStore(
-                    directory.getBootstrapDirectory(store), world.partitionCount(), DATABASE_MEMORY_BYTES)) {
-                for (int partition = 0; partition < world.partitionCount(); partition++) {
-                    int copyIndex =
-                            map.assignments().get(partition).servingStores().indexOf(store);
-                    if (copyIndex >= 0) {
-                        var importer = new PartitionImporter(rows, world, partition);
-                        backup.readPartition(partition, importer::addResource);
-                        countersByCopyIndex.get(copyIndex).addSubtotal(importer.completeCopy());
-                        progress.onProgress(
-                                ProgressListener.Phase.RESTORING,
-                                ++completedCount,
-                                world.partitionCount() * PartitionMap.COPY_COUNT);
-                    }
-                }
-            }
+        DurableFiles.deleteAtomically(requestFile);
+        DurableFiles.deleteRecursively(stagedRoot);
+        ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, config);
+        for (Path jar : point.getBase().verifyPluginJars()) {
+            DurableFiles.copyFile(jar, stagedRoot.resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
         }
-        for (ItemCounter counter : countersByCopyIndex) {
-            backup.getManifest().verifyCensus(counter);
-        }
+        new StoreLoader(point, staged).prepareStores();
+        DurableFiles.replaceFile(requestFile, request);
+        return staged;
     }
 }

@@ -5,7 +5,7 @@ import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
 
-/** A world at one log position. All methods may block. */
+/** A world at one log position. All methods may block, and any thread may call them. */
 public interface WorldSnapshot {
     WorldSettings world();
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.WorldSection;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -15,6 +16,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -45,7 +47,7 @@ class BackupTest {
         config = new ClusterSpec(3, 5, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile());
         source.saveConfig(config);
         DurableFiles.replaceFile(source.root().resolve("plugins/rules.jar"), "jar that no worker runs");
-        new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, NO_PROGRESS)
+        new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, 3, NO_PROGRESS)
                 .writeBackup(backupDirectory);
     }
 
@@ -83,10 +85,64 @@ class BackupTest {
 
     @Test
     void leavesBackupIncompleteIfExportAndCensusDiffer() {
-        var writer = new BackupWriter(new InMemorySnapshot(WORLD, 10, 19, 20), source, 1 << 20, NO_PROGRESS);
+        var writer = new BackupWriter(new InMemorySnapshot(WORLD, 10, 19, 20), source, 1 << 20, 3, NO_PROGRESS);
 
         assertThatThrownBy(() -> writer.writeBackup(root.resolve("second"))).hasMessageContaining("census differs");
         assertThatThrownBy(() -> Backup.open(root.resolve("second"))).hasMessageContaining("not a complete backup");
+    }
+
+    @Test
+    void keepsPartitionsOfInterruptedBackupOnlyForSameSnapshot() throws IOException {
+        for (int position : List.of(10, 11)) {
+            Path output = root.resolve("resumed-" + position);
+            ProgressListener interruption = (_, _, _) -> {
+                throw new IllegalStateException("interrupted");
+            };
+            var first = new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, 1, interruption);
+            assertThatThrownBy(() -> first.writeBackup(output)).hasMessage("interrupted");
+            Path firstPartition = output.resolve(PartitionFile.formatName(0));
+            Files.setLastModifiedTime(firstPartition, FileTime.from(Instant.EPOCH));
+
+            int playerCount = 2 * position;
+            new BackupWriter(
+                            new InMemorySnapshot(WORLD, position, playerCount, playerCount),
+                            source,
+                            1 << 20,
+                            3,
+                            NO_PROGRESS)
+                    .writeBackup(output);
+
+            assertThat(Files.getLastModifiedTime(firstPartition).toMillis() == 0)
+                    .isEqualTo(position == 10);
+            assertThat(RestorePoint.of(Backup.open(output))
+                            .verifyContents(NO_PROGRESS)
+                            .resourceCount())
+                    .isEqualTo(playerCount);
+        }
+    }
+
+    @Test
+    void storeStartsOnlyAfterItsLoadWhichResumes() throws IOException {
+        RestorePoint point = RestorePoint.of(Backup.open(backupDirectory));
+        new Restorer(point, false, NO_PROGRESS).restoreCluster(target, config);
+        NodeId store = config.getNodes(Role.CHUNKSTORE).getFirst();
+        config.getNodes(Role.CHUNKSTORE).stream()
+                .skip(1)
+                .map(target::getBootstrapDirectory)
+                .forEach(DurableFiles::deleteRecursively);
+        var otherPoint = new RestorePoint(point.getBase(), List.of(), 11);
+        assertThatThrownBy(() -> new StoreLoader(otherPoint, target).loadStores(NO_PROGRESS))
+                .hasMessageContaining("position=11");
+
+        assertThatThrownBy(() -> new StoreLoader(point, target).loadStores((_, _, _) -> {
+                    throw new IllegalStateException("interrupted");
+                }))
+                .hasMessage("interrupted");
+        assertThatThrownBy(() -> target.lockDataDirectory(store)).hasMessageContaining("backup load");
+        Files.delete(backupDirectory.resolve(PartitionFile.formatName(0)));
+
+        assertThat(new StoreLoader(point, target).loadStores(NO_PROGRESS)).containsExactly(store);
+        target.lockDataDirectory(store).close();
     }
 
     @Test
@@ -125,7 +181,7 @@ class BackupTest {
     @Test
     void repeatsRestoreThatWasInterruptedAtAnyStep() throws IOException {
         Path parent = Files.createDirectory(root.resolve("parent"));
-        var restorer = new Restorer(Backup.open(backupDirectory), NO_PROGRESS);
+        var restorer = new Restorer(RestorePoint.of(Backup.open(backupDirectory)), true, NO_PROGRESS);
         var imagesByState = new LinkedHashMap<List<Boolean>, Path>();
         List<String> statePaths = List.of(
                 "",
@@ -184,12 +240,13 @@ class BackupTest {
     }
 
     private void verifyBackup() throws IOException {
-        Backup.open(backupDirectory).verifyContents(NO_PROGRESS);
+        RestorePoint.of(Backup.open(backupDirectory)).verifyContents(NO_PROGRESS);
     }
 
     private WorldSettings restoreCluster(ClusterConfig newConfig) throws IOException {
         return new Restorer(
-                        Backup.open(backupDirectory),
+                        RestorePoint.of(Backup.open(backupDirectory)),
+                        true,
                         (_, _, _) -> assertThat(target.root()).doesNotExist())
                 .restoreCluster(target, newConfig);
     }

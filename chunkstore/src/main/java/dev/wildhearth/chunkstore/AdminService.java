@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.GenerationProgress;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.Refusal;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.Response;
+import dev.wildhearth.runtime.Metrics;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ final class AdminService {
     private final ComparisonService comparisons;
     private final CopyHasher hasher;
     private final GenerationScheduler generation;
+    private final Metrics.Gauge backupEndTime;
     private final SequencedMap<Long, Long> deadlinesByPosition = new LinkedHashMap<>();
 
     AdminService(
@@ -39,6 +41,10 @@ final class AdminService {
         this.comparisons = comparisons;
         this.hasher = hasher;
         this.generation = generation;
+        backupEndTime = context.getMetrics()
+                .getGauge(
+                        "store_backup_end_timestamp_seconds",
+                        "Time up to which the continuous backup has every edit, or 0");
     }
 
     void handleRequest(StoreAdminProtocol.Request request, Consumer<Response> responder) {
@@ -75,6 +81,13 @@ final class AdminService {
                         responder,
                         partition -> readAuditTrail(partition, query, responder));
             }
+            case StoreAdminProtocol.ReadChanges read ->
+                awaitPosition(
+                        read.partition(),
+                        context.partitions()::findServed,
+                        read.endPosition(),
+                        responder,
+                        partition -> readChanges(partition, read, responder));
             case StoreAdminProtocol.ExportAbbreviated(int index, long position, long startKey) ->
                 scanMarker(
                         index,
@@ -132,9 +145,29 @@ final class AdminService {
     private void readAuditTrail(Partition partition, AuditQuery query, Consumer<Response> responder) {
         AuditQuery boundedQuery =
                 query.withPositions(query.afterPosition(), Math.min(query.endPosition(), partition.getPosition()));
-        SnapshotRegistry.Scan<Response> scan =
-                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery);
-        long position = snapshots.captureAtLeast(partition, boundedQuery.endPosition());
+        scanFromPosition(
+                partition,
+                boundedQuery.endPosition(),
+                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery),
+                responder);
+    }
+
+    private void readChanges(
+            Partition partition, StoreAdminProtocol.ReadChanges request, Consumer<Response> responder) {
+        backupEndTime.set(request.backupEndMillis() / 1000);
+        AuditQuery query = AuditQuery.ofPositions(request.afterPosition(), request.endPosition());
+        long branchPosition = partition.history.branchPosition();
+        scanFromPosition(
+                partition,
+                query.endPosition(),
+                rows -> new PartitionScanner(rows, partition.index).readChanges(query, branchPosition),
+                responder);
+    }
+
+    /** Scans a snapshot that includes {@code minPosition}. */
+    private void scanFromPosition(
+            Partition partition, long minPosition, SnapshotRegistry.Scan<Response> scan, Consumer<Response> responder) {
+        long position = snapshots.captureAtLeast(partition, minPosition);
         snapshots.scanSnapshot(
                 partition,
                 SnapshotRegistry.Kind.SCAN,

@@ -64,11 +64,28 @@ record PartitionScanner(RowReader rows, int partition) {
         AuditReader.Page page = query.filter().includesChunks()
                 ? reader.readRecords(query.findScanPosition(), maxBytes)
                 : reader.readChain(Table.AUDIT, query.findScanPosition(), maxBytes);
+        return createAuditPage(reader, query, page, page.missingPosition());
+    }
+
+    /** Like {@link #readAuditTrail}, but reports as missing whatever a replay of the records could not reproduce. */
+    StoreAdminProtocol.AuditPage readChanges(AuditQuery query, long branchPosition) throws IOException {
+        AuditReader reader = openAuditTrail().orElseThrow();
+        AuditReader.Page page = reader.readRecords(query.afterPosition(), PAGE_BYTES);
+        long breakPosition = Math.max(branchPosition, reader.summary().breakPosition());
+        return createAuditPage(
+                reader,
+                query,
+                page,
+                Math.max(breakPosition, page.isLinked() ? page.missingPosition() : page.endPosition()));
+    }
+
+    private static StoreAdminProtocol.AuditPage createAuditPage(
+            AuditReader reader, AuditQuery query, AuditReader.Page page, long missingPosition) {
         return new StoreAdminProtocol.AuditPage(
                 page.records().stream()
                         .flatMap(record -> query.filterRecord(record).stream())
                         .toList(),
-                page.missingPosition(),
+                missingPosition,
                 Optional.of(query.withPositions(page.endPosition(), query.endPosition()))
                         .filter(_ -> page.endPosition() < query.endPosition()
                                 && page.endPosition() < reader.headerPosition()));

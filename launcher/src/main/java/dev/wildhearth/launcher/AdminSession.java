@@ -15,6 +15,7 @@ import dev.wildhearth.cluster.store.GenerationProgress;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.cluster.store.StoreAdminClient;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.AuditPage;
 import dev.wildhearth.cluster.store.StoreAdminProtocol.ExportPage;
 import dev.wildhearth.cluster.store.StoreReadClient;
@@ -33,13 +34,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
- * Blocking queries of a running cluster, for one thread. A query of a partition fails over between its copies. Failures
+ * Blocking queries of a running cluster, for any number of threads. A query of a partition fails over between its copies. Failures
  * throw {@link ClusterException}. The connections close with the {@link Cluster}.
  */
 public final class AdminSession {
@@ -57,9 +60,9 @@ public final class AdminSession {
     private final ResourceReader reader;
 
     /** The stores whose last request failed, least recent failure first. They are asked last. */
-    private final List<NodeId> failedStores = new ArrayList<>();
+    private final List<NodeId> failedStores = new CopyOnWriteArrayList<>();
 
-    private String lastFailure = "no serving store is known";
+    private volatile String lastFailure = "no serving store is known";
 
     private AdminSession(NodeContext context, WorldSettings world) {
         this.world = world;
@@ -89,12 +92,30 @@ public final class AdminSession {
 
     /** Appends a marker and returns its position. Stores keep their snapshots at it while this session is open. */
     public long holdMarker() {
-        return this.<Long>awaitResponse(
-                "the commit log",
-                response -> log.appendMarker(position -> {
-                    loop.scheduleRepeating(MARKER_RENEWAL_INTERVAL, () -> stores.renewMarker(position));
-                    response.complete(position);
-                }));
+        long position = this.<Long>awaitResponse("the commit log", response -> log.appendMarker(response::complete));
+        startRenewals(position);
+        return position;
+    }
+
+    /** Holds an earlier marker again, unless some partition has no copy that still has it. */
+    public boolean tryHoldMarker(long position) {
+        // The first query also waits for the partition map.
+        var _ = readAuditPage(0, AuditQuery.ofPositions(0, 0));
+        boolean isHeld = IntStream.range(0, world.partitionCount())
+                .allMatch(partition -> listCopies(partition, 0).stream()
+                        .anyMatch(store -> tryQuery(
+                                store,
+                                _ -> stores.exportPage(store, partition, position, Long.MAX_VALUE),
+                                new CompletableFuture<>())));
+        if (isHeld) {
+            stores.renewMarker(position);
+            startRenewals(position);
+        }
+        return isHeld;
+    }
+
+    private void startRenewals(long markerPosition) {
+        loop.execute(() -> loop.scheduleRepeating(MARKER_RENEWAL_INTERVAL, () -> stores.renewMarker(markerPosition)));
     }
 
     /** Counts every item at a new marker. */
@@ -185,6 +206,28 @@ public final class AdminSession {
         return trimmedPosition;
     }
 
+    /** Returns a page that lacks changes only if every copy lacks some. */
+    public AuditPage readChanges(StoreAdminProtocol.ReadChanges request) {
+        AuditPage page = queryAnyCopy(request.partition(), 0, store -> stores.readChanges(store, request));
+        if (page.trimmedPosition() <= request.afterPosition()) {
+            return page;
+        }
+        boolean haveAllAnswered = true;
+        for (NodeId store : listCopies(request.partition(), 1)) {
+            var result = new CompletableFuture<AuditPage>();
+            if (!tryQuery(store, _ -> stores.readChanges(store, request), result)) {
+                haveAllAnswered = false;
+            } else if (result.join().trimmedPosition() <= request.afterPosition()) {
+                return result.join();
+            }
+        }
+        if (!haveAllAnswered) {
+            throw new ClusterException("only an unavailable copy may have the changes: partition=%d last_failure=%s"
+                    .formatted(request.partition(), lastFailure));
+        }
+        return page;
+    }
+
     private <T> T queryAnyCopy(int partition, int copyOffset, Function<NodeId, CompletableFuture<T>> query) {
         var result = new CompletableFuture<T>();
         Polling.waitUntil(
@@ -196,10 +239,12 @@ public final class AdminSession {
 
     private <T> boolean tryQuery(
             NodeId store, Function<NodeId, CompletableFuture<T>> query, CompletableFuture<T> result) {
-        failedStores.remove(store);
         try {
-            return result.complete(query.apply(store).join());
+            result.complete(query.apply(store).join());
+            failedStores.removeIf(store::equals);
+            return true;
         } catch (CompletionException e) {
+            failedStores.removeIf(store::equals);
             failedStores.add(store);
             lastFailure = String.valueOf(e.getCause());
             return false;
@@ -212,7 +257,7 @@ public final class AdminSession {
                 response -> response.complete(new ArrayList<>(partitionView.getServingStores(partition))));
         Collections.sort(copies);
         Collections.rotate(copies, -(partition + copyOffset));
-        copies.sort(Comparator.comparingInt(failedStores::indexOf));
+        copies.sort(Comparator.comparingInt(List.copyOf(failedStores)::indexOf));
         return copies;
     }
 

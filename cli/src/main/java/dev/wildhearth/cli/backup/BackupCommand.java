@@ -3,20 +3,25 @@ package dev.wildhearth.cli.backup;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.backup.Backup;
-import dev.wildhearth.backup.BackupWriter;
+import dev.wildhearth.backup.BackupSeries;
+import dev.wildhearth.backup.ClusterSource;
 import dev.wildhearth.backup.Manifest;
-import dev.wildhearth.backup.MarkerSnapshot;
+import dev.wildhearth.backup.RestorePoint;
 import dev.wildhearth.backup.Restorer;
+import dev.wildhearth.backup.StoreLoader;
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.cluster.LayoutOptions;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.protocol.auth.TokenIssuer;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -25,7 +30,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Commands that create, verify and restore backups. */
-@Command(name = "backup", description = "Backs up a running world, or verifies or restores a backup.")
+@Command(
+        name = "backup",
+        description = "Backs up a running world, or verifies or restores a backup.",
+        subcommands = FollowCommand.class)
 public final class BackupCommand {
     @CommandLine.Spec
     private CommandLine.Model.@Nullable CommandSpec command;
@@ -37,58 +45,77 @@ public final class BackupCommand {
                             names = "--output",
                             required = true,
                             paramLabel = "BACKUP",
-                            description = "A new or empty directory.")
+                            description = "A new or empty directory, or an interrupted backup.")
                     Path outputDirectory,
-            @Option(
-                            names = "--max-mib-per-second",
-                            paramLabel = "N",
-                            defaultValue = "32",
-                            description = "Limits the export rate.")
-                    int mibPerSecond)
-            throws IOException, InterruptedException {
-        if (mibPerSecond < 1) {
-            throw new CommandLine.ParameterException(
-                    requireNonNull(command).commandLine(),
-                    "--max-mib-per-second must be positive: value=" + mibPerSecond);
-        }
+            @Mixin RateOption rate)
+            throws IOException {
+        OptionalLong bytesPerSecond = rate.getBytesPerSecond();
         try (Cluster cluster = directoryOption.openCluster()) {
-            var writer = new BackupWriter(
-                    MarkerSnapshot.capture(cluster),
-                    cluster.getDirectory(),
-                    (long) mibPerSecond << 20,
-                    new ProgressPrinter(getOutput()));
-            printSummary(outputDirectory, writer.writeBackup(outputDirectory.toAbsolutePath()));
+            Manifest manifest = new ClusterSource(cluster, bytesPerSecond, new ProgressPrinter(getOutput()))
+                    .writeFullBackup(outputDirectory.toAbsolutePath());
+            printSummary(outputDirectory, manifest, manifest.census());
         }
     }
 
-    @Command(name = "verify", description = "Verifies a backup's checksums and census. Needs no cluster.")
+    @Command(
+            name = "verify",
+            description = "Verifies a backup's checksums and census, and replays its changes. Needs no cluster.")
     void verifyBackup(@Parameters(paramLabel = "BACKUP", description = "The backup directory.") Path backupDirectory)
             throws IOException {
-        Backup backup = Backup.open(backupDirectory);
-        backup.verifyContents(new ProgressPrinter(getOutput()));
-        printSummary(backupDirectory, backup.getManifest());
+        List<RestorePoint> points = BackupSeries.isSeries(backupDirectory)
+                ? new BackupSeries(backupDirectory).listEndPoints()
+                : List.of(RestorePoint.of(Backup.open(backupDirectory)));
+        long endPosition = points.getFirst().getBase().getManifest().getPosition();
+        for (RestorePoint point : points) {
+            Manifest manifest = point.getBase().getManifest();
+            if (endPosition < manifest.getPosition()) {
+                getOutput()
+                        .printf(
+                                "Gap, which cannot be restored: after_position=%d before_position=%d%n",
+                                endPosition, manifest.getPosition());
+            }
+            printSummary(
+                    point.getBase().getDirectory(), manifest, point.verifyContents(new ProgressPrinter(getOutput())));
+            endPosition = point.getPosition();
+        }
     }
 
     @Command(name = "restore", description = "Creates the new cluster directory DIR from a backup.")
     void restoreBackup(
-            @Parameters(paramLabel = "BACKUP", description = "The backup directory.") Path backupDirectory,
+            @Mixin MomentOptions moment,
             @Mixin DirectoryOption directoryOption,
-            @Mixin LayoutOptions layout)
+            @Mixin LayoutOptions layout,
+            @Option(names = "--load-on-hosts", description = "Leaves the stores' data to `backup load`.")
+                    boolean loadsOnHosts)
             throws IOException {
         ClusterDirectory target = directoryOption.getDirectory();
-        Backup backup = Backup.open(backupDirectory);
-        WorldSettings world = new Restorer(backup, new ProgressPrinter(getOutput()))
+        RestorePoint point = moment.findPoint();
+        WorldSettings world = new Restorer(point, !loadsOnHosts, new ProgressPrinter(getOutput()))
                 .restoreCluster(target, layout.createConfig(target));
-        printSummary(backupDirectory, backup.getManifest());
+        if (!loadsOnHosts) {
+            printSummary(
+                    point.getBase().getDirectory(),
+                    point.getBase().getManifest(),
+                    point.getBase().getManifest().census());
+        }
         getOutput()
                 .printf(
-                        "Created %s with new keys: generation=%d token_audience=%s%n",
-                        target.root(), world.generation(), TokenIssuer.formatAudience(world.instanceId()));
+                        "Created %s with new keys: generation=%d token_audience=%s position=%d%n",
+                        target.root(),
+                        world.generation(),
+                        TokenIssuer.formatAudience(world.instanceId()),
+                        point.getPosition());
         directoryOption.printZoneWarnings(target.loadConfig());
     }
 
-    private void printSummary(Path backupDirectory, Manifest manifest) {
-        Census census = manifest.census();
+    @Command(name = "load", description = "Loads this host's stores after `backup restore --load-on-hosts`.")
+    void loadStores(@Mixin MomentOptions moment, @Mixin DirectoryOption directoryOption) throws IOException {
+        List<NodeId> stores = new StoreLoader(moment.findPoint(), directoryOption.getDirectory())
+                .loadStores(new ProgressPrinter(getOutput()));
+        getOutput().println(stores.isEmpty() ? "No store in this directory waits for data" : "Loaded " + stores);
+    }
+
+    private void printSummary(Path backupDirectory, Manifest manifest, Census census) {
         getOutput()
                 .printf(
                         "Verified %s: created_at=%s position=%d resource_count=%d item_count=%d duplicate_unique_ids=%s%n",

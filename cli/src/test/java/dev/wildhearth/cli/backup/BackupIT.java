@@ -3,10 +3,13 @@ package dev.wildhearth.cli.backup;
 import static dev.wildhearth.cli.RunningCluster.awaitResult;
 import static dev.wildhearth.cli.RunningCluster.saveEdit;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import dev.wildhearth.backup.BackupWriter;
+import dev.wildhearth.backup.ClusterSource;
+import dev.wildhearth.backup.ContinuousBackup;
 import dev.wildhearth.backup.Manifest;
 import dev.wildhearth.backup.MarkerSnapshot;
 import dev.wildhearth.backup.ProgressListener;
@@ -18,6 +21,8 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.cluster.store.ResourceDigest;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.Polling;
@@ -31,7 +36,12 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceId;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -121,6 +131,110 @@ class BackupIT {
         }
     }
 
+    @Test
+    void restoresMomentOfContinuousBackupThroughStoreFailureAndInterruption() throws Exception {
+        Path source = root.resolve("source");
+        Path series = root.resolve("series");
+        CommandResult.runCommand(
+                        source,
+                        "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
+                                + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+        long position;
+        Map<ResourceId, ResourceDigest> expectedDigests;
+        try (var cluster = new RunningCluster(source)) {
+            installChest(cluster.connectPlayer(cluster.issueToken(99)), Actions.createPosition(5, 220, 5));
+            var changes = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
+            updateSeries(changes, series);
+            buildWorld(cluster, cluster.issueToken(100));
+            for (int index = 0; index < CHEST_COUNT; index++) {
+                submitTransfers(cluster.connectPlayer(cluster.issueToken(index + 1L)), index);
+            }
+            waitForTransfers();
+            updateSeries(changes, series);
+            cluster.waitForJson(
+                    "cluster status",
+                    status -> status.at("/world/fully_replicated").asBoolean());
+
+            var interrupted = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {
+                throw new IllegalStateException("interrupted");
+            });
+            assertThatThrownBy(() -> interrupted.writeFullBackup(root.resolve("full")))
+                    .hasMessage("interrupted");
+            cluster.getCluster().killNodes(List.of(NodeId.parse("chunkstore-0")));
+            waitForTransfers();
+            MarkerSnapshot snapshot = MarkerSnapshot.capture(cluster.getCluster());
+            position = snapshot.position();
+            expectedDigests = readDigests(snapshot);
+            assertThat(changes.writeFullBackup(root.resolve("full")).getPosition())
+                    .isLessThan(position);
+            waitForTransfers();
+            long startSeconds = Instant.now().getEpochSecond();
+            updateSeries(changes, series);
+            isLoadStopped = true;
+            assertThat(cluster.getCluster()
+                            .scrapeMetrics(NodeId.parse("chunkstore-1"))
+                            .orElseThrow()
+                            .getSum("wildhearth_store_backup_end_timestamp_seconds"))
+                    .isGreaterThanOrEqualTo((double) startSeconds);
+
+            cluster.getCluster().startNodes(List.of(NodeId.parse("chunkstore-0")));
+            cluster.runCommand("world generate --as-edited --regions-only --region 40,40,2,2")
+                    .assertSuccess();
+            cluster.runCommand("backup follow --interval 1s", "--output", series)
+                    .assertFailure("has a gap");
+        }
+        assertThat(Main.createCommandLine().execute("backup", "verify", series.toString()))
+                .isZero();
+
+        Path target = root.resolve("target");
+        CommandResult.runCommand(
+                        target,
+                        "backup restore --load-on-hosts --position " + position + " " + TestClusters.LAYOUT_OPTIONS,
+                        series)
+                .assertSuccess();
+        CommandResult.runCommand(target, "backup load", series).assertFailure("another backup or position");
+        CommandResult.runCommand(target, "backup load --position " + position, series)
+                .assertSuccess();
+        try (var cluster = new RunningCluster(target)) {
+            Map<ResourceId, ResourceDigest> actualDigests = readDigests(MarkerSnapshot.capture(cluster.getCluster()));
+            assertThat(actualDigests.keySet()).isEqualTo(expectedDigests.keySet());
+            // The conveyor changes its two chunks as soon as the cluster runs.
+            expectedDigests.keySet().removeAll(List.of(ResourceId.ofChunk(0, 0), ResourceId.ofChunk(8, 0)));
+            assertThat(actualDigests).containsAllEntriesOf(expectedDigests);
+            assertThat(cluster.queryJson("world census")
+                            .at("/totals_by_type/" + STONE)
+                            .asLong())
+                    .isEqualTo((CHEST_COUNT + 1L) * ITEMS_PER_CHEST);
+        }
+    }
+
+    private static void updateSeries(ClusterSource source, Path series) throws Exception {
+        var schedule = new ContinuousBackup.Schedule(Duration.ofDays(1), Duration.ofDays(1));
+        try (var backup = new ContinuousBackup(source, series, schedule)) {
+            backup.updateSeries(Instant.now());
+        }
+    }
+
+    private static Map<ResourceId, ResourceDigest> readDigests(MarkerSnapshot snapshot) {
+        var digests = new HashMap<ResourceId, ResourceDigest>();
+        NodeId store = NodeId.parse("chunkstore-1");
+        for (int partition = 0; partition < snapshot.world().partitionCount(); partition++) {
+            int index = partition;
+            var page = new CompletableFuture<StoreAdminProtocol.DigestPage>();
+            Polling.waitUntil(
+                    () -> snapshot.session()
+                            .getStoreClient()
+                            .listDigests(store, index, snapshot.position(), 0)
+                            .handle((result, failure) -> failure == null && page.complete(result))
+                            .join(),
+                    RunningCluster.TIMEOUT,
+                    () -> "no digests: partition=" + index);
+            page.join().digests().forEach(digest -> digests.put(digest.resourceId(), digest));
+        }
+        return digests;
+    }
+
     private void buildWorld(RunningCluster cluster, String token) {
         WildhearthClient builder = cluster.connectPlayer(token, new ClientListener() {
             @Override
@@ -164,7 +278,8 @@ class BackupIT {
                 waitForTransfers();
             }
         };
-        Manifest manifest = new BackupWriter(MarkerSnapshot.capture(cluster), cluster.getDirectory(), 1 << 20, progress)
+        Manifest manifest = new BackupWriter(
+                        MarkerSnapshot.capture(cluster), cluster.getDirectory(), 1 << 20, 1, progress)
                 .writeBackup(root.resolve("backup"));
         running.waitForJson(
                 "cluster status",

@@ -163,6 +163,10 @@ public final class StoreAdminClient {
         return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class);
     }
 
+    public CompletableFuture<AuditPage> readChanges(NodeId store, StoreAdminProtocol.ReadChanges request) {
+        return sendRequest(store, request, AuditPage.class);
+    }
+
     /** Starts the comparison of the copies of {@code partitions} on {@code store} if necessary, and returns its progress. */
     public CompletableFuture<StoreAdminProtocol.ComparisonStatus> compareCopies(
             NodeId store, long afterPosition, List<Integer> partitions) {

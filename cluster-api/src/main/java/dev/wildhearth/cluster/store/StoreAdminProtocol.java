@@ -29,6 +29,16 @@ public final class StoreAdminProtocol {
     @Tag(3)
     public record ReadAuditTrail(int partition, AuditQuery query) implements Request {}
 
+    /**
+     * Reads every record in a range of positions, for a continuous backup. Answered by {@link AuditPage}, whose {@code
+     * trimmedPosition} also covers changes that have no record, such as bulk loads.
+     *
+     * @param backupEndMillis the time up to which the backup is complete, for the store's metric
+     */
+    @Tag(30)
+    public record ReadChanges(int partition, long afterPosition, long endPosition, long backupEndMillis)
+            implements Request {}
+
     /** Sets the plan of all of the store's partitions, unless they have it. Answered by {@link GenerationStatus}. */
     @Tag(4)
     public record GenerateTerrain(GenerationPlan plan) implements Request {}

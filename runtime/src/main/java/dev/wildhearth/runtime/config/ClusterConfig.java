@@ -194,6 +194,10 @@ public final class ClusterConfig implements Topology {
         return new ClusterConfig(file, createDocument(basePort, hostsByName.values(), retiringNodes, newSections));
     }
 
+    public ClusterConfig withBasePort(int newBasePort) {
+        return new ClusterConfig(file, createDocument(newBasePort, hostsByName.values(), retiringNodes, sections));
+    }
+
     public String toYaml() {
         var options = new DumperOptions();
         options.setSplitLines(false);

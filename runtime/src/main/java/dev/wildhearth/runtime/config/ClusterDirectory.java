@@ -118,6 +118,11 @@ public record ClusterDirectory(Path root) {
         return getBootstrapRoot().resolve(nodeId.toString());
     }
 
+    /** Exists until a restore has loaded the store {@code nodeId}. */
+    public Path getPendingRestoreDirectory(NodeId nodeId) {
+        return getBootstrapDirectory(nodeId).resolve("pending-restore");
+    }
+
     /** Returns the file whose presence means that a host runs its nodes from an export of this directory. */
     public Path getExportMarkerFile(HostConfig host) {
         return root.resolve("exported/" + host.name());
@@ -198,6 +203,9 @@ public record ClusterDirectory(Path root) {
                                 ProcessLock.findRecordedPid(getLockFile(nodeId)).orElse(0),
                                 dataDirectory)));
         try {
+            if (Files.exists(getPendingRestoreDirectory(nodeId))) {
+                throw new ConfigurationException("the restored store has no data yet; run `backup load`: id=" + nodeId);
+            }
             Path bootstrapDirectory = getBootstrapDirectory(nodeId);
             Path movingDirectory = DurableFiles.getHiddenSibling(bootstrapDirectory, ".moving");
             if (Files.exists(bootstrapDirectory) && DurableFiles.isAbsentOrEmpty(dataDirectory)) {

@@ -1,0 +1,130 @@
+package dev.wildhearth.backup;
+
+import dev.wildhearth.chunkstore.PartitionImporter;
+import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.launcher.WorldSection;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.ProcessLock;
+import dev.wildhearth.world.WorldSettings;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Fills the initial databases of a restored cluster's stores. A store has a progress directory until it is full, and does
+ * not start with one. That directory names the restore point, and has a file for each complete partition.
+ */
+public final class StoreLoader {
+    private static final long DATABASE_MEMORY_BYTES = 256L << 20;
+    private static final String POINT_FILE_NAME = "point";
+    private static final Codec<RestorePoint.Subtotals> SUBTOTALS_CODEC = Codecs.derive(RestorePoint.Subtotals.class);
+    private static final Codec<ItemCounter.Subtotal> SUBTOTAL_CODEC = Codecs.derive(ItemCounter.Subtotal.class);
+
+    private final RestorePoint point;
+    private final ClusterDirectory directory;
+    private final WorldSettings world;
+    private final PartitionMap map;
+    private final List<NodeId> stores;
+
+    public StoreLoader(RestorePoint point, ClusterDirectory directory) {
+        this.point = point;
+        this.directory = directory;
+        ClusterConfig config = directory.loadConfig();
+        world = WorldSection.readSettings(directory, config);
+        map = PartitionMap.createInitial(config, world.partitionCount());
+        stores = config.getNodes(Role.CHUNKSTORE);
+    }
+
+    /** Keeps every store from starting until it is loaded. */
+    void prepareStores() {
+        stores.forEach(store -> DurableFiles.replaceFile(
+                directory.getPendingRestoreDirectory(store).resolve(POINT_FILE_NAME), point.describeContents()));
+    }
+
+    /** Loads the stores that wait in this directory, all at once, and returns them. */
+    public List<NodeId> loadStores(ProgressListener progress) throws IOException {
+        List<NodeId> pendingStores = stores.stream()
+                .filter(store -> Files.exists(directory.getPendingRestoreDirectory(store)))
+                .toList();
+        Runnable onLoaded = progress.startPhase(
+                ProgressListener.Phase.RESTORING,
+                pendingStores.stream()
+                        .mapToInt(store -> listPartitions(store).size())
+                        .sum());
+        var subtotalsByPartition = new TreeMap<Integer, RestorePoint.Subtotals>();
+        ParallelTasks.runTasks(
+                        pendingStores.size(),
+                        ParallelTasks.CORE_COUNT,
+                        index -> loadStore(pendingStores.get(index), onLoaded))
+                .forEach(subtotalsByPartition::putAll);
+        // The manifest has no census of a part of the world.
+        if (subtotalsByPartition.size() == world.partitionCount()) {
+            var _ = point.verifyCensus(List.copyOf(subtotalsByPartition.values()));
+        }
+        pendingStores.forEach(store -> DurableFiles.deleteAtomically(directory.getPendingRestoreDirectory(store)));
+        return pendingStores;
+    }
+
+    private Map<Integer, RestorePoint.Subtotals> loadStore(NodeId store, Runnable onLoaded) throws IOException {
+        Path progressDirectory = directory.getPendingRestoreDirectory(store);
+        String expectedPoint = DurableFiles.readText(progressDirectory.resolve(POINT_FILE_NAME));
+        if (!expectedPoint.equals(point.describeContents())) {
+            throw new BackupException(
+                    "the cluster was restored from another backup or position: expected=[%s] actual=[%s]"
+                            .formatted(expectedPoint, point.describeContents()));
+        }
+        var subtotalsByPartition = new TreeMap<Integer, RestorePoint.Subtotals>();
+        try (var _ = ProcessLock.tryAcquire(progressDirectory.resolve("lock"))
+                        .orElseThrow(() -> new BackupException("another command is loading the store: id=" + store));
+                var rows = new RocksRowStore(
+                        directory.getBootstrapDirectory(store), world.partitionCount(), DATABASE_MEMORY_BYTES)) {
+            if (rows.getRepairCount() > 0 || rows.hasQuarantine()) {
+                throw new BackupException("a partly loaded store is damaged; start the restore anew: directory="
+                        + directory.getBootstrapDirectory(store));
+            }
+            for (int partition : listPartitions(store)) {
+                Path resultFile = progressDirectory.resolve("partition-" + partition);
+                if (!Files.exists(resultFile)) {
+                    byte[] result = SUBTOTALS_CODEC.encode(loadPartition(rows, partition, progressDirectory));
+                    DurableFiles.replaceFile(resultFile, new ByteArrayInputStream(result));
+                }
+                subtotalsByPartition.put(partition, SUBTOTALS_CODEC.decode(DurableFiles.readBytes(resultFile)));
+                onLoaded.run();
+            }
+        }
+        return subtotalsByPartition;
+    }
+
+    /** The rows of an interrupted attempt are overwritten with equal ones. */
+    private RestorePoint.Subtotals loadPartition(RocksRowStore rows, int partition, Path temporaryDirectory)
+            throws IOException {
+        var importer = new PartitionImporter(rows, world, partition);
+        RestorePoint.Subtotals subtotals = point.readPartition(partition, temporaryDirectory, importer::addResource);
+        if (!Arrays.equals(SUBTOTAL_CODEC.encode(importer.completeCopy()), SUBTOTAL_CODEC.encode(subtotals.result()))) {
+            throw new BackupException("a copy has other items than were written to it: partition=" + partition);
+        }
+        return subtotals;
+    }
+
+    private List<Integer> listPartitions(NodeId store) {
+        return IntStream.range(0, world.partitionCount())
+                .filter(partition ->
+                        map.assignments().get(partition).servingStores().contains(store))
+                .boxed()
+                .toList();
+    }
+}
