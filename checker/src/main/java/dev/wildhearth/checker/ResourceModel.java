@@ -32,7 +32,7 @@ final class ResourceModel {
     private final long resourceId;
     private final ResourceContents contents;
     private final Int2ObjectMap<ContainerHistory> containerHistories = new Int2ObjectOpenHashMap<>(0);
-    /** Absent for a player. */
+    /** Present for a chunk. */
     private final @Nullable BlockHistory blocks;
 
     private long version;
@@ -43,10 +43,8 @@ final class ResourceModel {
     ResourceModel(ResourceState initial, GeneratedWorld world, Consumer<Change> changeConsumer) {
         resourceId = initial.resourceId();
         contents = new ResourceContents(resourceId);
-        if (ResourceIds.isChunk(resourceId)) {
-            blocks = new BlockHistory(world, resourceId, initial.terrain());
-        } else {
-            blocks = null;
+        blocks = ResourceIds.isChunk(resourceId) ? new BlockHistory(world, resourceId, initial.terrain()) : null;
+if (ResourceIds.isPlayer(resourceId)) {
             contents.replaceContainer(new ContainerWrite(Location.INVENTORY_INDEX, true));
         }
         initial.contents().forEach(write -> applyWrite(write, false, changeConsumer));
@@ -166,7 +164,7 @@ final class ResourceModel {
             case DataWrite entry -> {
                 byte[] previousValue = contents.replaceData(entry);
                 changeConsumer.accept(new Effect.DataChange(entry.key(), previousValue, entry.value()));
-                if (blocks == null && entry.key().startsWith(VISIBLE_DATA_PREFIX)) {
+                if (ResourceIds.isPlayer(resourceId) && entry.key().startsWith(VISIBLE_DATA_PREFIX)) {
                     int difference = Digests.digestDataEntry(entry.key(), entry.value())
                             - Digests.digestDataEntry(entry.key(), previousValue);
                     getContainerHistory(Location.INVENTORY_INDEX).addDifference(version, difference, isPlayerEdit);

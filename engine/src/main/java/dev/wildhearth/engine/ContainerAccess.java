@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.api.Inventory;
@@ -94,7 +95,21 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
         return slots.size() <= spec.slotCount() && slots.stream().allMatch(stack -> stack.count() <= spec.stackLimit());
     }
 
-    /** Counts the item of {@code stack}, stopping once {@code sufficientCount} is reached. */
+    /** Removes the container, and returns its contents. */
+List<ItemStack> removeContainer() {
+var contents = new ArrayList<ItemStack>();
+List<ItemStack> slots = getContainer().getSlots();
+for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
+if (!slots.get(slotIndex).isEmpty()) {
+contents.add(slots.get(slotIndex));
+writeSlot(slotIndex, ItemStack.EMPTY);
+}
+}
+workingSet.applyMutation(resource, new SetContainer(containerKey, Optional.empty()));
+return contents;
+}
+
+/** Counts the item of {@code stack}, stopping once {@code sufficientCount} is reached. */
     private static long countItems(Container container, ItemStack stack, long sufficientCount) {
         long count = 0;
         int slotIndex = -1;

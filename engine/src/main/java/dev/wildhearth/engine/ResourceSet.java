@@ -56,6 +56,11 @@ public final class ResourceSet implements ResourceDeclaration {
         addResource(ResourceId.ofPlayer(playerId), false);
     }
 
+@Override
+public void addRecord(String name) {
+addResource(ResourceId.ofRecord(name), false);
+}
+
     /** Returns the acting player's record, or the machine's chunk. */
     ResourceId getOwnResourceId() {
         return ownResourceId;

@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.api.NamedRecord;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
@@ -90,18 +91,7 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public List<ItemStack> removeContainer(BlockPosition position) {
-        Inventory container = getContainer(position);
-        var contents = new ArrayList<ItemStack>();
-        for (int slotIndex = 0; slotIndex < container.getSpec().slotCount(); slotIndex++) {
-            ItemStack stack = container.getSlot(slotIndex);
-            if (!stack.isEmpty()) {
-                contents.add(stack);
-                container.setSlot(slotIndex, ItemStack.EMPTY);
-            }
-        }
-        workingSet.applyMutation(
-                getChunk(position, false), new SetContainer(position.getBlockIndex(), Optional.empty()));
-        return contents;
+return ((ContainerAccess) getContainer(position)).removeContainer();
     }
 
     @Override
@@ -186,7 +176,23 @@ abstract class RuleContext implements Transaction {
         }
     }
 
-    private Chunk getChunk(BlockPosition position, boolean withBlocks) {
+    @Override
+public Optional<NamedRecord> findRecord(String name) {
+var access = NamedRecordAccess.of(workingSet, name);
+return access.exists() ? Optional.of(access) : Optional.empty();
+}
+
+@Override
+public NamedRecord createRecord(String name) {
+return NamedRecordAccess.of(workingSet, name).createRecord();
+}
+
+@Override
+public List<ItemStack> removeRecord(String name) {
+return NamedRecordAccess.of(workingSet, name).removeRecord();
+}
+
+private Chunk getChunk(BlockPosition position, boolean withBlocks) {
         return (Chunk) workingSet.getResource(position.getChunkId(), withBlocks);
     }
 

@@ -4,7 +4,7 @@ import dev.wildhearth.world.BlockPosition;
 
 /** Collects the resources that an edit will use. */
 public interface ResourceDeclaration {
-    /** Limit on the chunks and players of one edit. */
+    /** Limit on the chunks, named records and players of one edit. */
     int MAX_RESOURCE_COUNT = 256;
 
     /** Adds the containers, machines and custom data of the chunk at {@code position}. */
@@ -14,4 +14,7 @@ public interface ResourceDeclaration {
     void addChunkWithBlocks(BlockPosition position);
 
     void addPlayer(long playerId);
+
+/** Adds the named record, whether or not it exists. */
+void addRecord(String name);
 }

@@ -89,4 +89,22 @@ public interface Transaction {
 
     /** Returns whether the coordinates are inside the world. Using a position outside it rejects the edit. */
     boolean isInsideWorld(int x, int y, int z);
+
+/** Returns the record with {@code name}. All plug-ins share the names, so use a prefix such as {@code guild/}. */
+Optional<NamedRecord> findRecord(String name);
+
+/** Returns the record with {@code name}, or rejects the edit. */
+default NamedRecord getRecord(String name) {
+return findRecord(name).orElseThrow(() -> new RejectionException("no record: name=" + name));
+}
+
+/** Creates an empty record, or rejects the edit if one has that name. */
+NamedRecord createRecord(String name);
+
+default NamedRecord getOrCreateRecord(String name) {
+return findRecord(name).orElseGet(() -> createRecord(name));
+}
+
+/** Removes a record and returns its items, which the rule must store elsewhere or declare as destroyed. */
+List<ItemStack> removeRecord(String name);
 }

@@ -75,4 +75,8 @@ public sealed interface Mutation {
     /** Records that a player was at {@code position} at {@code unixMillis}. The next login's travel counts from there. */
     @Tag(9)
     record SetTravelOrigin(BlockPosition position, long unixMillis) implements Mutation {}
+
+/** Stores the reply of a player's saved edit, for as long as its outcome. */
+@Tag(25)
+record RecordReply(long sequenceNumber, byte[] payload) implements Mutation {}
 }

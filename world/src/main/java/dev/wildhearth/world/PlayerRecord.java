@@ -20,14 +20,21 @@ public final class PlayerRecord extends Resource {
     /** Custom data under this key prefix is sent to the player. */
     public static final String CLIENT_DATA_PREFIX = "client/";
 
-    private static final int INITIAL_SLOT_COUNT = 36;
+    /** The reply of an edit whose rule has set none. */
+public static final byte[] NO_REPLY = {};
+
+private static final int INITIAL_SLOT_COUNT = 36;
     private static final int INITIAL_STACK_LIMIT = 64;
 
     /** The edits in the window that were not saved, in ascending order. */
     final List<RecordOutcome> unsavedOutcomes = new ArrayList<>();
 
-    long lastSequenceNumber;
-    private SetConnection connection = new SetConnection(0, 0);
+    /** The replies of the edits in the window, in ascending order. The list is allocated with the first one. */
+List<Mutation.RecordReply> replies = List.of();
+
+long lastSequenceNumber;
+    private int replyBytes;
+private SetConnection connection = new SetConnection(0, 0);
     private @Nullable BlockPosition position;
     private @Nullable SetTravelOrigin travelOrigin;
 
@@ -83,7 +90,20 @@ public final class PlayerRecord extends Resource {
                 .or(() -> Optional.of(Outcome.SAVED));
     }
 
-    /** Returns the edits in the window that follow {@code sequenceNumber} and were not saved. */
+    /** Returns the reply of an edit in the window, which is empty if it has none. The caller must not modify it. */
+public byte[] getReply(long sequenceNumber) {
+for (Mutation.RecordReply reply : replies) {
+if (reply.sequenceNumber() == sequenceNumber) { return reply.payload(); }
+}
+return NO_REPLY;
+}
+
+@Override
+public long estimateHeapBytes() {
+return super.estimateHeapBytes() + replyBytes;
+}
+
+/** Returns the edits in the window that follow {@code sequenceNumber} and were not saved. */
     public List<Long> listUnsavedNumbersAfter(long sequenceNumber) {
         if (unsavedOutcomes.isEmpty() || unsavedOutcomes.getLast().sequenceNumber() <= sequenceNumber) {
             return List.of();
@@ -98,7 +118,8 @@ public final class PlayerRecord extends Resource {
     public void apply(Mutation mutation) {
         switch (mutation) {
             case RecordOutcome recorded -> recordOutcome(recorded);
-            case SetConnection newConnection -> connection = newConnection;
+            case Mutation.RecordReply reply -> recordReply(reply);
+case SetConnection newConnection -> connection = newConnection;
             case SetPosition(BlockPosition newPosition) -> position = newPosition;
             case SetTravelOrigin origin -> travelOrigin = origin;
             case Mutation.SetCustomData data
@@ -120,12 +141,21 @@ public final class PlayerRecord extends Resource {
         if (!unsavedOutcomes.isEmpty() && !isInWindow(unsavedOutcomes.getFirst().sequenceNumber())) {
             unsavedOutcomes.removeFirst();
         }
-        if (recorded.outcome().status() != Outcome.Status.SAVED) {
+        if (replyBytes > 0 && !isInWindow(replies.getFirst().sequenceNumber())) {
+replyBytes -= ENTRY_OVERHEAD_BYTES + replies.removeFirst().payload().length;
+}
+if (recorded.outcome().status() != Outcome.Status.SAVED) {
             unsavedOutcomes.add(recorded);
         }
     }
 
-    private boolean isInWindow(long sequenceNumber) {
+    private void recordReply(Mutation.RecordReply reply) {
+if (replies.isEmpty()) { replies = new ArrayList<>(); }
+replies.add(reply);
+replyBytes += ENTRY_OVERHEAD_BYTES + reply.payload().length;
+}
+
+private boolean isInWindow(long sequenceNumber) {
         return sequenceNumber > Math.max(0, lastSequenceNumber - OUTCOME_WINDOW)
                 && sequenceNumber <= lastSequenceNumber;
     }

@@ -12,8 +12,8 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The mutable contents of a chunk or player record. Not thread-safe. */
-public abstract sealed class Resource permits Chunk, PlayerRecord {
+/** The mutable contents of a chunk, named record or player record. Not thread-safe. */
+public abstract sealed class Resource permits Chunk, NamedResource, PlayerRecord {
     /** Limit on {@link #getContentBytes}, checked before each commit. */
     public static final int MAX_CONTENT_BYTES = 4 << 20;
 
@@ -45,7 +45,8 @@ public abstract sealed class Resource permits Chunk, PlayerRecord {
 
     /** Returns a resource that was never written. A chunk has no terrain loaded. */
     public static Resource createInitial(ResourceId id) {
-        return id.isChunk() ? new Chunk(id) : new PlayerRecord(id);
+        if (id.isChunk()) { return new Chunk(id); }
+return id.isPlayer() ? new PlayerRecord(id) : new NamedResource(id);
     }
 
     public ResourceId getId() {

@@ -18,6 +18,6 @@ public record Location(long resourceId, int index) {
 
     @Override
     public String toString() {
-        return ResourceIds.formatId(resourceId) + (ResourceIds.isChunk(resourceId) ? "[" + index + "]" : "");
+        return ResourceIds.formatId(resourceId) + (ResourceIds.isPlayer(resourceId) ? "" : "[" + index + "]");
     }
 }

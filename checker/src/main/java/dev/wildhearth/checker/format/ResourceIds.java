@@ -1,8 +1,12 @@
 package dev.wildhearth.checker.format;
 
-/** Resource ids as evidence stores them: a player id or a chunk's Morton code, above a bit that is set for players. */
+/**
+ * Resource ids as evidence stores them: a player id, a chunk's Morton code or the hash of a record's name, above a bit
+ * that is set for players. A named record has bit 62 set.
+ */
 public final class ResourceIds {
-    private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
+    private static final long FIRST_RECORD_ID = 1L << 62;
+private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
     private static final long Z_BITS = X_BITS << 1;
 
     private ResourceIds() {}
@@ -21,12 +25,17 @@ public final class ResourceIds {
     }
 
     public static boolean isChunk(long resourceId) {
-        return resourceId % 2 == 0;
-    }
+        return !isPlayer(resourceId) && resourceId < FIRST_RECORD_ID;
+}
+
+public static boolean isPlayer(long resourceId) {
+return resourceId % 2 != 0;
+}
 
     public static String formatId(long resourceId) {
-        return isChunk(resourceId)
+        if (isPlayer(resourceId)) { return "player(%d)".formatted(resourceId / 2); }
+return isChunk(resourceId)
                 ? "chunk(%d,%d)".formatted(Long.compress(resourceId, X_BITS), Long.compress(resourceId, Z_BITS))
-                : "player(%d)".formatted(resourceId / 2);
+                : "record(%x)".formatted(resourceId);
     }
 }

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Read-only queries of a running cluster. None of them takes a lease. */
-@Command(name = "inspect", description = "Shows a chunk, a block, a player, a lease or the hottest chunks.")
+@Command(name = "inspect", description = "Shows a chunk, a block, a player, a named record, a lease or the hottest chunks.")
 public final class InspectCommand {
     record BlockReport(String location, String resource, int blockType) {}
 
@@ -72,7 +72,14 @@ public final class InspectCommand {
         options.printResource(id);
     }
 
-    @Command(name = "block", description = "Shows a block's type and chunk.")
+    @Command(name = "record", description = "Shows a named record's containers and custom data.")
+void inspectRecord(
+@Parameters(paramLabel = "NAME", converter = Arguments.RecordId.class, description = "The record's name.") ResourceId id,
+@Mixin QueryOptions options) throws IOException, InterruptedException {
+options.printResource(id);
+}
+
+@Command(name = "block", description = "Shows a block's type and chunk.")
     void inspectBlock(
             @Parameters(paramLabel = "X,Y,Z", converter = Arguments.Block.class, description = "Block coordinates.")
                     BlockPosition position,
@@ -90,9 +97,9 @@ public final class InspectCommand {
     @Command(name = "lease", description = "Shows a lease's holder and waiters.")
     void inspectLease(
             @Parameters(
-                            paramLabel = "X,Z|ID",
+                            paramLabel = "X,Z|ID|record:NAME",
                             converter = Arguments.AnyResourceId.class,
-                            description = "Chunk coordinates or a player id.")
+                            description = "Chunk coordinates, a player id or a record's name.")
                     ResourceId id,
             @Mixin QueryOptions options)
             throws IOException, InterruptedException {

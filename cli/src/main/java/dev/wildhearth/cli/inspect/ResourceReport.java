@@ -1,5 +1,7 @@
 package dev.wildhearth.cli.inspect;
 
+import java.util.HashMap;
+import dev.wildhearth.world.NamedResource;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
@@ -17,7 +19,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The saved contents of a chunk or player record. */
+/** The saved contents of a chunk, named record or player record. */
 record ResourceReport(
         String resource,
         int partition,
@@ -31,7 +33,10 @@ record ResourceReport(
 
     record PlayerDetails(@Nullable String location, long loginCount, long lastSequenceNumber) implements Details {}
 
-    record MachineReport(String location, int ruleId, String label, Machine.Schedule schedule) {}
+    /** {@code name} is null if the record does not exist. */
+record RecordDetails(@Nullable String name) implements Details {}
+
+record MachineReport(String location, int ruleId, String label, Machine.Schedule schedule) {}
 
     /** {@code slots} holds the non-empty slots by index. */
     record ContainerReport(String location, @JsonUnwrapped ContainerSpec spec, SortedMap<Integer, SlotReport> slots) {}
@@ -40,13 +45,18 @@ record ResourceReport(
 
     static ResourceReport of(Resource resource, WorldSettings world) {
         ResourceId id = resource.getId();
-        var containers = new ArrayList<ContainerReport>();
+        var containerNames = new HashMap<Integer, String>();
+if (resource instanceof NamedResource named) {
+named.listContainerNames().forEach(name -> containerNames.put(named.findContainerKey(name).orElseThrow(), name));
+}
+var containers = new ArrayList<ContainerReport>();
         resource.getContainers()
                 .forEach((key, container) -> containers.add(
-                        new ContainerReport(formatLocation(id, key), container.getSpec(), describeSlots(container))));
+                        new ContainerReport(containerNames.getOrDefault(key, formatLocation(id, key)), container.getSpec(), describeSlots(container))));
         Details details = switch (resource) {
             case Chunk chunk -> new ChunkDetails(chunk.getBlockVersion(), describeMachines(chunk));
-            case PlayerRecord player ->
+            case NamedResource named -> new RecordDetails(named.findName().orElse(null));
+case PlayerRecord player ->
                 new PlayerDetails(
                         player.getPosition().map(BlockPosition::toString).orElse(null),
                         player.getEpoch(),
@@ -62,7 +72,8 @@ record ResourceReport(
     }
 
     static String formatLocation(ResourceId id, int blockIndex) {
-        return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
+        if (id.isNamedRecord()) { return "container(" + blockIndex + ")"; }
+return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
     }
 
     private static List<MachineReport> describeMachines(Chunk chunk) {

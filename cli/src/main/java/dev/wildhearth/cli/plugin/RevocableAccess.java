@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.plugin;
 
+import dev.wildhearth.api.NamedRecord;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.api.CustomData;
@@ -64,7 +65,8 @@ final class RevocableAccess {
     private @Nullable Object wrapResult(@Nullable Object result) {
         return switch (result) {
             case Inventory inventory -> wrapTarget(Inventory.class, inventory);
-            case CustomData data -> wrapTarget(CustomData.class, data);
+            case NamedRecord namedRecord -> wrapTarget(NamedRecord.class, namedRecord);
+case CustomData data -> wrapTarget(CustomData.class, data);
             case Optional<?> optional -> optional.map(this::wrapResult);
             case null, default -> result;
         };

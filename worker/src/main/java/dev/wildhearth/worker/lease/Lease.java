@@ -193,13 +193,13 @@ public final class Lease {
      */
     @Nullable
     CarriedImage captureImage() {
-        if (!(resource instanceof PlayerRecord player)
+        if (resource == null || resourceId.isChunk()
                 || !isContended
                 || !isFenced()
-                || player.getContentBytes() > CarriedImage.MAX_BYTES) {
+                || resource.getContentBytes() > CarriedImage.MAX_BYTES) {
             return null;
         }
-        ResourceImage image = ResourceImage.of(player);
+        ResourceImage image = ResourceImage.of(resource);
         return image.getByteCount() > CarriedImage.MAX_BYTES ? null : new CarriedImage(getToken(), image);
     }
 

@@ -99,6 +99,6 @@ public final class EditRouter {
     }
 
     private static boolean isOtherPlayer(PlayerRequest.Edit edit, ResourceId resourceId) {
-        return !resourceId.isChunk() && resourceId.getPlayerId() != edit.playerId();
+        return resourceId.isPlayer() && resourceId.getPlayerId() != edit.playerId();
     }
 }
