@@ -44,7 +44,7 @@ final class ResourceModel {
         resourceId = initial.resourceId();
         contents = new ResourceContents(resourceId);
         blocks = ResourceIds.isChunk(resourceId) ? new BlockHistory(world, resourceId, initial.terrain()) : null;
-if (ResourceIds.isPlayer(resourceId)) {
+        if (ResourceIds.isPlayer(resourceId)) {
             contents.replaceContainer(new ContainerWrite(Location.INVENTORY_INDEX, true));
         }
         initial.contents().forEach(write -> applyWrite(write, false, changeConsumer));

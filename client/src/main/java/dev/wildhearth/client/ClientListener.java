@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
@@ -26,6 +27,9 @@ public interface ClientListener {
     default void onFrameReceived(ReceivedFrame frame) {
         onFrame(frame.toMessage(), frame.getSizeBytes());
     }
+
+    /** Delivers a transient message of a game rule. */
+    default void onGameMessage(GameMessage message) {}
 
     /** Reports that {@code action} is queued. Edits leave the queue in order, each as sent or as dropped. */
     default void onEditSubmitted(Action action) {}

@@ -1,5 +1,6 @@
 package dev.wildhearth.client;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.EditReply;
 
 /**
@@ -7,8 +8,13 @@ import dev.wildhearth.protocol.EditReply;
  *
  * @param sequenceNumber 0 if the edit was never sent
  * @param reason empty if the edit was saved
+ * @param payload the reply that the rule of a saved edit has set
  */
-public record EditResult(Status status, long sequenceNumber, String reason, int lockWaitMicros) {
+public record EditResult(Status status, long sequenceNumber, String reason, int lockWaitMicros, ByteString payload) {
+    public EditResult(Status status, long sequenceNumber, String reason, int lockWaitMicros) {
+        this(status, sequenceNumber, reason, lockWaitMicros, ByteString.EMPTY);
+    }
+
     /** Every status except {@code UNKNOWN} is final. */
     public enum Status {
         /** Durable and applied once. */
@@ -37,7 +43,8 @@ public record EditResult(Status status, long sequenceNumber, String reason, int 
             case EXPIRED -> Status.EXPIRED;
             default -> throw new IllegalArgumentException("outcome is not final: outcome=" + reply.getOutcome());
         };
-        return new EditResult(status, reply.getSequenceNumber(), reply.getReason(), reply.getLockWaitMicros());
+        return new EditResult(
+                status, reply.getSequenceNumber(), reply.getReason(), reply.getLockWaitMicros(), reply.getPayload());
     }
 
     public boolean isSaved() {

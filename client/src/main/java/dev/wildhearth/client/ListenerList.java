@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayList;
@@ -92,6 +93,11 @@ record ListenerList(List<ClientListener> listeners, Scheduler scheduler) impleme
     @Override
     public void onClosed(Disconnect cause) {
         notifyListeners(listener -> listener.onClosed(cause));
+    }
+
+    @Override
+    public void onGameMessage(GameMessage message) {
+        notifyListeners(listener -> listener.onGameMessage(message));
     }
 
     private void notifyListeners(Consumer<ClientListener> event) {

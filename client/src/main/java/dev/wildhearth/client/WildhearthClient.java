@@ -1,12 +1,15 @@
 package dev.wildhearth.client;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.client.cache.CachedView;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Features;
 import dev.wildhearth.protocol.Hello;
+import dev.wildhearth.protocol.Pose;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.QueryReply;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.RequestLimits;
@@ -23,7 +26,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One player's session. It reconnects and resends by itself, so that each submitted edit is applied at most once and in
- * submission order. Except for {@link #start} and {@link #submitAsync}, call its methods on its {@link Scheduler}.
+ * submission order. Except for {@link #start}, {@link #submitAsync} and {@link #queryAsync},
+ * call its methods on its {@link Scheduler}.
  */
 public final class WildhearthClient {
     public static final int PROTOCOL_VERSION = 1;
@@ -49,6 +53,8 @@ public final class WildhearthClient {
     private final RequestSender sender;
     private final ResumeState resumeState = new ResumeState();
     private final ViewRadius viewRadius;
+    private final QueryQueue queries;
+    private final PoseSender poseSender;
     private final @Nullable CachedView cachedView;
     private final Runnable shutdownTaskRemover;
 
@@ -86,6 +92,8 @@ public final class WildhearthClient {
         path = new PlayerPath(scheduler);
         sender = new RequestSender(scheduler, random, connector, window, path, containers);
         viewRadius = new ViewRadius(scheduler, connector, settings.viewRadiusChunks());
+        queries = new QueryQueue(scheduler, connector);
+        poseSender = new PoseSender(scheduler, connector);
         cachedView = settings.chunkCache()
                 .map(cache -> new CachedView(cache, scheduler, connector::sendFrame))
                 .orElse(null);
@@ -128,6 +136,30 @@ public final class WildhearthClient {
     public void moveTo(Position position) {
         path.moveTo(position);
         sender.scheduleFlush();
+    }
+
+    /**
+     * Runs a read-only query, from any thread. Its state includes every edit whose result has been reported. The future
+     * completes within 10 s: on the scheduler, or at once if that has stopped.
+     */
+    public CompletableFuture<QueryReply> queryAsync(int queryId, ByteString payload) {
+        var result = new CompletableFuture<QueryReply>();
+        try {
+            scheduler.execute(() -> {
+                queries.addQuery(queryId, payload, result::complete);
+                if (connector.isClosed()) {
+                    queries.failQueries(CLOSED_REASON);
+                }
+            });
+        } catch (RejectedExecutionException _) {
+            result.complete(QueryQueue.createFailure(QueryReply.Status.UNAVAILABLE, CLOSED_REASON));
+        }
+        return result;
+    }
+
+    /** Sets the rotation and state that nearby players see. It may be called for every rendered frame. */
+    public void setPose(Pose pose) {
+        poseSender.setPose(pose);
     }
 
     /** Requests another view radius, from now on. {@code ServerFrame.view_area} reports the one in use. */
@@ -254,8 +286,10 @@ public final class WildhearthClient {
         containers.startConnection();
         sender.startConnection(welcome);
         viewRadius.startConnection(welcome);
+        poseSender.startConnection(welcome);
         isConnected = true;
         listener.onConnected(welcome, connector.getGatewayIndex());
+        queries.startConnection(welcome);
         resendEdits();
     }
 
@@ -282,6 +316,7 @@ public final class WildhearthClient {
                 cachedView.close();
             }
             window.abandonAllEdits(cause.getMessage());
+            queries.failQueries(cause.getMessage());
             listener.onClosed(cause);
         }
     }
@@ -351,6 +386,8 @@ public final class WildhearthClient {
             for (EditReply reply : frame.getEditRepliesList()) {
                 handleReply(reply);
             }
+            frame.getQueryRepliesList().forEach(queries::handleReply);
+            frame.getGameMessagesList().forEach(listener::onGameMessage);
             if (frame.hasDisconnect()) {
                 handleDisconnect(frame.getDisconnect());
             }

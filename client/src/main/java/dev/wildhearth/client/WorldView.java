@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import dev.wildhearth.protocol.Appearance;
 import dev.wildhearth.protocol.BlockDataUpdate;
 import dev.wildhearth.protocol.ChunkDelta;
 import dev.wildhearth.protocol.ChunkSnapshot;
@@ -74,6 +75,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
     private final SortedMap<String, ByteString> playerData = new TreeMap<>();
     private final Map<Long, Position> nearbyPlayers = new LinkedHashMap<>();
     private GameContent content = GameContent.EMPTY;
+    private final Map<Long, Appearance> appearances = new HashMap<>();
     private int worldSideBlocks;
 
     @Override
@@ -143,6 +145,11 @@ public final class WorldView implements ClientListener, VisibleWorld {
         return offers;
     }
 
+    /** Returns the pose and public state of a nearby player. Both are empty for any other player. */
+    public Appearance getAppearance(long playerId) {
+        return appearances.getOrDefault(playerId, Appearance.getDefaultInstance());
+    }
+
     /** Returns positions by player id. */
     public Map<Long, Position> getNearbyPlayers() {
         return Collections.unmodifiableMap(nearbyPlayers);
@@ -176,9 +183,13 @@ public final class WorldView implements ClientListener, VisibleWorld {
         frame.getContainerUpdatesList().forEach(this::applyContainerUpdate);
         frame.getPlayerUpdatesList().forEach(this::applyPlayerUpdate);
         frame.getNearbyPlayers().getRemovedPlayerIdsList().forEach(nearbyPlayers::remove);
-        frame.getNearbyPlayers()
-                .getMovedPlayersList()
-                .forEach(player -> nearbyPlayers.put(player.getPlayerId(), player.getPosition()));
+        frame.getNearbyPlayers().getRemovedPlayerIdsList().forEach(appearances::remove);
+        frame.getNearbyPlayers().getMovedPlayersList().forEach(player -> {
+            nearbyPlayers.put(player.getPlayerId(), player.getPosition());
+            if (player.hasAppearance()) {
+                appearances.put(player.getPlayerId(), player.getAppearance());
+            }
+        });
     }
 
     @Override
@@ -201,6 +212,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
     @Override
     public void onConnectionLost(String reason) {
         nearbyPlayers.clear();
+        appearances.clear();
     }
 
     private @Nullable ChunkView findChunk(int chunkX, int chunkZ) {

@@ -23,4 +23,9 @@ final class ActionContext extends RuleContext implements ActionTransaction {
     public long getSequenceNumber() {
         return sequenceNumber;
     }
+
+    @Override
+    public void setReply(byte[] payload) {
+        setReply(payload, RuleOutput.MAX_ACTION_REPLY_BYTES);
+    }
 }

@@ -1,6 +1,5 @@
 package dev.wildhearth.engine;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.api.Inventory;
@@ -13,6 +12,7 @@ import dev.wildhearth.world.Mutation.SetSlot;
 import dev.wildhearth.world.Resource;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -96,20 +96,20 @@ record ContainerAccess(WorkingSet workingSet, Resource resource, int containerKe
     }
 
     /** Removes the container, and returns its contents. */
-List<ItemStack> removeContainer() {
-var contents = new ArrayList<ItemStack>();
-List<ItemStack> slots = getContainer().getSlots();
-for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
-if (!slots.get(slotIndex).isEmpty()) {
-contents.add(slots.get(slotIndex));
-writeSlot(slotIndex, ItemStack.EMPTY);
-}
-}
-workingSet.applyMutation(resource, new SetContainer(containerKey, Optional.empty()));
-return contents;
-}
+    List<ItemStack> removeContainer() {
+        var contents = new ArrayList<ItemStack>();
+        List<ItemStack> slots = getContainer().getSlots();
+        for (int slotIndex = 0; slotIndex < slots.size(); slotIndex++) {
+            if (!slots.get(slotIndex).isEmpty()) {
+                contents.add(slots.get(slotIndex));
+                writeSlot(slotIndex, ItemStack.EMPTY);
+            }
+        }
+        workingSet.applyMutation(resource, new SetContainer(containerKey, Optional.empty()));
+        return contents;
+    }
 
-/** Counts the item of {@code stack}, stopping once {@code sufficientCount} is reached. */
+    /** Counts the item of {@code stack}, stopping once {@code sufficientCount} is reached. */
     private static long countItems(Container container, ItemStack stack, long sufficientCount) {
         long count = 0;
         int slotIndex = -1;

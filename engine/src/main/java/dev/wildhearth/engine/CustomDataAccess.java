@@ -3,6 +3,7 @@ package dev.wildhearth.engine;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.Teleport;
 import java.nio.charset.StandardCharsets;
@@ -24,6 +25,10 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         }
         if (key.equals(Teleport.DATA_KEY)) {
             throw new RejectionException("custom data key is reserved: key=" + key);
+        }
+        if (value.length > PlayerRecord.MAX_PUBLIC_STATE_BYTES && key.equals(PlayerRecord.PUBLIC_STATE_KEY)) {
+            throw new RejectionException("public state is too large: sizeBytes=%d maxBytes=%d"
+                    .formatted(value.length, PlayerRecord.MAX_PUBLIC_STATE_BYTES));
         }
         workingSet.applyMutation(resource, new Mutation.SetCustomData(key, value.clone()));
     }

@@ -139,6 +139,20 @@ public final class Engine {
         });
     }
 
+    /** Decodes and authorizes a query. Its result has no changes, and it uses only the resources that it asks for. */
+    public PreparedEdit prepareQuery(Actor actor, int queryId, byte[] payload, boolean isIsolated) {
+        return prepareEdit(
+                ResourceId.ofPlayer(actor.playerId()),
+                QuotaLedger.NO_PAYER,
+                resources -> bindRule(
+                                selectForm(rules.getQuery(queryId), isIsolated),
+                                payload,
+                                () -> actor,
+                                resources,
+                                workingSet -> new QueryContext(workingSet, actor))
+                        .andThen(QueryContext::requireReadOnly));
+    }
+
     /** Returns an edit that needs {@code resourceId} and runs no rule. */
     public PreparedEdit prepareEmptyEdit(ResourceId resourceId) {
         return prepareEdit(resourceId, QuotaLedger.NO_PAYER, _ -> _ -> {});

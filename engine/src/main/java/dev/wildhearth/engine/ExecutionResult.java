@@ -11,8 +11,13 @@ public sealed interface ExecutionResult {
      * @param addedBytes the growth of the resources' contents, which may be negative
      * @param machineOwnerId the player whose machine made the step, or 0
      */
-    record Applied(List<ResourceChange> changes, long logBytes, long addedBytes, long machineOwnerId)
+    record Applied(List<ResourceChange> changes, long logBytes, long addedBytes, long machineOwnerId, RuleOutput output)
             implements ExecutionResult {
+        /** Returns whether there is neither a change to commit nor a message to send after the commit. */
+        public boolean isIdle() {
+            return changes.isEmpty() && output.messages().isEmpty();
+        }
+
         public int countMutations() {
             int mutationCount = 0;
             for (ResourceChange change : changes) {

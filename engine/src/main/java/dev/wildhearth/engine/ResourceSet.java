@@ -56,10 +56,10 @@ public final class ResourceSet implements ResourceDeclaration {
         addResource(ResourceId.ofPlayer(playerId), false);
     }
 
-@Override
-public void addRecord(String name) {
-addResource(ResourceId.ofRecord(name), false);
-}
+    @Override
+    public void addRecord(String name) {
+        addResource(ResourceId.ofRecord(name), false);
+    }
 
     /** Returns the acting player's record, or the machine's chunk. */
     ResourceId getOwnResourceId() {

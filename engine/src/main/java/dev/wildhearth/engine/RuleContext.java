@@ -1,10 +1,11 @@
 package dev.wildhearth.engine;
 
-import dev.wildhearth.api.NamedRecord;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.Inventory;
+import dev.wildhearth.api.NamedRecord;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
+import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ContainerSpec;
@@ -19,7 +20,7 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
-import java.util.ArrayList;
+import dev.wildhearth.world.TransientMessage;
 import java.util.List;
 import java.util.Optional;
 
@@ -91,7 +92,7 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public List<ItemStack> removeContainer(BlockPosition position) {
-return ((ContainerAccess) getContainer(position)).removeContainer();
+        return ((ContainerAccess) getContainer(position)).removeContainer();
     }
 
     @Override
@@ -177,22 +178,43 @@ return ((ContainerAccess) getContainer(position)).removeContainer();
     }
 
     @Override
-public Optional<NamedRecord> findRecord(String name) {
-var access = NamedRecordAccess.of(workingSet, name);
-return access.exists() ? Optional.of(access) : Optional.empty();
-}
+    public Optional<NamedRecord> findRecord(String name) {
+        var access = NamedRecordAccess.of(workingSet, name);
+        return access.exists() ? Optional.of(access) : Optional.empty();
+    }
 
-@Override
-public NamedRecord createRecord(String name) {
-return NamedRecordAccess.of(workingSet, name).createRecord();
-}
+    @Override
+    public NamedRecord createRecord(String name) {
+        return NamedRecordAccess.of(workingSet, name).createRecord();
+    }
 
-@Override
-public List<ItemStack> removeRecord(String name) {
-return NamedRecordAccess.of(workingSet, name).removeRecord();
-}
+    @Override
+    public List<ItemStack> removeRecord(String name) {
+        return NamedRecordAccess.of(workingSet, name).removeRecord();
+    }
 
-private Chunk getChunk(BlockPosition position, boolean withBlocks) {
+    @Override
+    public void sendMessage(Audience audience, String topic, byte[] payload) {
+        workingSet.countAccess();
+        workingSet.output = workingSet.output.withMessage(new TransientMessage(audience, topic, payload.clone()));
+    }
+
+    @Override
+    public void setPublicState(long playerId, byte[] state) {
+        getPlayerData(playerId).setValue(PlayerRecord.PUBLIC_STATE_KEY, state);
+    }
+
+    @Override
+    public byte[] getPublicState(long playerId) {
+        return getPlayerData(playerId).getValue(PlayerRecord.PUBLIC_STATE_KEY);
+    }
+
+    void setReply(byte[] payload, int maxBytes) {
+        workingSet.countAccess();
+        workingSet.output = workingSet.output.withReply(payload, maxBytes);
+    }
+
+    private Chunk getChunk(BlockPosition position, boolean withBlocks) {
         return (Chunk) workingSet.getResource(position.getChunkId(), withBlocks);
     }
 

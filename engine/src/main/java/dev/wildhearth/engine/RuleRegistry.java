@@ -6,6 +6,7 @@ import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.MachineTransaction;
+import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.SpawnRule;
@@ -30,6 +31,7 @@ import org.jspecify.annotations.Nullable;
 public final class RuleRegistry implements GameRegistry {
     private final Int2ObjectMap<Rule<?, ActionTransaction>> actions = new Int2ObjectOpenHashMap<>();
     private final Int2ObjectMap<Rule<?, MachineTransaction>> machines = new Int2ObjectOpenHashMap<>();
+    private final Int2ObjectMap<Rule<?, QueryTransaction>> queries = new Int2ObjectOpenHashMap<>();
     private final Map<String, Recipe> recipes = new HashMap<>();
     private final IntSet ruleIds = new IntOpenHashSet();
     private final List<Registration<Interceptor>> interceptors = new ArrayList<>();
@@ -155,6 +157,17 @@ public final class RuleRegistry implements GameRegistry {
     @Nullable
     Registration<BlockRule> findBlockRule(int blockType) {
         return blockRulesByType.get(blockType);
+    }
+
+    @Override
+    public void addQuery(int queryId, Rule<?, QueryTransaction> rule) {
+        if (queryId < 1 || queries.putIfAbsent(queryId, rule) != null) {
+            throw new IllegalArgumentException("queryId must be positive and unused: queryId=" + queryId);
+        }
+    }
+
+    Rule<?, QueryTransaction> getQuery(int queryId) {
+        return getRule(queries, queryId, "unknown query: queryId=");
     }
 
     Rule<?, ActionTransaction> getAction(int ruleId) {

@@ -1,6 +1,7 @@
 package dev.wildhearth.engine;
 
 import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
@@ -15,6 +16,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
 import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.TransientMessage;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +51,8 @@ public final class TestWorld {
             return tick * Machine.Schedule.TICK_DURATION.toMillis();
         }
     };
+    private final List<TransientMessage> messages = new ArrayList<>();
+    private byte[] lastReply = PlayerRecord.NO_REPLY;
     private long lastSequenceNumber;
     private long tick;
 
@@ -91,7 +95,30 @@ public final class TestWorld {
     public Outcome runAction(Actor actor, int actionId, byte[] payload, List<ExpectedBlock> expectedBlocks) {
         createPlayer(actor.playerId());
         long sequenceNumber = ++lastSequenceNumber;
+        lastReply = PlayerRecord.NO_REPLY;
         return executeEdit(() -> engine.prepareAction(actor, sequenceNumber, actionId, payload, expectedBlocks, false));
+    }
+
+    /** Returns the reply of the last action or query, which is empty if it set none or was rejected. */
+    public byte[] getLastReply() {
+        return lastReply.clone();
+    }
+
+    /** Returns the answer to a player's query, or throws its {@link RejectionException}. */
+    public byte[] runQuery(Actor actor, int queryId, byte[] payload) {
+        lastReply = PlayerRecord.NO_REPLY;
+        Outcome outcome = executeEdit(() -> engine.prepareQuery(actor, queryId, payload, false));
+        if (!outcome.equals(Outcome.SAVED)) {
+            throw new RejectionException(outcome.reason());
+        }
+        return getLastReply();
+    }
+
+    /** Returns the messages of the edits that were saved since the previous call. */
+    public List<TransientMessage> takeMessages() {
+        List<TransientMessage> result = List.copyOf(messages);
+        messages.clear();
+        return result;
     }
 
     /** Runs {@code body} as a transaction, to arrange a test. No interceptor runs. A rejection fails the test. */
@@ -199,6 +226,10 @@ public final class TestWorld {
             result = engine.executeEdit(preparation.get(), environment);
         }
         if (result instanceof ExecutionResult.Applied applied) {
+            messages.addAll(applied.output().messages());
+            if (applied.output().reply().length > 0) {
+                lastReply = applied.output().reply();
+            }
             applied.changes().forEach(change -> change.resource().advanceVersion(change.mutations()));
         }
         return result;

@@ -42,6 +42,7 @@ final class WorkingSet {
     final Environment environment;
     final RuleRegistry rules;
     final ItemLedger ledger = new ItemLedger();
+    RuleOutput output = RuleOutput.NONE;
 
     /** The player whose machine makes this run, or 0. It is set before the rule is applied. */
     long machineOwnerId;
@@ -160,6 +161,10 @@ final class WorkingSet {
         return undoLog;
     }
 
+    boolean hasChanges() {
+        return !changes.isEmpty();
+    }
+
     boolean isIncomplete() {
         return missingResourceId != null;
     }
@@ -192,7 +197,7 @@ final class WorkingSet {
         ledger.requireBalance();
         isClosed = true;
         long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
-        return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId);
+        return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId, output);
     }
 
     Savepoint createSavepoint() {

@@ -161,7 +161,8 @@ final class StorageConverter {
                 case Mutation.SetBlockUpdate _,
                         Mutation.SetConnection _,
                         Mutation.SetPosition _,
-                        Mutation.SetTravelOrigin _, Mutation.RecordReply _ -> {}
+                        Mutation.SetTravelOrigin _,
+                        Mutation.RecordReply _ -> {}
             }
         }
         return writes;

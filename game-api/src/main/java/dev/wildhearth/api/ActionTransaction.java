@@ -20,4 +20,7 @@ public interface ActionTransaction extends Transaction, Authorization {
         }
         return container;
     }
+
+    /** Sets up to 1 KiB that the player receives with the outcome {@code SAVED}. It is stored, so a resend gets it too. */
+    void setReply(byte[] payload);
 }

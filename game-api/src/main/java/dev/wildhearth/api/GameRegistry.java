@@ -47,4 +47,7 @@ public interface GameRegistry {
 
     /** Returns a recipe of any plug-in. The result is complete once rules are running. */
     Optional<Recipe> findRecipe(String name);
+
+    /** Adds a read-only rule that answers a player's query. Queries have positive ids of their own, which are not stored. */
+    void addQuery(int queryId, Rule<?, QueryTransaction> rule);
 }

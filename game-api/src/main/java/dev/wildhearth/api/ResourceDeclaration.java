@@ -15,6 +15,6 @@ public interface ResourceDeclaration {
 
     void addPlayer(long playerId);
 
-/** Adds the named record, whether or not it exists. */
-void addRecord(String name);
+    /** Adds the named record, whether or not it exists. */
+    void addRecord(String name);
 }

@@ -1,5 +1,6 @@
 package dev.wildhearth.api;
 
+import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.GameContent;
@@ -90,21 +91,34 @@ public interface Transaction {
     /** Returns whether the coordinates are inside the world. Using a position outside it rejects the edit. */
     boolean isInsideWorld(int x, int y, int z);
 
-/** Returns the record with {@code name}. All plug-ins share the names, so use a prefix such as {@code guild/}. */
-Optional<NamedRecord> findRecord(String name);
+    /** Returns the record with {@code name}. All plug-ins share the names, so use a prefix such as {@code guild/}. */
+    Optional<NamedRecord> findRecord(String name);
 
-/** Returns the record with {@code name}, or rejects the edit. */
-default NamedRecord getRecord(String name) {
-return findRecord(name).orElseThrow(() -> new RejectionException("no record: name=" + name));
-}
+    /** Returns the record with {@code name}, or rejects the edit. */
+    default NamedRecord getRecord(String name) {
+        return findRecord(name).orElseThrow(() -> new RejectionException("no record: name=" + name));
+    }
 
-/** Creates an empty record, or rejects the edit if one has that name. */
-NamedRecord createRecord(String name);
+    /** Creates an empty record, or rejects the edit if one has that name. */
+    NamedRecord createRecord(String name);
 
-default NamedRecord getOrCreateRecord(String name) {
-return findRecord(name).orElseGet(() -> createRecord(name));
-}
+    default NamedRecord getOrCreateRecord(String name) {
+        return findRecord(name).orElseGet(() -> createRecord(name));
+    }
 
-/** Removes a record and returns its items, which the rule must store elsewhere or declare as destroyed. */
-List<ItemStack> removeRecord(String name);
+    /** Removes a record and returns its items, which the rule must store elsewhere or declare as destroyed. */
+    List<ItemStack> removeRecord(String name);
+
+    /**
+     * Sends {@code payload}, of up to 1 KiB, to the online players of {@code audience} once the edit is saved. A message
+     * arrives at most once: a failure, a rate limit or a congested connection drops it. An edit may send 64.
+     *
+     * @param topic tells clients how to decode {@code payload}, for example {@code auction/sold}
+     */
+    void sendMessage(Audience audience, String topic, byte[] payload);
+
+    /** Stores up to 128 bytes, such as a guild tag, that players near {@code playerId} receive. Empty removes them. */
+    void setPublicState(long playerId, byte[] state);
+
+    byte[] getPublicState(long playerId);
 }

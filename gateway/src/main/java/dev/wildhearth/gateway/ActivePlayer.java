@@ -2,6 +2,7 @@ package dev.wildhearth.gateway;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.gateway.message.MessageService;
 import dev.wildhearth.gateway.presence.PlayerPresence;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.gateway.view.EffectReporter;
@@ -13,17 +14,21 @@ import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.GameMessage;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.MoveReply;
+import dev.wildhearth.protocol.Pose;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +42,8 @@ final class ActivePlayer {
     private final @Nullable PlayerLimits limits;
     private final Movement movement;
     private final EditWindow edits;
+    private final QueryWindow queries;
+    private final MessageService.Recipient recipient;
     private final @Nullable Viewer viewer;
     private final PlayerPresence presence;
     private final PositionSaver positionSaver;
@@ -115,6 +122,13 @@ final class ActivePlayer {
         edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, effects, onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
+        presence.startAppearance(
+                login.player()::getPublicState, sender.getFeatures().contains(Feature.APPEARANCE));
+        queries = new QueryWindow(services.queries(), sender, limits);
+        recipient = new MessageService.Recipient(actor, this::trySendMessage);
+        if (sender.getFeatures().contains(Feature.MESSAGES)) {
+            services.messages().addRecipient(recipient);
+        }
         sender.attachViews(viewer, presence);
         stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
         if (sender.getFeatures().contains(Feature.CONTENT)) {
@@ -195,6 +209,12 @@ final class ActivePlayer {
                 positionSaver.recordEdit(position);
             }
         }
+        for (int index = 0; index < frame.getQueriesCount(); index++) {
+            queries.handleQuery(frame.getQueries(index), movement.getActor(), nowNanos);
+        }
+        if (frame.hasPose()) {
+            setPose(frame.getPose());
+        }
         if (frame.getPing()) {
             sender.startReply().setPong(true);
         }
@@ -210,7 +230,24 @@ final class ActivePlayer {
         }
         services.router().getContent().removeListener(contentSender);
         services.presence().removePlayer(presence);
+        services.messages().removeRecipient(recipient);
         positionSaver.savePosition(onLoggedOut);
+    }
+
+    private boolean trySendMessage(GameMessage message) {
+        if (sender.isCongested()) {
+            return false;
+        }
+        sender.startDelayedReply().addGameMessages(message);
+        return true;
+    }
+
+    private void setPose(Pose pose) throws RefusalException {
+        Optional<String> exceededLimit = RequestLimits.findExceededLimit(pose);
+        if (exceededLimit.isPresent()) {
+            throw RefusalException.createLimitExceeded(exceededLimit.get());
+        }
+        presence.setPose(pose);
     }
 
     private EventLoop.Timer startStamps() {
@@ -246,6 +283,7 @@ final class ActivePlayer {
     private void publishPosition() {
         Actor actor = movement.getActor();
         presence.setPosition(actor.position());
+        services.messages().moveRecipient(recipient, actor);
         if (viewer != null && viewer.moveActor(actor)) {
             sender.requestImmediateFlush();
         }

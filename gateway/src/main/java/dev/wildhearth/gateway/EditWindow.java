@@ -5,6 +5,7 @@ import static dev.wildhearth.protocol.Outcome.REJECTED;
 import static dev.wildhearth.protocol.Outcome.RETRY;
 import static dev.wildhearth.protocol.Outcome.SAVED;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.edit.WorkerTrace;
@@ -20,6 +21,7 @@ import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -46,6 +48,9 @@ final class EditWindow {
 
     /** An earlier connection may have sent the edits up to this sequence number to a worker. */
     private final long lastResumed;
+
+    /** The replies that rules have set, indexed like {@link #outcomes}. It is empty until the first one. */
+    private byte[][] payloads = {};
 
     private long lastCompleted;
 
@@ -74,6 +79,7 @@ final class EditWindow {
         lastResumed = isResume ? lastCompleted + SIZE : 0;
         for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
             outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();
+            storePayload(number, player.getReply(number));
         }
     }
 
@@ -142,9 +148,22 @@ final class EditWindow {
                         .setReason(reason));
     }
 
-    private static EditReply.Builder createReply(long sequenceNumber, Outcome outcome) {
-        return EditReply.newBuilder()
-                .setSequenceNumber(sequenceNumber)
+    private void storePayload(long sequenceNumber, byte[] payload) {
+        if (payload.length > 0 && payloads.length == 0) {
+            payloads = new byte[SIZE][];
+            Arrays.fill(payloads, PlayerRecord.NO_REPLY);
+        }
+        if (payloads.length > 0) {
+            payloads[(int) (sequenceNumber % SIZE)] = payload;
+        }
+    }
+
+    private EditReply.Builder createReply(long sequenceNumber, Outcome outcome) {
+        EditReply.Builder reply = EditReply.newBuilder();
+        if (payloads.length > 0) {
+            reply.setPayload(ByteString.copyFrom(payloads[(int) (sequenceNumber % SIZE)]));
+        }
+        return reply.setSequenceNumber(sequenceNumber)
                 .setReason(outcome.reason())
                 .setOutcome(
                         switch (outcome.status()) {
@@ -213,6 +232,7 @@ final class EditWindow {
 
         private void acknowledgeEdit(PlayerReply.Completed completed) {
             lastCompleted = sequenceNumber;
+            storePayload(sequenceNumber, completed.payload());
             if (limits != null) {
                 limits.chargeExtraCost(completed.extraCost());
             }

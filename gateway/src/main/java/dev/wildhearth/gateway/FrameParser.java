@@ -111,6 +111,8 @@ final class FrameParser {
                     case ClientFrame.EDITS_FIELD_NUMBER -> MessageType.EDIT;
                     case ClientFrame.MOVE_FIELD_NUMBER,
                             ClientFrame.CACHED_CHUNKS_FIELD_NUMBER,
+                            ClientFrame.QUERIES_FIELD_NUMBER,
+                            ClientFrame.POSE_FIELD_NUMBER,
                             ClientFrame.CLOSE_CONTAINERS_FIELD_NUMBER,
                             ClientFrame.OPEN_CONTAINERS_FIELD_NUMBER -> MessageType.FLAT;
                     default -> null;

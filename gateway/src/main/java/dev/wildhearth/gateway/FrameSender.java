@@ -17,6 +17,9 @@ final class FrameSender {
     /** Nearby players are omitted while more than this is queued. */
     private static final int MAX_QUEUED_BYTES_FOR_PRESENCE = 16 << 10;
 
+    /** Well below the unread replies that end a connection. */
+    private static final int MAX_QUEUED_BYTES_FOR_MESSAGES = 512 << 10;
+
     /** When the delayed flush was requested, or 0. Owned by {@link FlushScheduler}, like the next field. */
     long delayStartNanos;
 
@@ -69,6 +72,16 @@ final class FrameSender {
     /** Returns a log position that includes the login and every outcome that has been sent. */
     long getReplyPosition() {
         return replyPosition;
+    }
+
+    /** Returns a log position that includes everything that the client has been told. */
+    long getSeenPosition() {
+        return Math.max(replyPosition, cursorPosition);
+    }
+
+    /** Returns whether data that may be dropped should be. */
+    boolean isCongested() {
+        return connection.getQueuedBytes() > MAX_QUEUED_BYTES_FOR_MESSAGES;
     }
 
     /** Returns a lower bound on the queued bytes that are not views. */

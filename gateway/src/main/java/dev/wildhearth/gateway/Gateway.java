@@ -3,9 +3,11 @@ package dev.wildhearth.gateway;
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
+import dev.wildhearth.gateway.message.MessageService;
 import dev.wildhearth.gateway.presence.PresenceService;
 import dev.wildhearth.gateway.region.GatewayDirectory;
 import dev.wildhearth.gateway.region.PlayerMover;
+import dev.wildhearth.gateway.routing.QueryRouter;
 import dev.wildhearth.gateway.routing.RequestRouter;
 import dev.wildhearth.gateway.view.CommitClock;
 import dev.wildhearth.gateway.view.FrameBuilder;
@@ -77,6 +79,8 @@ public final class Gateway implements Server {
                         () -> List.copyOf(sessions).forEach(Gateway::disconnectForIsolation)),
                 new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
+                new MessageService(context),
+                new QueryRouter(context, placement),
                 new FlushScheduler(loop, settings.readInterval(), flushDelay, commitClock),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));

@@ -1,8 +1,10 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.gateway.message.MessageService;
 import dev.wildhearth.gateway.presence.PresenceService;
 import dev.wildhearth.gateway.region.GatewayDirectory;
 import dev.wildhearth.gateway.region.PlayerMover;
+import dev.wildhearth.gateway.routing.QueryRouter;
 import dev.wildhearth.gateway.routing.RequestRouter;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
@@ -24,6 +26,8 @@ record GatewayServices(
         RequestRouter router,
         ViewService views,
         PresenceService presence,
+        MessageService messages,
+        QueryRouter queries,
         FlushScheduler flushScheduler,
         FrameBuilder frameBuilder,
         GatewayMetrics metrics) {

@@ -13,6 +13,7 @@ import dev.wildhearth.world.PlayerRecord;
 final class PlayerLimits {
     static final int LOGINS_PER_SECOND = 1;
     static final int LOGIN_BURST = 10;
+    static final int QUERIES_PER_SECOND = 20;
 
     private static final int REQUEST_BURST_SECONDS = 4;
     private static final int MIN_REQUEST_BURST = 1024;
@@ -33,6 +34,7 @@ final class PlayerLimits {
     /** Committed logins at all gateways. */
     private final TokenBucket logins = new TokenBucket(LOGINS_PER_SECOND, LOGIN_BURST);
 
+    private final TokenBucket queries = new TokenBucket(QUERIES_PER_SECOND, 2 * QUERIES_PER_SECOND);
     private final TokenBucket edits;
     private final TokenBucket requests;
     private final TokenBucket viewBytes;
@@ -115,6 +117,10 @@ final class PlayerLimits {
         edits.consume(editCount);
     }
 
+    TokenBucket getQueryBucket() {
+        return queries;
+    }
+
     TokenBucket getViewBucket() {
         return viewBytes;
     }
@@ -132,6 +138,7 @@ final class PlayerLimits {
         double idleSeconds = Math.max(0, originAgeMillis / 1e3 - TravelAllowance.BURST_SECONDS);
         edits.limitBalance(ARRIVAL_EDIT_FRACTION, IDLE_FRACTION * idleSeconds, nowNanos);
         requests.limitBalance(ARRIVAL_FRACTION, IDLE_FRACTION * idleSeconds, nowNanos);
+        queries.limitBalance(ARRIVAL_FRACTION, IDLE_FRACTION * idleSeconds, nowNanos);
         viewBytes.limitBalance(ARRIVAL_FRACTION, IDLE_VIEW_FRACTION * idleSeconds, nowNanos);
     }
 

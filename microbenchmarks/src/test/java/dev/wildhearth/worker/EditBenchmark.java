@@ -104,7 +104,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 cluster,
-                metrics);
+                (source, messages) -> {}, metrics);
         return new WorkerSession(worker, new BlockUpdateScheduler(worker, new TickClock(loop)), new SessionId(1));
     }
 

@@ -10,6 +10,7 @@ import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.worker.context.MessagePublisher;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
@@ -17,6 +18,7 @@ import dev.wildhearth.worker.machine.BlockUpdateScheduler;
 import dev.wildhearth.worker.machine.MachineScheduler;
 import dev.wildhearth.worker.machine.TickClock;
 import dev.wildhearth.worker.player.GatewayConnection;
+import dev.wildhearth.worker.query.QueryService;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.ResourceId;
@@ -59,7 +61,9 @@ public final class Worker implements Server {
                 clients.commitStreamFactory().apply(new CommitEvents()),
                 clients.resourceReader(),
                 clients.placement(),
+                new MessagePublisher(context),
                 new WorkerMetrics(context.metrics()));
+        QueryService.startServing(context, worker);
         reportStorageReachability();
         var clock = new TickClock(context.loop());
         blockUpdates = new BlockUpdateScheduler(worker, clock);

@@ -76,7 +76,7 @@ public sealed interface Mutation {
     @Tag(9)
     record SetTravelOrigin(BlockPosition position, long unixMillis) implements Mutation {}
 
-/** Stores the reply of a player's saved edit, for as long as its outcome. */
-@Tag(25)
-record RecordReply(long sequenceNumber, byte[] payload) implements Mutation {}
+    /** Stores the reply of a player's saved edit, for as long as its outcome. */
+    @Tag(25)
+    record RecordReply(long sequenceNumber, byte[] payload) implements Mutation {}
 }

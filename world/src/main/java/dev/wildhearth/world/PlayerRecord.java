@@ -20,21 +20,26 @@ public final class PlayerRecord extends Resource {
     /** Custom data under this key prefix is sent to the player. */
     public static final String CLIENT_DATA_PREFIX = "client/";
 
-    /** The reply of an edit whose rule has set none. */
-public static final byte[] NO_REPLY = {};
+    /** The custom data that nearby players receive. */
+    public static final String PUBLIC_STATE_KEY = "wildhearth/public_state";
 
-private static final int INITIAL_SLOT_COUNT = 36;
+    public static final int MAX_PUBLIC_STATE_BYTES = 128;
+
+    /** The reply of an edit whose rule has set none. */
+    public static final byte[] NO_REPLY = {};
+
+    private static final int INITIAL_SLOT_COUNT = 36;
     private static final int INITIAL_STACK_LIMIT = 64;
 
     /** The edits in the window that were not saved, in ascending order. */
     final List<RecordOutcome> unsavedOutcomes = new ArrayList<>();
 
     /** The replies of the edits in the window, in ascending order. The list is allocated with the first one. */
-List<Mutation.RecordReply> replies = List.of();
+    List<Mutation.RecordReply> replies = List.of();
 
-long lastSequenceNumber;
+    long lastSequenceNumber;
     private int replyBytes;
-private SetConnection connection = new SetConnection(0, 0);
+    private SetConnection connection = new SetConnection(0, 0);
     private @Nullable BlockPosition position;
     private @Nullable SetTravelOrigin travelOrigin;
 
@@ -91,19 +96,21 @@ private SetConnection connection = new SetConnection(0, 0);
     }
 
     /** Returns the reply of an edit in the window, which is empty if it has none. The caller must not modify it. */
-public byte[] getReply(long sequenceNumber) {
-for (Mutation.RecordReply reply : replies) {
-if (reply.sequenceNumber() == sequenceNumber) { return reply.payload(); }
-}
-return NO_REPLY;
-}
+    public byte[] getReply(long sequenceNumber) {
+        for (Mutation.RecordReply reply : replies) {
+            if (reply.sequenceNumber() == sequenceNumber) {
+                return reply.payload();
+            }
+        }
+        return NO_REPLY;
+    }
 
-@Override
-public long estimateHeapBytes() {
-return super.estimateHeapBytes() + replyBytes;
-}
+    @Override
+    public long estimateHeapBytes() {
+        return super.estimateHeapBytes() + replyBytes;
+    }
 
-/** Returns the edits in the window that follow {@code sequenceNumber} and were not saved. */
+    /** Returns the edits in the window that follow {@code sequenceNumber} and were not saved. */
     public List<Long> listUnsavedNumbersAfter(long sequenceNumber) {
         if (unsavedOutcomes.isEmpty() || unsavedOutcomes.getLast().sequenceNumber() <= sequenceNumber) {
             return List.of();
@@ -119,7 +126,7 @@ return super.estimateHeapBytes() + replyBytes;
         switch (mutation) {
             case RecordOutcome recorded -> recordOutcome(recorded);
             case Mutation.RecordReply reply -> recordReply(reply);
-case SetConnection newConnection -> connection = newConnection;
+            case SetConnection newConnection -> connection = newConnection;
             case SetPosition(BlockPosition newPosition) -> position = newPosition;
             case SetTravelOrigin origin -> travelOrigin = origin;
             case Mutation.SetCustomData data
@@ -142,20 +149,22 @@ case SetConnection newConnection -> connection = newConnection;
             unsavedOutcomes.removeFirst();
         }
         if (replyBytes > 0 && !isInWindow(replies.getFirst().sequenceNumber())) {
-replyBytes -= ENTRY_OVERHEAD_BYTES + replies.removeFirst().payload().length;
-}
-if (recorded.outcome().status() != Outcome.Status.SAVED) {
+            replyBytes -= ENTRY_OVERHEAD_BYTES + replies.removeFirst().payload().length;
+        }
+        if (recorded.outcome().status() != Outcome.Status.SAVED) {
             unsavedOutcomes.add(recorded);
         }
     }
 
     private void recordReply(Mutation.RecordReply reply) {
-if (replies.isEmpty()) { replies = new ArrayList<>(); }
-replies.add(reply);
-replyBytes += ENTRY_OVERHEAD_BYTES + reply.payload().length;
-}
+        if (replies.isEmpty()) {
+            replies = new ArrayList<>();
+        }
+        replies.add(reply);
+        replyBytes += ENTRY_OVERHEAD_BYTES + reply.payload().length;
+    }
 
-private boolean isInWindow(long sequenceNumber) {
+    private boolean isInWindow(long sequenceNumber) {
         return sequenceNumber > Math.max(0, lastSequenceNumber - OUTCOME_WINDOW)
                 && sequenceNumber <= lastSequenceNumber;
     }

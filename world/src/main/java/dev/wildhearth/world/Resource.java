@@ -45,8 +45,10 @@ public abstract sealed class Resource permits Chunk, NamedResource, PlayerRecord
 
     /** Returns a resource that was never written. A chunk has no terrain loaded. */
     public static Resource createInitial(ResourceId id) {
-        if (id.isChunk()) { return new Chunk(id); }
-return id.isPlayer() ? new PlayerRecord(id) : new NamedResource(id);
+        if (id.isChunk()) {
+            return new Chunk(id);
+        }
+        return id.isPlayer() ? new PlayerRecord(id) : new NamedResource(id);
     }
 
     public ResourceId getId() {

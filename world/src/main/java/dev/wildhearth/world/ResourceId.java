@@ -1,9 +1,9 @@
 package dev.wildhearth.world;
 
-import java.security.NoSuchAlgorithmException;
-import java.security.MessageDigest;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 
 /**
  * A chunk, a named record or a player record: the unit of leasing, fencing and versioning. The lowest bit of {@code
@@ -16,10 +16,10 @@ public record ResourceId(long value) implements Comparable<ResourceId> {
 
     public static final int MAX_NAME_BYTES = 128;
 
-private static final long PLAYER_BIT = 1;
-private static final long RECORD_BIT = 1L << 62;
-private static final long KIND_BITS = PLAYER_BIT | RECORD_BIT;
-private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
+    private static final long PLAYER_BIT = 1;
+    private static final long RECORD_BIT = 1L << 62;
+    private static final long KIND_BITS = PLAYER_BIT | RECORD_BIT;
+    private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
     private static final long Z_BITS = X_BITS << 1;
 
     public static ResourceId ofChunk(int chunkX, int chunkZ) {
@@ -37,26 +37,31 @@ private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
     }
 
     /** Returns the id of a named record, from 61 bits of the name's SHA-256. This is part of the storage format. */
-public static ResourceId ofRecord(String name) {
-try {
-byte[] digest = MessageDigest.getInstance("SHA-256").digest(encodeName(name));
-return new ResourceId(RECORD_BIT | ((ByteBuffer.wrap(digest).getLong() >>> 3) << 1));
-} catch (NoSuchAlgorithmException e) {
-throw new IllegalStateException("the JDK has no SHA-256", e);
-}
-}
+    public static ResourceId ofRecord(String name) {
+        try {
+            byte[] digest = MessageDigest.getInstance("SHA-256").digest(encodeName(name));
+            return new ResourceId(RECORD_BIT | ((ByteBuffer.wrap(digest).getLong() >>> 3) << 1));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("the JDK has no SHA-256", e);
+        }
+    }
 
-/** Returns the UTF-8 encoding of the name of a record, container or topic, and throws if that name is invalid. */
-public static byte[] encodeName(String name) {
-byte[] encoding = name.getBytes(StandardCharsets.UTF_8);
-if (encoding.length == 0 || encoding.length > MAX_NAME_BYTES
-|| name.codePoints().anyMatch(code -> Character.isISOControl(code) || Character.getType(code) == Character.SURROGATE)) {
-throw new IllegalArgumentException("name must be 1 to %d bytes of valid UTF-8 without control characters: sizeBytes=%d".formatted(MAX_NAME_BYTES, encoding.length));
-}
-return encoding;
-}
+    /** Returns the UTF-8 encoding of the name of a record, container or topic, and throws if that name is invalid. */
+    public static byte[] encodeName(String name) {
+        byte[] encoding = name.getBytes(StandardCharsets.UTF_8);
+        if (encoding.length == 0
+                || encoding.length > MAX_NAME_BYTES
+                || name.codePoints()
+                        .anyMatch(code ->
+                                Character.isISOControl(code) || Character.getType(code) == Character.SURROGATE)) {
+            throw new IllegalArgumentException(
+                    "name must be 1 to %d bytes of valid UTF-8 without control characters: sizeBytes=%d"
+                            .formatted(MAX_NAME_BYTES, encoding.length));
+        }
+        return encoding;
+    }
 
-public static ResourceId ofSortKey(long sortKey) {
+    public static ResourceId ofSortKey(long sortKey) {
         return new ResourceId(Long.rotateLeft(sortKey ^ Long.MIN_VALUE, 1));
     }
 
@@ -67,15 +72,15 @@ public static ResourceId ofSortKey(long sortKey) {
 
     public boolean isChunk() {
         return (value & KIND_BITS) == 0;
-}
+    }
 
-public boolean isPlayer() {
-return (value & PLAYER_BIT) != 0;
-}
+    public boolean isPlayer() {
+        return (value & PLAYER_BIT) != 0;
+    }
 
-public boolean isNamedRecord() {
-return (value & KIND_BITS) == RECORD_BIT;
-}
+    public boolean isNamedRecord() {
+        return (value & KIND_BITS) == RECORD_BIT;
+    }
 
     public int getChunkX() {
         return (int) Long.compress(value, X_BITS);
@@ -97,7 +102,9 @@ return (value & KIND_BITS) == RECORD_BIT;
 
     @Override
     public String toString() {
-        if (isNamedRecord()) { return "record(" + Long.toHexString(value) + ")"; }
-return isChunk() ? "chunk(" + getChunkX() + "," + getChunkZ() + ")" : "player(" + getPlayerId() + ")";
+        if (isNamedRecord()) {
+            return "record(" + Long.toHexString(value) + ")";
+        }
+        return isChunk() ? "chunk(" + getChunkX() + "," + getChunkZ() + ")" : "player(" + getPlayerId() + ")";
     }
 }

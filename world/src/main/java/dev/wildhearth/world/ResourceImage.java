@@ -62,12 +62,14 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             implements Details {}
 
     @Tag(25)
-record NamedRecordDetails() implements Details {}
+    record NamedRecordDetails() implements Details {}
 
-@Tag(26)
-record PlayerDetailsWithReplies(PlayerDetails details, Optional<SetTravelOrigin> travelOrigin, List<Mutation.RecordReply> replies) implements Details {}
+    @Tag(26)
+    record PlayerDetailsWithReplies(
+            PlayerDetails details, Optional<SetTravelOrigin> travelOrigin, List<Mutation.RecordReply> replies)
+            implements Details {}
 
-/** Encodes all loaded parts of {@code resource}. */
+    /** Encodes all loaded parts of {@code resource}. */
     public static ResourceImage of(Resource resource) {
         byte[] terrain = resource instanceof Chunk chunk && chunk.hasTerrain()
                 ? chunk.getTerrain().getEncoding()
@@ -79,7 +81,7 @@ record PlayerDetailsWithReplies(PlayerDetails details, Optional<SetTravelOrigin>
         Details details = switch (resource) {
             case Chunk chunk -> extendDetails(captureDetails(chunk, captureMachines(chunk)), chunk);
             case PlayerRecord player -> captureDetails(player);
-case NamedResource _ -> new NamedRecordDetails();
+            case NamedResource _ -> new NamedRecordDetails();
         };
         return STATE_CODEC.encode(new State(resource.version, captureContainers(resource), details));
     }
@@ -201,8 +203,10 @@ case NamedResource _ -> new NamedRecordDetails();
                 player.getPosition(),
                 player.lastSequenceNumber,
                 player.unsavedOutcomes);
-        if (!player.replies.isEmpty()) { return new PlayerDetailsWithReplies(details, player.getTravelOrigin(), player.replies); }
-return player.getTravelOrigin()
+        if (!player.replies.isEmpty()) {
+            return new PlayerDetailsWithReplies(details, player.getTravelOrigin(), player.replies);
+        }
+        return player.getTravelOrigin()
                 .<Details>map(origin -> new PlayerDetailsWithTravelOrigin(details, origin))
                 .orElse(details);
     }
@@ -222,11 +226,12 @@ return player.getTravelOrigin()
                 && state.details() instanceof PlayerDetailsWithTravelOrigin(var details, var travelOrigin)) {
             restorePlayer(player, details);
             player.apply(travelOrigin);
-} else if (resource instanceof PlayerRecord player && state.details() instanceof PlayerDetailsWithReplies(var details, var travelOrigin, var replies)) {
-restorePlayer(player, details);
-travelOrigin.ifPresent(player::apply);
-replies.forEach(player::apply);
-} else if (!(resource instanceof NamedResource && state.details() instanceof NamedRecordDetails)) {
+        } else if (resource instanceof PlayerRecord player
+                && state.details() instanceof PlayerDetailsWithReplies(var details, var travelOrigin, var replies)) {
+            restorePlayer(player, details);
+            travelOrigin.ifPresent(player::apply);
+            replies.forEach(player::apply);
+        } else if (!(resource instanceof NamedResource && state.details() instanceof NamedRecordDetails)) {
             throw new DecodingException("state is for another kind of resource: resourceId=" + resource.getId());
         }
     }

@@ -6,7 +6,7 @@ package dev.wildhearth.checker.format;
  */
 public final class ResourceIds {
     private static final long FIRST_RECORD_ID = 1L << 62;
-private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
+    private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
     private static final long Z_BITS = X_BITS << 1;
 
     private ResourceIds() {}
@@ -26,15 +26,17 @@ private static final long X_BITS = 0x2AAA_AAAA_AAAA_AAAAL;
 
     public static boolean isChunk(long resourceId) {
         return !isPlayer(resourceId) && resourceId < FIRST_RECORD_ID;
-}
+    }
 
-public static boolean isPlayer(long resourceId) {
-return resourceId % 2 != 0;
-}
+    public static boolean isPlayer(long resourceId) {
+        return resourceId % 2 != 0;
+    }
 
     public static String formatId(long resourceId) {
-        if (isPlayer(resourceId)) { return "player(%d)".formatted(resourceId / 2); }
-return isChunk(resourceId)
+        if (isPlayer(resourceId)) {
+            return "player(%d)".formatted(resourceId / 2);
+        }
+        return isChunk(resourceId)
                 ? "chunk(%d,%d)".formatted(Long.compress(resourceId, X_BITS), Long.compress(resourceId, Z_BITS))
                 : "record(%x)".formatted(resourceId);
     }

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.plugin;
 
+import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.GamePlugin;
@@ -131,6 +132,11 @@ public final class PluginLoader {
         }
 
         @Override
+public void addQuery(int queryId, Rule<?, QueryTransaction> rule) {
+registry.addQuery(queryId, new TimeLimitedRule<>(rule, QueryTransaction.class, createGuard(queryId), false));
+}
+
+@Override
         public void addRecipe(Recipe recipe) {
             registry.addRecipe(recipe);
         }

@@ -12,7 +12,7 @@ import java.util.Set;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL =
-            new Protocol<>("edit", 6, Set.of(Role.GATEWAY), new RequestsCodec(), Codecs.derive(Replies.class));
+            new Protocol<>("edit", 7, Set.of(Role.GATEWAY), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {

@@ -6,6 +6,7 @@ import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemDefinition;
 import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,7 @@ public sealed interface PlayerReply {
      *
      * @param extraCost the leases, bytes and rule time that the edit used, as a number of further plain edits
      * @param deltas all of the edit's, or none if they were not requested, are large, or an earlier run saved them
+     * @param payload the reply that the rule has set
      */
     @Tag(5)
     record Completed(
@@ -48,10 +50,22 @@ public sealed interface PlayerReply {
             int lockWaitMicros,
             int extraCost,
             Optional<WorkerTrace> trace,
-            List<CommittedDelta> deltas)
+            List<CommittedDelta> deltas,
+            byte[] payload)
             implements PlayerReply {
         public Completed(long requestId, Outcome outcome, long position, int lockWaitMicros, int extraCost) {
             this(requestId, outcome, position, lockWaitMicros, extraCost, Optional.empty(), List.of());
+        }
+
+        public Completed(
+                long requestId,
+                Outcome outcome,
+                long position,
+                int lockWaitMicros,
+                int extraCost,
+                Optional<WorkerTrace> trace,
+                List<CommittedDelta> deltas) {
+            this(requestId, outcome, position, lockWaitMicros, extraCost, trace, deltas, PlayerRecord.NO_REPLY);
         }
     }
 

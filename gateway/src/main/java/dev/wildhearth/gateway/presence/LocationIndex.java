@@ -5,6 +5,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.stream.Stream;
 
 /**
@@ -43,6 +46,19 @@ final class LocationIndex {
 
     private final IntArrayList unusedSlots = new IntArrayList();
 
+    /** For each slot, an encoded {@code Appearance}, and a version that is 0 until the slot first has one. */
+    private final List<byte[]> appearances = new ArrayList<>();
+
+    private final IntArrayList appearanceVersions = new IntArrayList();
+
+    byte[] getAppearance(int slot) {
+        return appearances.get(slot);
+    }
+
+    int getAppearanceVersion(int slot) {
+        return appearanceVersions.getInt(slot);
+    }
+
     int getPlayerCount() {
         return entriesById.size();
     }
@@ -69,7 +85,10 @@ final class LocationIndex {
     PlayerLocation getLocation(int slot) {
         long playerId = getPlayerId(slot);
         return new PlayerLocation(
-                playerId, entriesById.get(playerId).epoch, PackedPosition.unpackPosition(getPackedPosition(slot)));
+                playerId,
+                entriesById.get(playerId).epoch,
+                PackedPosition.unpackPosition(getPackedPosition(slot)),
+                getAppearance(slot));
     }
 
     Stream<PlayerLocation> streamLocations() {
@@ -91,6 +110,9 @@ final class LocationIndex {
             removeFromArea(entry);
             addToArea(entry, areaCode);
         }
+        if (!Arrays.equals(appearances.set(entry.slot, location.appearance()), location.appearance())) {
+            appearanceVersions.set(entry.slot, getAppearanceVersion(entry.slot) + 1);
+        }
         entry.epoch = location.epoch();
         entry.gatewayId = gatewayId;
         slotValues.set(2 * entry.slot + 1, PackedPosition.packPosition(location.position()));
@@ -103,6 +125,10 @@ final class LocationIndex {
             entriesById.remove(playerId);
             removeFromArea(entry);
             slotValues.set(2 * entry.slot, NO_PLAYER);
+            appearances.set(entry.slot, PlayerLocation.NO_APPEARANCE);
+            // A viewer may miss the removal, if the same player returns to this slot.
+            appearanceVersions.set(
+                    entry.slot, getAppearanceVersion(entry.slot) == 0 ? 0 : getAppearanceVersion(entry.slot) + 1);
             unusedSlots.add(entry.slot);
         }
     }
@@ -119,6 +145,8 @@ final class LocationIndex {
         }
         slotValues.add(NO_PLAYER);
         slotValues.add(0);
+        appearances.add(PlayerLocation.NO_APPEARANCE);
+        appearanceVersions.add(0);
         shownIndexes.add(-1);
         return shownIndexes.size() - 1;
     }

@@ -11,6 +11,7 @@ import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The players that one client is shown. Selecting the nearest ones scans whole areas, so it runs only on every fourth
@@ -31,7 +32,8 @@ final class NearbyPlayerView {
     private static final int SLOT_COLUMN = 0;
     private static final int PLAYER_ID_COLUMN = 1;
     private static final int SENT_POSITION_COLUMN = 2;
-    private static final int COLUMN_COUNT = 3;
+    private static final int SENT_APPEARANCE_COLUMN = 3;
+    private static final int COLUMN_COUNT = 4;
 
     private final LocationIndex index;
     private final LocationSubscriber subscriber;
@@ -42,12 +44,17 @@ final class NearbyPlayerView {
 
     private final LongArrayList areaCodes = new LongArrayList();
     private long updateNumber;
+    private boolean showsAppearances;
 
     NearbyPlayerView(LocationIndex index, LocationSubscriber subscriber, int radiusChunks, int maxPlayerCount) {
         this.index = index;
         this.subscriber = subscriber;
         setRadius(radiusChunks);
         this.maxPlayerCount = maxPlayerCount;
+    }
+
+    void showAppearances() {
+        showsAppearances = true;
     }
 
     /** Takes effect at the next selection. */
@@ -69,10 +76,17 @@ final class NearbyPlayerView {
                 continue;
             }
             long position = index.getPackedPosition(slot);
-            if (position != rows[row + SENT_POSITION_COLUMN]
+            int appearanceVersion = showsAppearances ? index.getAppearanceVersion(slot) : 0;
+            boolean hasNewAppearance = appearanceVersion != rows[row + SENT_APPEARANCE_COLUMN];
+            if ((hasNewAppearance || position != rows[row + SENT_POSITION_COLUMN])
                     && isUpdateDue(PackedPosition.computeSquaredDistance(position, viewerPosition))) {
                 rows[row + SENT_POSITION_COLUMN] = position;
-                writeMove(frame, rows[row + PLAYER_ID_COLUMN], position);
+                rows[row + SENT_APPEARANCE_COLUMN] = appearanceVersion;
+                writeMove(
+                        frame,
+                        rows[row + PLAYER_ID_COLUMN],
+                        position,
+                        hasNewAppearance ? index.getAppearance(slot) : null);
             }
         }
         updateNumber++;
@@ -115,6 +129,8 @@ final class NearbyPlayerView {
             rows[row + PLAYER_ID_COLUMN] = index.getPlayerId(slot);
             rows[row + SENT_POSITION_COLUMN] =
                     previousRow < 0 ? NOT_SENT : previousRows[previousRow + SENT_POSITION_COLUMN];
+            rows[row + SENT_APPEARANCE_COLUMN] =
+                    previousRow < 0 ? 0 : previousRows[previousRow + SENT_APPEARANCE_COLUMN];
         }
         for (int row = 0; row < previousRows.length; row += COLUMN_COUNT) {
             int slot = (int) previousRows[row + SLOT_COLUMN];
@@ -157,7 +173,7 @@ final class NearbyPlayerView {
         candidates.size(maxPlayerCount);
     }
 
-    private static void writeMove(FrameBuilder frame, long playerId, long position) {
+    private static void writeMove(FrameBuilder frame, long playerId, long position, byte @Nullable [] appearance) {
         int playerOffset = frame.startMessage(NearbyPlayers.MOVED_PLAYERS_FIELD_NUMBER);
         frame.appendVarint(NearbyPlayer.PLAYER_ID_FIELD_NUMBER, playerId);
         int positionOffset = frame.startMessage(NearbyPlayer.POSITION_FIELD_NUMBER);
@@ -165,6 +181,9 @@ final class NearbyPlayerView {
         frame.appendVarint(Position.Y_FIELD_NUMBER, PackedPosition.getY(position));
         frame.appendVarint(Position.Z_FIELD_NUMBER, PackedPosition.getZ(position));
         frame.finishMessageUnlessEmpty(positionOffset);
+        if (appearance != null) {
+            frame.appendField(NearbyPlayer.APPEARANCE_FIELD_NUMBER, appearance, 0, appearance.length);
+        }
         frame.finishMessageUnlessEmpty(playerOffset);
     }
 

@@ -1,7 +1,12 @@
 package dev.wildhearth.gateway.presence;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.gateway.view.FrameBuilder;
+import dev.wildhearth.protocol.Appearance;
+import dev.wildhearth.protocol.Pose;
 import dev.wildhearth.world.BlockPosition;
+import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One connected player's location, and that player's view of others. */
@@ -11,6 +16,10 @@ public final class PlayerPresence {
     private final long playerId;
     private final long epoch;
     private long packedPosition;
+    private Pose pose = Pose.getDefaultInstance();
+    private Supplier<byte[]> publicStateSource = () -> PlayerLocation.NO_APPEARANCE;
+    private byte[] publicState = {};
+    private byte[] appearance = PlayerLocation.NO_APPEARANCE;
     private boolean hasMoved = true;
     private boolean isVisible = true;
     private boolean isUpdateDue;
@@ -26,6 +35,19 @@ public final class PlayerPresence {
     public void setPosition(BlockPosition position) {
         packedPosition = PackedPosition.packPosition(position);
         hasMoved = true;
+    }
+
+    /** {@code showsOthers} is whether this client receives the appearance of nearby players. */
+    public void startAppearance(Supplier<byte[]> newPublicStateSource, boolean showsOthers) {
+        publicStateSource = newPublicStateSource;
+        if (view != null && showsOthers) {
+            view.showAppearances();
+        }
+    }
+
+    public void setPose(Pose newPose) {
+        pose = newPose;
+        encodeAppearance();
     }
 
     public void setViewRadius(int radiusChunks) {
@@ -57,9 +79,16 @@ public final class PlayerPresence {
     /** Returns the location of a visible player if it has changed since the last call. */
     @Nullable
     PlayerLocation pollMove() {
+        byte[] currentState = publicStateSource.get();
+        if (!Arrays.equals(currentState, publicState)) {
+            publicState = currentState;
+            encodeAppearance();
+        }
         boolean isChanged = hasMoved && isVisible;
         hasMoved = false;
-        return isChanged ? new PlayerLocation(playerId, epoch, PackedPosition.unpackPosition(packedPosition)) : null;
+        return isChanged
+                ? new PlayerLocation(playerId, epoch, PackedPosition.unpackPosition(packedPosition), appearance)
+                : null;
     }
 
     /**
@@ -78,5 +107,14 @@ public final class PlayerPresence {
         if (view != null) {
             view.close();
         }
+    }
+
+    private void encodeAppearance() {
+        appearance = Appearance.newBuilder()
+                .setPose(pose)
+                .setPublicState(ByteString.copyFrom(publicState))
+                .build()
+                .toByteArray();
+        hasMoved = true;
     }
 }

@@ -10,7 +10,7 @@ import java.util.List;
  */
 final class PresenceProtocol {
     static final Protocol<InterestChange, LocationChanges> PROTOCOL =
-            Protocol.of("presence", 1, InterestChange.class, LocationChanges.class, Role.GATEWAY);
+            Protocol.of("presence", 2, InterestChange.class, LocationChanges.class, Role.GATEWAY);
 
     /** Changes the subscribed areas, which are given by their Morton codes. */
     record InterestChange(long[] addedAreas, long[] removedAreas) {}

@@ -27,6 +27,7 @@ public final class PlayerEntry {
 
     private @Nullable PlayerRecord playerRecord;
     private long position;
+    private byte[] publicState = {};
 
     /** Every reader has been told which edits up to this one were not saved. */
     private long publishedNumber;
@@ -40,11 +41,17 @@ public final class PlayerEntry {
         return playerRecord;
     }
 
+    /** Returns what rules have set for nearby players to see. The caller must not modify it. */
+    public byte[] getPublicState() {
+        return publicState;
+    }
+
     void applySnapshot(PlayerRecord snapshot, long logPosition) {
         if (playerRecord != null && playerRecord.getVersion() != snapshot.getVersion()) {
             log.invalidate();
         }
         playerRecord = snapshot;
+        publicState = snapshot.getCustomValue(PlayerRecord.PUBLIC_STATE_KEY);
         position = logPosition;
         listeners.forEach(Runnable::run);
     }
@@ -53,6 +60,11 @@ public final class PlayerEntry {
         PlayerRecord player = requireNonNull(playerRecord);
         long previousEpoch = player.getEpoch();
         player.apply(delta);
+        for (Mutation mutation : delta.mutations()) {
+            if (mutation instanceof Mutation.SetCustomData data && data.key().equals(PlayerRecord.PUBLIC_STATE_KEY)) {
+                publicState = data.value();
+            }
+        }
         position = logPosition;
         if (log.hasReaders()) {
             publishChanges(delta);

@@ -3,6 +3,7 @@ package dev.wildhearth.protocol.limit;
 import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.protocol.ExpectedBlock;
+import dev.wildhearth.protocol.Pose;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,6 +12,8 @@ public final class RequestLimits {
     public static final int MAX_PAYLOAD_BYTES = 8 << 10;
 
     public static final int MAX_EXPECTED_BLOCKS = 32;
+    public static final int MAX_OUTSTANDING_QUERIES = 4;
+    public static final int MAX_POSE_STATE_BYTES = 32;
 
     /** The limit on the expected contents of all blocks of one edit. */
     public static final int MAX_EXPECTED_STACKS = 64;
@@ -45,6 +48,20 @@ public final class RequestLimits {
         return stackCount > MAX_EXPECTED_STACKS
                 ? Optional.of("too many expected stacks: count=%d limit=%d".formatted(stackCount, MAX_EXPECTED_STACKS))
                 : Optional.empty();
+    }
+
+    /** Describes the limit that {@code pose} exceeds, if any. */
+    public static Optional<String> findExceededLimit(Pose pose) {
+        return (pose.getYaw() | pose.getPitch()) >>> Short.SIZE == 0
+                        && pose.getState().size() <= MAX_POSE_STATE_BYTES
+                ? Optional.empty()
+                : Optional.of(
+                        "yaw and pitch must be from 0 to 65535, and state at most %d bytes: yaw=%d pitch=%d state_bytes=%d"
+                                .formatted(
+                                        MAX_POSE_STATE_BYTES,
+                                        pose.getYaw(),
+                                        pose.getPitch(),
+                                        pose.getState().size()));
     }
 
     /** Returns an upper bound on the fields of {@code edit}, nested ones included. */

@@ -20,4 +20,5 @@ public record WorkerContext(
         CommitStream commitStream,
         ResourceReader resourceReader,
         PlacementView placement,
+        MessageSink messages,
         WorkerMetrics metrics) {}

@@ -5,7 +5,6 @@ import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.FencingToken;
-import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -193,7 +192,8 @@ public final class Lease {
      */
     @Nullable
     CarriedImage captureImage() {
-        if (resource == null || resourceId.isChunk()
+        if (resource == null
+                || resourceId.isChunk()
                 || !isContended
                 || !isFenced()
                 || resource.getContentBytes() > CarriedImage.MAX_BYTES) {

@@ -4,6 +4,7 @@ import dev.wildhearth.engine.BlockUpdate;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.worker.commit.BatchedEdit;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerMetrics;
@@ -21,6 +22,7 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
     private final BlockUpdate update;
     private final long startNanos;
     private PreparedEdit edit;
+    private RuleOutput output = RuleOutput.NONE;
     private boolean isRejected;
     private boolean isFinished;
 
@@ -40,7 +42,7 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
     protected boolean tryExecute() {
         switch (visit.context.rules().executeEdit(edit, visit.getChunkId())) {
             case ExecutionResult.Applied applied
-            when applied.changes().isEmpty() -> getMetrics().idle().increment();
+            when applied.isIdle() -> getMetrics().idle().increment();
             case ExecutionResult.Applied applied -> commitChanges(applied);
             case ExecutionResult.Rejected rejected -> {
                 if (tryPrepareRejection(rejected.isFault())) {
@@ -75,6 +77,7 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
 
     @Override
     public void onCommitted(Commit commit) {
+        visit.worker.messages().publishMessages(visit.getChunkId(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - startNanos);
         (isRejected ? getMetrics().rejected() : getMetrics().saved()).increment();
     }
@@ -96,6 +99,7 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
     }
 
     private void commitChanges(ExecutionResult.Applied applied) {
+        output = applied.output();
         CommitPipeline pipeline = visit.context.pipeline();
         pipeline.addEdit(
                 this,

@@ -7,6 +7,7 @@ import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.worker.commit.BatchedEdit;
 import dev.wildhearth.worker.commit.CommitPipeline;
@@ -30,6 +31,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     private final long tick;
     private final long dueNanos;
     private PreparedEdit edit;
+    private RuleOutput output = RuleOutput.NONE;
 
     /** The machine from which {@link #edit} was prepared. */
     private @Nullable Machine preparedMachine;
@@ -101,6 +103,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
 
     @Override
     public void onCommitted(Commit commit) {
+        worker.messages().publishMessages(scheduled.entry.chunkId(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - dueNanos);
         finishStep(getMetrics().saved());
     }
@@ -114,7 +117,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         ExecutionResult result = context.rules().executeEdit(edit, scheduled.entry.chunkId());
         switch (result) {
             case ExecutionResult.Applied applied
-            when applied.changes().isEmpty() -> finishStep(getMetrics().idle());
+            when applied.isIdle() -> finishStep(getMetrics().idle());
             case ExecutionResult.Applied applied -> commitChanges(machine, applied);
             case ExecutionResult.Rejected _ -> finishStep(getMetrics().rejected());
             case ExecutionResult.Deferred() -> {
@@ -135,6 +138,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     }
 
     private void commitChanges(Machine machine, ExecutionResult.Applied applied) {
+        output = applied.output();
         List<ResourceChange> changes = applied.changes();
         CommitPipeline pipeline = context.pipeline();
         pipeline.addEdit(

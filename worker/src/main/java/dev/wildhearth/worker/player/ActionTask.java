@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.BlockPosition;
@@ -35,6 +36,7 @@ final class ActionTask extends PlayerTask {
     private int extraCost;
     private final List<CommittedDelta> deltas = new ArrayList<>();
     private int deltaBytes;
+    private RuleOutput output = RuleOutput.NONE;
 
     ActionTask(
             Context context,
@@ -109,6 +111,9 @@ final class ActionTask extends PlayerTask {
     public void onCommitted(Commit commit) {
         accounting.onFinished(action);
         super.onCommitted(commit);
+        if (!output.messages().isEmpty()) {
+            getWorker().messages().publishMessages(ResourceId.ofPlayer(getPlayerId()), output.messages());
+        }
     }
 
     @Override
@@ -148,7 +153,7 @@ final class ActionTask extends PlayerTask {
         if (action.request.epoch() != player.getEpoch()) {
             commitSuperseded();
         } else if (sequenceNumber <= player.getLastSequenceNumber()) {
-            repeatOutcome(player.findOutcome(sequenceNumber).orElse(null));
+            repeatOutcome(player.findOutcome(sequenceNumber).orElse(null), player.getReply(sequenceNumber));
         } else if (sequenceNumber > player.getLastSequenceNumber() + 1) {
             onAborted();
         } else if (refusal != null) {
@@ -181,16 +186,18 @@ final class ActionTask extends PlayerTask {
                 && !teleport.destination().equals(action.request.actor().position());
     }
 
-    private void repeatOutcome(@Nullable Outcome outcome) {
+    private void repeatOutcome(@Nullable Outcome outcome, byte[] reply) {
         commitRead(commit -> outcome == null
                 ? new PlayerReply.OutcomeUnknown(requestId)
-                : new PlayerReply.Completed(requestId, outcome, commit.position(), 0, 0));
+                : new PlayerReply.Completed(
+                        requestId, outcome, commit.position(), 0, 0, Optional.empty(), List.of(), reply));
     }
 
     private boolean tryRunRule(PlayerRecord player) {
         switch (action.executeRule()) {
             case ExecutionResult.Applied applied -> {
                 accounting.onApplied(action, applied);
+                output = applied.output();
                 commitOutcome(player, applied.changes(), Outcome.SAVED, action.getEndNanos());
             }
             case ExecutionResult.Rejected(String reason, boolean isFault) -> {
@@ -211,6 +218,10 @@ final class ActionTask extends PlayerTask {
     private void commitOutcome(PlayerRecord player, List<ResourceChange> changes, Outcome outcome, long nowNanos) {
         PlayerRequest.Edit request = action.request;
         ResourceChange.applyMutation(changes, player, new Mutation.RecordOutcome(request.sequenceNumber(), outcome));
+        if (output.reply().length > 0) {
+            ResourceChange.applyMutation(
+                    changes, player, new Mutation.RecordReply(request.sequenceNumber(), output.reply()));
+        }
         BlockPosition playerPosition = request.actor().position();
         if (!playerPosition.equals(player.getPosition().orElse(null))) {
             player.getPosition().ifPresent(previous -> accounting.onPlayerMoved(action, previous));
@@ -228,7 +239,8 @@ final class ActionTask extends PlayerTask {
                     lockWaitMicros,
                     extraCost,
                     isTraced ? Optional.of(createTrace(commit)) : Optional.empty(),
-                    deltas);
+                    deltas,
+                    output.reply());
         });
         extraCost = accounting.chargeCost(action, nowNanos);
     }

@@ -1,0 +1,165 @@
+package dev.wildhearth.worker.query;
+
+import dev.wildhearth.cluster.edit.QueryProtocol;
+import dev.wildhearth.cluster.store.ReadProtocol;
+import dev.wildhearth.engine.Environment;
+import dev.wildhearth.engine.ExecutionResult;
+import dev.wildhearth.engine.PreparedEdit;
+import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One query. It alternates runs of the rule with reads, until a run has all that it uses at one log position. */
+final class QueryTask implements Environment {
+    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final long MAX_READ_BYTES = 16 << 20;
+
+    // Each of these costs as much as a plain query.
+    private static final int READS_PER_COST_UNIT = 4;
+    private static final int READ_BYTES_PER_COST_UNIT = 32 << 10;
+    private static final int REPLY_BYTES_PER_COST_UNIT = 4 << 10;
+    private static final long RULE_NANOS_PER_COST_UNIT = 1_000_000;
+
+    private final QueryService service;
+    private final WorkerContext worker;
+    private final QueryProtocol.Request request;
+    private final Consumer<QueryProtocol.Response> callback;
+    private final QuerySnapshot snapshot;
+    private final PreparedEdit edit;
+    private final EventLoop.Timer timer;
+
+    /** Every edit's resources include this record, but a query reads it only if the rule asks for it. */
+    private final ResourceId playerRecordId;
+
+    private boolean usesPlayerRecord;
+    private int pendingReadCount;
+    private int readCount;
+    private long readBytes;
+    private long ruleNanos;
+    private boolean isFinished;
+
+    QueryTask(QueryService service, QueryProtocol.Request request, Consumer<QueryProtocol.Response> callback) {
+        this.service = service;
+        this.request = request;
+        this.callback = callback;
+        worker = service.worker;
+        snapshot = new QuerySnapshot(request.minPosition());
+        playerRecordId = ResourceId.ofPlayer(request.actor().playerId());
+        long startNanos = worker.loop().getMonotonicNanos();
+        edit = worker.engine()
+                .prepareQuery(request.actor(), request.queryId(), request.payload(), request.wasUnanswered());
+        ruleNanos = worker.loop().getMonotonicNanos() - startNanos;
+        timer = worker.loop().schedule(TIMEOUT, () -> failQuery("resources were unavailable or kept changing"));
+    }
+
+    void runRule() {
+        long startNanos = worker.loop().getMonotonicNanos();
+        ExecutionResult result = worker.engine().executeEdit(edit, this);
+        ruleNanos += worker.loop().getMonotonicNanos() - startNanos;
+        switch (result) {
+            case ExecutionResult.Applied applied ->
+                answerQuery(QueryProtocol.Status.ANSWERED, "", applied.output().reply());
+            case ExecutionResult.Rejected rejected ->
+                answerQuery(QueryProtocol.Status.REJECTED, rejected.reason(), PlayerRecord.NO_REPLY);
+            case ExecutionResult.Deferred() -> failQuery("rule is loading its classes");
+            case ExecutionResult.Incomplete() -> readMissingResources();
+        }
+    }
+
+    @Override
+    public @Nullable Resource findResource(ResourceId resourceId) {
+        usesPlayerRecord |= resourceId.equals(playerRecordId);
+        return snapshot.findResource(resourceId);
+    }
+
+    @Override
+    public long allocateUniqueItemId() {
+        throw new IllegalStateException("a query creates no item: queryId=" + request.queryId());
+    }
+
+    @Override
+    public long getWallClockMillis() {
+        return worker.loop().getWallClockMillis();
+    }
+
+    private void readMissingResources() {
+        ResourceSet resources = edit.getResources();
+        for (int index = 0; index < resources.size(); index++) {
+            var read = new ReadProtocol.ReadResource(
+                    resources.getResourceId(index), resources.needsBlocks(index), resources.needsCustomData());
+            if (isMissing(read)) {
+                if (!service.tryRead(read, snapshot.getPosition(), this::handleRead)) {
+                    failQuery("too many reads wait for a partition");
+                    return;
+                }
+                pendingReadCount++;
+                readCount++;
+            }
+        }
+    }
+
+    private boolean isMissing(ReadProtocol.ReadResource read) {
+        Resource resource = snapshot.findResource(read.resourceId());
+        if (resource == null) {
+            return usesPlayerRecord || !read.resourceId().equals(playerRecordId);
+        }
+        return (read.includesTerrain() && !((Chunk) resource).hasTerrain())
+                || (read.needsCustomData() && !resource.hasCustomData());
+    }
+
+    private void handleRead(ReadProtocol.Image image) {
+        if (isFinished) {
+            return;
+        }
+        Resource resource = image.toResource();
+        long previousBytes = snapshot.getHeapBytes();
+        snapshot.addCopy(resource, image.position());
+        service.addLoadedBytes(snapshot.getHeapBytes() - previousBytes);
+        readBytes += resource.estimateHeapBytes();
+        if (snapshot.getHeapBytes() > MAX_READ_BYTES) {
+            answerQuery(
+                    QueryProtocol.Status.REJECTED,
+                    "query loads too much: maxBytes=" + MAX_READ_BYTES,
+                    PlayerRecord.NO_REPLY);
+        } else if (service.isMemoryExhausted()) {
+            failQuery("worker is overloaded");
+        } else if (--pendingReadCount == 0) {
+            runRule();
+        }
+    }
+
+    private void answerQuery(QueryProtocol.Status status, String reason, byte[] payload) {
+        finishQuery(new QueryProtocol.Response(
+                request.requestId(),
+                status,
+                reason,
+                payload,
+                snapshot.getPosition(),
+                computeCost() + payload.length / REPLY_BYTES_PER_COST_UNIT));
+    }
+
+    private void failQuery(String reason) {
+        finishQuery(QueryProtocol.Response.createUnavailable(request.requestId(), reason, computeCost()));
+    }
+
+    private void finishQuery(QueryProtocol.Response response) {
+        isFinished = true;
+        timer.cancel();
+        service.addLoadedBytes(-snapshot.getHeapBytes());
+        snapshot.removeCopies();
+        callback.accept(response);
+    }
+
+    private int computeCost() {
+        return (int) (readCount / READS_PER_COST_UNIT
+                + readBytes / READ_BYTES_PER_COST_UNIT
+                + ruleNanos / RULE_NANOS_PER_COST_UNIT);
+    }
+}

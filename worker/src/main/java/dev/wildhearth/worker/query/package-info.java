@@ -1,0 +1,2 @@
+/** Read-only queries of committed state. */
+package dev.wildhearth.worker.query;

@@ -1,0 +1,17 @@
+package dev.wildhearth.world;
+
+import static java.util.Objects.requireNonNull;
+
+/** A rule's message to players. It is sent after the edit's commit, at most once, and is never stored. */
+public record TransientMessage(Audience audience, String topic, byte[] payload) {
+    public static final int MAX_PAYLOAD_BYTES = 1024;
+
+    public TransientMessage {
+        requireNonNull(audience, "audience");
+        var _ = ResourceId.encodeName(topic);
+        if (payload.length > MAX_PAYLOAD_BYTES) {
+            throw new IllegalArgumentException(
+                    "message is too large: sizeBytes=%d maxBytes=%d".formatted(payload.length, MAX_PAYLOAD_BYTES));
+        }
+    }
+}
