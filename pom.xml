@@ -33,6 +33,7 @@
     <module>simulator</module>
     <module>bench</module>
     <module>compare</module>
+    <module>examples/auction</module>
     <module>examples/player-shop</module>
     <module>console</module>
     <module>cli</module>

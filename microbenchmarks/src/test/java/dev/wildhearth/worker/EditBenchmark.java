@@ -104,7 +104,8 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 cluster,
-                (source, messages) -> {}, metrics);
+                (source, messages) -> {},
+                metrics);
         return new WorkerSession(worker, new BlockUpdateScheduler(worker, new TickClock(loop)), new SessionId(1));
     }
 

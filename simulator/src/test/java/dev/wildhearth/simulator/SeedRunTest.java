@@ -42,6 +42,7 @@ class SeedRunTest {
                 .allMatch(actionId -> results.stream()
                         .anyMatch(result -> result.counts()
                                 .containsKey("saved." + actionId.name().toLowerCase(Locale.ROOT))));
+        assertThat(results).anyMatch(result -> result.counts().getOrDefault("saved.escrow", 0L) > 0);
     }
 
     @Test

@@ -30,21 +30,23 @@ public final class Arguments {
     }
 
     /** The name of a record. */
-static final class RecordId implements ITypeConverter<ResourceId> {
-static final String PREFIX = "record:";
+    static final class RecordId implements ITypeConverter<ResourceId> {
+        static final String PREFIX = "record:";
 
-@Override
-public ResourceId convert(String text) {
-return ResourceId.ofRecord(text);
-}
-}
+        @Override
+        public ResourceId convert(String text) {
+            return ResourceId.ofRecord(text);
+        }
+    }
 
-/** A {@link ChunkId}, a {@link PlayerId}, or a {@link RecordId} after {@code record:}. */
+    /** A {@link ChunkId}, a {@link PlayerId}, or a {@link RecordId} after {@code record:}. */
     static final class AnyResourceId implements ITypeConverter<ResourceId> {
         @Override
         public ResourceId convert(String text) {
-            if (text.startsWith(RecordId.PREFIX)) { return ResourceId.ofRecord(text.substring(RecordId.PREFIX.length())); }
-return text.contains(",") ? new ChunkId().convert(text) : new PlayerId().convert(text);
+            if (text.startsWith(RecordId.PREFIX)) {
+                return ResourceId.ofRecord(text.substring(RecordId.PREFIX.length()));
+            }
+            return text.contains(",") ? new ChunkId().convert(text) : new PlayerId().convert(text);
         }
     }
 

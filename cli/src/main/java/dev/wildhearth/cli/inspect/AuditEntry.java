@@ -108,8 +108,8 @@ public record AuditEntry(
                 createChange("travel_origin")
                         .put("location", origin.position().toString())
                         .put("unix_millis", origin.unixMillis());
-            case Mutation.RecordReply reply -> "reply size_bytes=" + reply.payload().length;
-case Mutation.RecordOutcome recorded ->
+            case Mutation.RecordReply reply -> createChange("reply").put("size_bytes", reply.payload().length);
+            case Mutation.RecordOutcome recorded ->
                 createChange("outcome")
                         .put("status", recorded.outcome().status().name())
                         .put("reason", recorded.outcome().reason());

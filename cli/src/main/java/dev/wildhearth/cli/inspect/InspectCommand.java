@@ -15,7 +15,9 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 /** Read-only queries of a running cluster. None of them takes a lease. */
-@Command(name = "inspect", description = "Shows a chunk, a block, a player, a named record, a lease or the hottest chunks.")
+@Command(
+        name = "inspect",
+        description = "Shows a chunk, a block, a player, a named record, a lease or the hottest chunks.")
 public final class InspectCommand {
     record BlockReport(String location, String resource, int blockType) {}
 
@@ -73,13 +75,15 @@ public final class InspectCommand {
     }
 
     @Command(name = "record", description = "Shows a named record's containers and custom data.")
-void inspectRecord(
-@Parameters(paramLabel = "NAME", converter = Arguments.RecordId.class, description = "The record's name.") ResourceId id,
-@Mixin QueryOptions options) throws IOException, InterruptedException {
-options.printResource(id);
-}
+    void inspectRecord(
+            @Parameters(paramLabel = "NAME", converter = Arguments.RecordId.class, description = "The record's name.")
+                    ResourceId id,
+            @Mixin QueryOptions options)
+            throws IOException, InterruptedException {
+        options.printResource(id);
+    }
 
-@Command(name = "block", description = "Shows a block's type and chunk.")
+    @Command(name = "block", description = "Shows a block's type and chunk.")
     void inspectBlock(
             @Parameters(paramLabel = "X,Y,Z", converter = Arguments.Block.class, description = "Block coordinates.")
                     BlockPosition position,

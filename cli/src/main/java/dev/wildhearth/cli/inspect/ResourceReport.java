@@ -1,7 +1,5 @@
 package dev.wildhearth.cli.inspect;
 
-import java.util.HashMap;
-import dev.wildhearth.world.NamedResource;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
@@ -9,11 +7,13 @@ import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -34,9 +34,9 @@ record ResourceReport(
     record PlayerDetails(@Nullable String location, long loginCount, long lastSequenceNumber) implements Details {}
 
     /** {@code name} is null if the record does not exist. */
-record RecordDetails(@Nullable String name) implements Details {}
+    record RecordDetails(@Nullable String name) implements Details {}
 
-record MachineReport(String location, int ruleId, String label, Machine.Schedule schedule) {}
+    record MachineReport(String location, int ruleId, String label, Machine.Schedule schedule) {}
 
     /** {@code slots} holds the non-empty slots by index. */
     record ContainerReport(String location, @JsonUnwrapped ContainerSpec spec, SortedMap<Integer, SlotReport> slots) {}
@@ -46,17 +46,21 @@ record MachineReport(String location, int ruleId, String label, Machine.Schedule
     static ResourceReport of(Resource resource, WorldSettings world) {
         ResourceId id = resource.getId();
         var containerNames = new HashMap<Integer, String>();
-if (resource instanceof NamedResource named) {
-named.listContainerNames().forEach(name -> containerNames.put(named.findContainerKey(name).orElseThrow(), name));
-}
-var containers = new ArrayList<ContainerReport>();
+        if (resource instanceof NamedResource named) {
+            named.listContainerNames()
+                    .forEach(name ->
+                            containerNames.put(named.findContainerKey(name).orElseThrow(), name));
+        }
+        var containers = new ArrayList<ContainerReport>();
         resource.getContainers()
-                .forEach((key, container) -> containers.add(
-                        new ContainerReport(containerNames.getOrDefault(key, formatLocation(id, key)), container.getSpec(), describeSlots(container))));
+                .forEach((key, container) -> containers.add(new ContainerReport(
+                        containerNames.getOrDefault(key, formatLocation(id, key)),
+                        container.getSpec(),
+                        describeSlots(container))));
         Details details = switch (resource) {
             case Chunk chunk -> new ChunkDetails(chunk.getBlockVersion(), describeMachines(chunk));
             case NamedResource named -> new RecordDetails(named.findName().orElse(null));
-case PlayerRecord player ->
+            case PlayerRecord player ->
                 new PlayerDetails(
                         player.getPosition().map(BlockPosition::toString).orElse(null),
                         player.getEpoch(),
@@ -72,8 +76,10 @@ case PlayerRecord player ->
     }
 
     static String formatLocation(ResourceId id, int blockIndex) {
-        if (id.isNamedRecord()) { return "container(" + blockIndex + ")"; }
-return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
+        if (id.isNamedRecord()) {
+            return "container(" + blockIndex + ")";
+        }
+        return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
     }
 
     private static List<MachineReport> describeMachines(Chunk chunk) {

@@ -1,12 +1,12 @@
 package dev.wildhearth.cli.plugin;
 
-import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.MachineTransaction;
+import dev.wildhearth.api.QueryTransaction;
 import dev.wildhearth.api.Recipe;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.SpawnRule;
@@ -132,11 +132,12 @@ public final class PluginLoader {
         }
 
         @Override
-public void addQuery(int queryId, Rule<?, QueryTransaction> rule) {
-registry.addQuery(queryId, new TimeLimitedRule<>(rule, QueryTransaction.class, createGuard(queryId), false));
-}
+        public void addQuery(int queryId, Rule<?, QueryTransaction> rule) {
+            registry.addQuery(
+                    queryId, new TimeLimitedRule<>(rule, QueryTransaction.class, createGuard(queryId), false));
+        }
 
-@Override
+        @Override
         public void addRecipe(Recipe recipe) {
             registry.addRecipe(recipe);
         }

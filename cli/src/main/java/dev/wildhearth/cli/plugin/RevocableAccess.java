@@ -1,10 +1,10 @@
 package dev.wildhearth.cli.plugin;
 
-import dev.wildhearth.api.NamedRecord;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.Inventory;
+import dev.wildhearth.api.NamedRecord;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -66,7 +66,7 @@ final class RevocableAccess {
         return switch (result) {
             case Inventory inventory -> wrapTarget(Inventory.class, inventory);
             case NamedRecord namedRecord -> wrapTarget(NamedRecord.class, namedRecord);
-case CustomData data -> wrapTarget(CustomData.class, data);
+            case CustomData data -> wrapTarget(CustomData.class, data);
             case Optional<?> optional -> optional.map(this::wrapResult);
             case null, default -> result;
         };

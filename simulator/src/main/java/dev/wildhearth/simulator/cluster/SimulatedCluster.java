@@ -45,7 +45,7 @@ public final class SimulatedCluster {
     private final BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory;
     private final Trace trace;
     private final FaultTimeline timeline = new FaultTimeline();
-    private final RuleRegistry rules = new RuleRegistry(List.of(new WildhearthPlugin()));
+    private final RuleRegistry rules = new RuleRegistry(List.of(new WildhearthPlugin(), new EscrowPlugin()));
     private final NodeContext adminContext;
 
     /** Includes nodes that have been removed from the topology. */

@@ -6,8 +6,10 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.PredictedView;
 import dev.wildhearth.evidence.HistoryRecorder;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.ActionId;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.EscrowPlugin;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
 import java.time.Duration;
@@ -26,6 +28,8 @@ public final class Workload {
     private static final List<String> MACHINE_LABELS = List.of("forward", "backward");
 
     /** Time for every view to catch up after the last edit. */
+    private static final int STEPS_PER_ESCROW = 7;
+
     private static final Duration CONVERGENCE_TIME = Duration.ofSeconds(1);
 
     private final SimulatedCluster cluster;
@@ -41,6 +45,7 @@ public final class Workload {
     private final Map<PlayerClient, PredictedView> predictedViews = new LinkedHashMap<>();
     private final SimulatedChunkCache chunkCache = new SimulatedChunkCache();
     private boolean isStopped;
+    private int stepCount;
 
     public Workload(SimulatedCluster cluster, HistoryRecorder history) {
         this.cluster = cluster;
@@ -137,6 +142,13 @@ public final class Workload {
             Action action = generator.drawAction(choices.drawElement(ActionGenerator.WEIGHTED_ACTION_IDS));
             PredictedView view = predictedViews.get(client);
             submitAction(client, view == null ? action : view.addExpectations(action));
+        }
+        if (++stepCount % STEPS_PER_ESCROW == 0) {
+            Position anchor = Town.ALL_CHESTS.get(stepCount % Town.ALL_CHESTS.size());
+            client.getSdk()
+                    .submit(
+                            EscrowPlugin.createAction("escrow/" + stepCount % 2, anchor),
+                            result -> cluster.getTrace().addCount("saved.escrow", result.isSaved() ? 1 : 0));
         }
         if (choices.drawEvent(0.15)) {
             client.getSdk().openContainer(generator.drawContainer());

@@ -1,0 +1,65 @@
+package dev.wildhearth.examples.auction;
+
+import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.Inventory;
+import dev.wildhearth.api.NamedRecord;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.api.Rule;
+import dev.wildhearth.world.ContainerSpec;
+import java.io.ByteArrayInputStream;
+import java.io.DataInputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+
+/** Puts a slot of the inventory in escrow. The payload is three 32-bit integers, and the reply the {@link Auction}. */
+final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
+    private static final int MAX_DURATION_SECONDS = 7 * 86_400;
+    private static final String LAST_ID_KEY = "last_id";
+    private static final ContainerSpec ESCROW_SPEC = new ContainerSpec(2, Integer.MAX_VALUE, ContainerSpec.NO_OWNER);
+
+    record Offer(int slotIndex, int minPrice, int durationSeconds) {
+        Offer {
+            if (slotIndex < 0 || minPrice < 1 || durationSeconds < 1 || durationSeconds > MAX_DURATION_SECONDS) {
+                throw new RejectionException("invalid offer: slotIndex=%d minPrice=%d durationSeconds=%d"
+                        .formatted(slotIndex, minPrice, durationSeconds));
+            }
+        }
+    }
+
+    @Override
+    public Offer decodePayload(byte[] payload) throws IOException {
+        var input = new DataInputStream(new ByteArrayInputStream(payload));
+        return new Offer(input.readInt(), input.readInt(), input.readInt());
+    }
+
+    @Override
+    public void apply(Offer offer, ActionTransaction transaction) {
+        Inventory inventory = transaction.getActorInventory();
+        if (offer.slotIndex() >= inventory.getUsedSlotCount()
+                || inventory.getSlot(offer.slotIndex()).isEmpty()) {
+            throw new RejectionException("slot is empty: slotIndex=" + offer.slotIndex());
+        }
+        if (transaction.findRecord(Auction.INDEX_NAME).isEmpty()) {
+            transaction.createRecord(Auction.INDEX_NAME).getData().setValue(LAST_ID_KEY, new byte[Long.BYTES]);
+            SettleAuctions.startMachine(transaction);
+        }
+        CustomData index = transaction.getRecord(Auction.INDEX_NAME).getData();
+        var auction = new Auction(
+                ByteBuffer.wrap(index.getValue(LAST_ID_KEY)).getLong() + 1,
+                transaction.getActor().playerId(),
+                inventory.getSlot(offer.slotIndex()),
+                transaction.getWallClockMillis() + 1000L * offer.durationSeconds(),
+                0,
+                offer.minPrice());
+        index.setValue(
+                LAST_ID_KEY,
+                ByteBuffer.allocate(Long.BYTES).putLong(auction.id()).array());
+        index.setValue(auction.getIndexKey(), new byte[1]);
+
+        NamedRecord auctionRecord = transaction.createRecord(Auction.getRecordName(auction.id()));
+        inventory.moveItems(auction.lot(), auctionRecord.createContainer(Auction.ESCROW, ESCROW_SPEC));
+        auction.saveTo(auctionRecord);
+        transaction.setReply(auction.toBytes());
+    }
+}

@@ -1,0 +1,98 @@
+package dev.wildhearth.examples.auction;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.Audience;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.TransientMessage;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class AuctionPluginTest {
+    private static final long SELLER_ID = 1;
+    private static final int GOLD = AuctionPlugin.CURRENCY;
+
+    private final TestWorld world = new TestWorld(new AuctionPlugin());
+    private Auction auction;
+
+    @BeforeEach
+    void openAuction() {
+        world.update(transaction -> transaction.getInventory(SELLER_ID).addItems(transaction.createUniqueItem(20_001)));
+        world.giveItems(2, ItemStack.of(GOLD, 20));
+        world.giveItems(3, ItemStack.of(GOLD, 20));
+        byte[] offer = ByteBuffer.allocate(12).putInt(0).putInt(5).putInt(10).array();
+        assertThat(world.runAction(createActor(SELLER_ID), AuctionPlugin.OPEN_ACTION_ID, offer))
+                .isEqualTo(Outcome.SAVED);
+        auction = Auction.readFrom(ByteBuffer.wrap(world.getLastReply()));
+    }
+
+    @Test
+    void refundsLowerBidAndPaysSeller() {
+        assertThat(placeBid(2, 5)).isEqualTo(Outcome.SAVED);
+        assertThat(placeBid(3, 5).reason()).startsWith("bid is too low");
+        assertThat(placeBid(3, 21).reason()).startsWith("too few items");
+        assertThat(world.takeMessages()).isEmpty();
+        assertThat(placeBid(3, 8)).isEqualTo(Outcome.SAVED);
+        assertThat(world.takeMessages()).extracting(TransientMessage::audience).containsExactly(Audience.ofPlayer(2));
+        assertThat(Auction.readFrom(ByteBuffer.wrap(listAuctions())).price()).isEqualTo(8);
+
+        world.advanceTicks(200);
+
+        assertThat(world.countPlayerItems(SELLER_ID, GOLD)).isEqualTo(8);
+        assertThat(world.countPlayerItems(2, GOLD)).isEqualTo(20);
+        assertThat(world.countPlayerItems(3, GOLD)).isEqualTo(12);
+        assertThat(countLots(3)).isEqualTo(1);
+        assertThat(listAuctions()).isEmpty();
+        assertThat(placeBid(2, 9).reason()).startsWith("no record");
+    }
+
+    @Test
+    void returnsLotWithoutBid() {
+        world.advanceTicks(199);
+        assertThat(countLots(SELLER_ID)).isZero();
+
+        world.advanceTicks(1);
+        assertThat(countLots(SELLER_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void keepsPaymentUntilSellerHasRoom() {
+        ItemStack stone = ItemStack.of(NaturalBlocks.STONE, 36 * 64);
+        world.giveItems(SELLER_ID, stone);
+        placeBid(2, 7);
+        world.advanceTicks(200);
+        world.runAction(createActor(SELLER_ID), AuctionPlugin.COLLECT_ACTION_ID, new byte[0]);
+        assertThat(world.countPlayerItems(SELLER_ID, GOLD)).isZero();
+
+        world.update(transaction -> transaction.getInventory(SELLER_ID).moveItems(stone, transaction.getInventory(4)));
+        world.runAction(createActor(SELLER_ID), AuctionPlugin.COLLECT_ACTION_ID, new byte[0]);
+
+        assertThat(world.countPlayerItems(SELLER_ID, GOLD)).isEqualTo(7);
+    }
+
+    private long countLots(long playerId) {
+        return world.query(transaction -> transaction.getInventory(playerId).countItems(auction.lot()));
+    }
+
+    private byte[] listAuctions() {
+        return world.runQuery(createActor(2), AuctionPlugin.LIST_QUERY_ID, new byte[4]);
+    }
+
+    private Outcome placeBid(long playerId, int price) {
+        return world.runAction(
+                createActor(playerId),
+                AuctionPlugin.BID_ACTION_ID,
+                ByteBuffer.allocate(12).putLong(auction.id()).putInt(price).array());
+    }
+
+    private static Actor createActor(long playerId) {
+        return new Actor(playerId, new BlockPosition(0, 210, 0), List.of());
+    }
+}
