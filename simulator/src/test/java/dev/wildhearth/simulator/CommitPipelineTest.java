@@ -48,18 +48,19 @@ class CommitPipelineTest {
     }
 
     @Test
-    void delayedEditClosesBatchEarlyUnlessThreeAreUncommitted() {
+    void delayedEditClosesBatchEarlyUnlessEightAreUncommitted() {
         submitFirstBatch();
 
-        startEdit(1);
-        startEdit(2);
-        assertThat(uncommittedBatchCount).isEqualTo(3);
+        for (int index = 1; index < 8; index++) {
+            startEdit(index);
+        }
+        assertThat(uncommittedBatchCount).isEqualTo(8);
 
-        startEdit(3);
-        assertThat(uncommittedBatchCount).isEqualTo(3);
+        startEdit(8);
+        assertThat(uncommittedBatchCount).isEqualTo(8);
 
         cluster.simulation.runFor(BATCH_INTERVAL);
-        assertThat(uncommittedBatchCount).isEqualTo(4);
+        assertThat(uncommittedBatchCount).isEqualTo(9);
     }
 
     @Test
