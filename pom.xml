@@ -34,6 +34,10 @@
     <module>bench</module>
     <module>compare</module>
     <module>examples/auction</module>
+    <module>examples/land-claims</module>
+    <module>examples/furnace</module>
+    <module>examples/flowing-water</module>
+    <module>examples/custom-world</module>
     <module>examples/player-shop</module>
     <module>console</module>
     <module>cli</module>

@@ -95,6 +95,34 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-custom-world</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-flowing-water</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-furnace</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-land-claims</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
@@ -153,6 +181,7 @@
         <configuration>
           <systemPropertyVariables>
             <playerShop.jar>${project.basedir}/../examples/player-shop/target/wildhearth-player-shop-${project.version}.jar</playerShop.jar>
+            <examples.jarPattern>${project.basedir}/../examples/%1$s/target/wildhearth-%1$s-${project.version}.jar</examples.jarPattern>
           </systemPropertyVariables>
           <!-- One cluster at a time per four cores. -->
           <forkCount>0.25C</forkCount>

@@ -1,10 +1,12 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.launcher.TerrainJar;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A backup directory. Each file's checksum is verified before its contents are used. */
 public final class Backup {
@@ -41,6 +43,12 @@ public final class Backup {
 
     void readPartition(int partition, PartitionFile.ImageConsumer consumer) throws IOException {
         PartitionFile.readResources(checksums.verifyFile(PartitionFile.formatName(partition)), consumer);
+    }
+
+    Optional<Path> verifyTerrainJar() throws IOException {
+        return manifest.world().hasTerrainPlugin()
+                ? Optional.of(checksums.verifyFile(TerrainJar.FILE_NAME))
+                : Optional.empty();
     }
 
     List<Path> verifyPluginJars() throws IOException {

@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
@@ -129,6 +130,10 @@ public record BackupWriter(
         DurableFiles.deleteRecursively(pluginDirectory);
         snapshot.copyPlugins(pluginDirectory);
         var fileNames = new TreeSet<>(Set.of(Backup.CONFIG_FILE_NAME));
+        if (snapshot.world().hasTerrainPlugin()) {
+            DurableFiles.copyFile(TerrainJar.getFile(source), directory.resolve(TerrainJar.FILE_NAME));
+            fileNames.add(TerrainJar.FILE_NAME);
+        }
         ClusterDirectory.listJars(pluginDirectory)
                 .forEach(jar -> fileNames.add(Backup.PLUGIN_PREFIX + jar.getFileName()));
         return fileNames;

@@ -48,6 +48,7 @@ public final class RestorePoint {
      */
     public Census verifyContents(ProgressListener progress) throws IOException {
         var _ = base.verifyPluginJars();
+        var _ = base.verifyTerrainJar();
         int partitionCount = base.getManifest().world().partitionCount();
         Runnable onVerified = progress.startPhase(ProgressListener.Phase.VERIFYING, partitionCount);
         Path temporaryDirectory = Path.of(System.getProperty("java.io.tmpdir"));

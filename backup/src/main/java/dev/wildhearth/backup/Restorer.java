@@ -1,6 +1,7 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.launcher.ClusterInitializer;
+import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -111,6 +112,7 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         DurableFiles.deleteAtomically(requestFile);
         DurableFiles.deleteRecursively(stagedRoot);
         ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, config);
+        point.getBase().verifyTerrainJar().ifPresent(jar -> DurableFiles.copyFile(jar, TerrainJar.getFile(staged)));
         for (Path jar : point.getBase().verifyPluginJars()) {
             DurableFiles.copyFile(jar, stagedRoot.resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
         }

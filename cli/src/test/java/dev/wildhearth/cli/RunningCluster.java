@@ -53,6 +53,10 @@ public final class RunningCluster implements AutoCloseable {
         return cluster;
     }
 
+    public ClientLoop getClientLoop() {
+        return clients.selectLoop();
+    }
+
     public CommandResult runCommand(String command, Object... extraArguments) {
         return CommandResult.runCommand(cluster.getDirectory().root(), command, extraArguments);
     }

@@ -6,16 +6,20 @@ import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
+import dev.wildhearth.world.PathSearch;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
 import dev.wildhearth.world.TerrainGenerator;
+import dev.wildhearth.world.TerrainPlugin;
+import dev.wildhearth.world.TerrainPlugins;
 import dev.wildhearth.world.TransientMessage;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
@@ -30,7 +34,7 @@ import java.util.function.Supplier;
 
 /** An in-memory world for testing rules. It uses the production engine and terrain, and needs no cluster. */
 public final class TestWorld {
-    private final TerrainGenerator generator = new TerrainGenerator(WorldSettings.DEFAULTS);
+    private final TerrainGenerator generator;
     private final SortedMap<ResourceId, Resource> resources = new TreeMap<>();
     private final Engine engine;
     private final Environment environment = new Environment() {
@@ -60,8 +64,20 @@ public final class TestWorld {
         this(Quotas.DEFAULTS, plugins);
     }
 
+    public TestWorld(TerrainPlugin terrain, GamePlugin... plugins) {
+        this(
+                WorldSettings.DEFAULTS.withGeneratorVersion(TerrainPlugins.registerPlugin(terrain)),
+                Quotas.DEFAULTS,
+                plugins);
+    }
+
     public TestWorld(Quotas quotas, GamePlugin... plugins) {
-        engine = new Engine(new RuleRegistry(List.of(plugins)), WorldSettings.DEFAULTS, quotas);
+        this(WorldSettings.DEFAULTS, quotas, plugins);
+    }
+
+    private TestWorld(WorldSettings settings, Quotas quotas, GamePlugin... plugins) {
+        generator = new TerrainGenerator(settings);
+        engine = new Engine(new RuleRegistry(List.of(plugins)), settings, quotas);
     }
 
     /** Gives the player a record, as a login does. */
@@ -84,6 +100,15 @@ public final class TestWorld {
         return Optional.ofNullable((PlayerRecord) resources.get(ResourceId.ofPlayer(playerId)))
                 .map(PlayerRecord::findPendingTeleport)
                 .map(Teleport::destination);
+    }
+
+    /** Returns where a gateway ends a move that is within the speed limit. */
+    public BlockPosition checkMove(BlockPosition start, BlockPosition target) {
+        GameContent content = engine.getContent();
+        return content.hasMovementCheck()
+                ? PathSearch.findReachablePosition(
+                        engine.getWorld(), start, target, position -> content.isSolid(getBlock(position)))
+                : target;
     }
 
     /** Runs a player's edit. */

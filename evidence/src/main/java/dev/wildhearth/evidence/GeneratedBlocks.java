@@ -2,6 +2,7 @@ package dev.wildhearth.evidence;
 
 import dev.wildhearth.checker.format.Digests;
 import dev.wildhearth.checker.format.TerrainBlocks;
+import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
@@ -21,9 +22,15 @@ final class GeneratedBlocks implements TerrainBlocks {
     /** Only the sections that were read, because the checker keeps every chunk of a partition. */
     private final Int2ObjectMap<char[]> sections = new Int2ObjectArrayMap<>();
 
-    GeneratedBlocks(TerrainGenerator generator, ResourceId chunkId) {
+    private GeneratedBlocks(TerrainGenerator generator, ResourceId chunkId) {
         this.generator = generator;
         this.chunkId = chunkId;
+    }
+
+    static TerrainBlocks of(TerrainGenerator generator, ResourceId chunkId) {
+        return generator.isBuiltIn()
+                ? new GeneratedBlocks(generator, chunkId)
+                : new TerrainDecoder(generator.generateTerrain(chunkId).getEncoding());
     }
 
     @Override

@@ -89,7 +89,7 @@ final class StorageConverter {
             blockDigest = digestCache.computeIfAbsent(hash, () -> {
                 TerrainBlocks terrain = chunk.hasTerrain()
                         ? new TerrainDecoder(image.terrain())
-                        : new GeneratedBlocks(generator, chunk.getId());
+                        : GeneratedBlocks.of(generator, chunk.getId());
                 return terrain.computeDigest() + BlockDigester.computeDifference(terrain, changes);
             });
         }

@@ -24,7 +24,7 @@ public final class Verifier {
 
         @Override
         public TerrainBlocks generateTerrain(long chunkId) {
-            return new GeneratedBlocks(generator, new ResourceId(chunkId));
+            return GeneratedBlocks.of(generator, new ResourceId(chunkId));
         }
     }
 

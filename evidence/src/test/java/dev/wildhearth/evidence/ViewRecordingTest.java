@@ -76,7 +76,7 @@ class ViewRecordingTest {
             ResourceId chunkId = ResourceId.ofChunk(chunkX, chunkX);
             var expected =
                     new TerrainDecoder(terrainGenerator.generateTerrain(chunkId).getEncoding());
-            var actual = new GeneratedBlocks(terrainGenerator, chunkId);
+            var actual = GeneratedBlocks.of(terrainGenerator, chunkId);
 
             assertThat(actual.computeDigest()).isEqualTo(expected.computeDigest());
             assertThat(IntStream.range(0, 1 << 16).filter(index -> actual.getBlock(index) != expected.getBlock(index)))

@@ -62,6 +62,11 @@ final class Movement {
     /** Returns the position of a new player: on the ground or water at the center of the world. */
     static BlockPosition computeSpawnPosition(WorldSettings world) {
         int center = world.sideChunks() * BlockPosition.CHUNK_SIDE / 2;
+        if (world.hasTerrainPlugin()) {
+            int topY =
+                    new TerrainGenerator(world).computeColumnTop(center, center).y();
+            return new BlockPosition(center, Math.min(topY + 1, BlockPosition.WORLD_HEIGHT - 1), center);
+        }
         int surfaceHeight = new TerrainGenerator(world).getSurfaceHeight(center, center);
         return new BlockPosition(center, Math.max(surfaceHeight, TerrainGenerator.SEA_LEVEL) + 1, center);
     }

@@ -40,6 +40,9 @@ public final class HostExporter {
         requireSameCluster(source, target);
         var files = new ArrayList<>(List.of(source.getTrustedCertificatesFile(), source.getTokenPublicKeysFile()));
         files.addAll(sharedFiles);
+        if (world.hasTerrainPlugin()) {
+            files.add(TerrainJar.getFile(source));
+        }
         WorldSection.recordIdentity(target, world);
         boolean hasRunNodes = !target.findStartedNodes().isEmpty();
         for (NodeId nodeId : host.getNodeIds()) {

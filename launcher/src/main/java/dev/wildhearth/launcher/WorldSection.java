@@ -22,7 +22,8 @@ public final class WorldSection {
 
     private WorldSection() {}
 
-    /** Returns the section of {@code config}, unless it differs from the one that {@code directory} has recorded. */
+    /** Returns the section of {@code config}, unless it differs from the one that {@code directory} has recorded.
+     * It also loads the terrain plug-in that the section names. */
     public static WorldSettings readSettings(ClusterDirectory directory, ClusterConfig config) {
         if (Files.exists(directory.getInitializationMarkerFile())) {
             throw new ConfigurationException(
@@ -47,6 +48,7 @@ public final class WorldSection {
                                         expectedIdentity));
             }
         }
+        TerrainJar.requirePlugin(directory, world);
         return world;
     }
 

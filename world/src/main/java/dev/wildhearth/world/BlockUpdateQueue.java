@@ -29,6 +29,10 @@ public final class BlockUpdateQueue {
         return orderedUpdates.isEmpty();
     }
 
+    public int size() {
+        return orderedUpdates.size();
+    }
+
     public long getDueTick(int blockIndex) {
         return dueTicksByBlockIndex.getOrDefault(blockIndex, NO_TICK);
     }

@@ -42,7 +42,7 @@ final class Section {
         this.blocks = blocks;
     }
 
-    private static Section ofBlockTypes(int[] blockTypes) {
+    static Section ofBlockTypes(int[] blockTypes) {
         int maxBlockType = 0;
         for (int blockType : blockTypes) {
             maxBlockType = Math.max(maxBlockType, blockType);

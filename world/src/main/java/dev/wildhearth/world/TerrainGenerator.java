@@ -2,13 +2,15 @@ package dev.wildhearth.world;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Version 1 of the seeded generator. Its blocks are part of the storage format, because edits to a chunk that was never
+ * A world's seeded generator: the built-in version 1, or a {@link TerrainPlugin}.
+ * Its blocks are part of the storage format, because edits to a chunk that was never
  * stored are relative to them. It uses integer arithmetic only and is thread-safe.
  */
 public final class TerrainGenerator {
-    /** All generated blocks at and above this height are air. */
+    /** All built-in blocks at and above this height are air. */
     public static final int MAX_HEIGHT = 208;
 
     public static final int SEA_LEVEL = 176;
@@ -16,18 +18,52 @@ public final class TerrainGenerator {
     private static final int MIN_SURFACE_HEIGHT = 160;
     private static final int SNOW_HEIGHT = 193;
     private static final int NOISE_BITS = 12;
+    private static final int[] AIR_SECTION = new int[Section.BLOCK_COUNT];
+
+    /** The highest block of a column that is not air. The built-in terrain's trees do not count, nor its water's depth. */
+    public record ColumnTop(int y, int blockType) {}
 
     private final long seed;
+    private final @Nullable TerrainPlugin plugin;
 
     public TerrainGenerator(WorldSettings settings) {
-        seed = HashCommon.murmurHash3(settings.seed());
+        plugin = settings.hasTerrainPlugin() ? TerrainPlugins.getPlugin(settings.generatorVersion()) : null;
+        seed = plugin == null ? HashCommon.murmurHash3(settings.seed()) : settings.seed();
     }
 
     public Terrain generateTerrain(ResourceId chunkId) {
-        return createBuilder(chunkId).build();
+        if (plugin == null) {
+            return createBuilder(chunkId).build();
+        }
+        int[] blockTypes = TerrainPlugins.generateBlocks(plugin, seed, chunkId);
+        return Terrain.ofEncodedSections(sectionIndex -> {
+            int[] section = Arrays.copyOfRange(
+                    blockTypes, sectionIndex * Section.BLOCK_COUNT, (sectionIndex + 1) * Section.BLOCK_COUNT);
+            return Arrays.equals(section, AIR_SECTION)
+                    ? new byte[0]
+                    : Section.ofBlockTypes(section).encode();
+        });
     }
 
-    /** Stores the type at each block index below {@link #MAX_HEIGHT}, without the cost of an encoding. */
+    public boolean isBuiltIn() {
+        return plugin == null;
+    }
+
+    public ColumnTop computeColumnTop(int blockX, int blockZ) {
+        if (plugin == null) {
+            int height = getSurfaceHeight(blockX, blockZ);
+            return new ColumnTop(height, height < SEA_LEVEL ? NaturalBlocks.WATER : getGroundType(height));
+        }
+        int[] column = new int[BlockPosition.WORLD_HEIGHT];
+        plugin.generateColumn(seed, blockX, blockZ, column);
+        int y = column.length - 1;
+        while (y > 0 && column[y] == NaturalBlocks.AIR) {
+            y--;
+        }
+        return new ColumnTop(y, column[y]);
+    }
+
+    /** Stores the type at each block index below {@link #MAX_HEIGHT}, without an encoding. Requires {@link #isBuiltIn}. */
     public void generateBlocks(ResourceId chunkId, int[] blockTypes) {
         createBuilder(chunkId).buildBlocks(blockTypes);
     }
@@ -41,7 +77,7 @@ public final class TerrainGenerator {
         return new TerrainBuilder(surfaceHeights, hashPoint(chunkId.getChunkX(), chunkId.getChunkZ(), 0));
     }
 
-    /** Returns the y of the highest ground block in a column, not counting water or trees. */
+    /** Returns the y of the highest ground block in a built-in column, not counting water or trees. */
     public int getSurfaceHeight(int blockX, int blockZ) {
         int noise = 26 * sampleNoise(blockX, blockZ, 8)
                 + 11 * sampleNoise(blockX, blockZ, 6)

@@ -7,6 +7,7 @@ import java.util.List;
 /**
  * Parameters that are fixed when a world is created or restored.
  *
+ * @param generatorVersion 1 for the built-in terrain; see {@link TerrainPlugins} for the others
  * @param generation number of restores from backup in this world's history
  * @param instanceId random for each creation or restore; distinguishes two restores of one backup
  */
@@ -15,10 +16,15 @@ public record WorldSettings(
     public static final int MAX_GENERATION = 2047;
     public static final WorldSettings DEFAULTS = new WorldSettings(1, 1, 6325, 256, 0, 0);
 
+    private static final int BUILT_IN_GENERATOR_VERSION = 1;
     private static final int[][] FACE_OFFSETS = {{-1, 0, 0}, {1, 0, 0}, {0, 0, -1}, {0, 0, 1}, {0, -1, 0}, {0, 1, 0}};
 
     public WorldSettings {
-        requireRange("generator_version", generatorVersion, 1, 1);
+        if (generatorVersion != BUILT_IN_GENERATOR_VERSION
+                && generatorVersion < TerrainPlugins.FIRST_GENERATOR_VERSION) {
+            throw new IllegalArgumentException(
+                    "generator_version must be 1 or that of a terrain plug-in: generator_version=" + generatorVersion);
+        }
         requireRange("side_chunks", sideChunks, 1, ResourceId.MAX_SIDE_CHUNKS);
         requireRange("partition_count", partitionCount, 1, 4096);
         requireRange("generation", generation, 0, MAX_GENERATION);
@@ -28,6 +34,14 @@ public record WorldSettings(
     public int getPartition(ResourceId resourceId) {
         ResourceId key = resourceId.isChunk() ? AreaId.ofChunk(resourceId).getFirstChunk() : resourceId;
         return Math.floorMod(HashCommon.murmurHash3(key.value()), partitionCount);
+    }
+
+    public boolean hasTerrainPlugin() {
+        return generatorVersion != BUILT_IN_GENERATOR_VERSION;
+    }
+
+    public WorldSettings withGeneratorVersion(int newGeneratorVersion) {
+        return new WorldSettings(seed, newGeneratorVersion, sideChunks, partitionCount, generation, instanceId);
     }
 
     public boolean contains(ResourceId resourceId) {

@@ -76,6 +76,12 @@ public final class TemporaryCluster implements AutoCloseable {
     }
 
     private void startNodes() {
+        // A cached world may come from a run with the plug-in.
+        Path installedJar = cluster.getDirectory().getPluginDirectory().resolve("land-claims.jar");
+        options.landClaimsJar()
+                .ifPresentOrElse(
+                        jar -> DurableFiles.copyFile(jar, installedJar),
+                        () -> DurableFiles.deleteRecursively(installedJar));
         log.printProgress("Starting %d nodes".formatted(cluster.getLocalNodes().size()));
         NodeRestarter.startAndAwait(cluster, cluster.getLocalNodes());
     }

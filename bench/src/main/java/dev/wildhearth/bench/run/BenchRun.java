@@ -138,7 +138,11 @@ public final class BenchRun {
             log.addError("the stores lack loaded chunks: stored_chunk_count=%d expected_chunk_count=%d"
                     .formatted(storedChunkCount, expectedChunkCount));
         }
-        new WorldSetup(population, sessions, log).stockWorld();
+        var setup = new WorldSetup(population, sessions, log);
+        if (options.cluster().landClaimsJar().isPresent()) {
+            setup.claimChunks();
+        }
+        setup.stockWorld();
         if (scenario.world().isCacheCold()) {
             createRestarter(cluster).emptyCaches();
         }

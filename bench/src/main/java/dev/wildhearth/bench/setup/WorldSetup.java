@@ -1,5 +1,7 @@
 package dev.wildhearth.bench.setup;
 
+import com.google.protobuf.ByteString;
+import dev.wildhearth.bench.bot.Positions;
 import dev.wildhearth.bench.cluster.Parallel;
 import dev.wildhearth.bench.cluster.RunLog;
 import dev.wildhearth.bench.layout.ContainerSite;
@@ -14,6 +16,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.BlockPosition;
+import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,8 @@ import java.util.stream.Stream;
 
 /** Stocks inventories and installs containers and machines, through the player protocol with administrators' tokens. */
 public record WorldSetup(Population population, PlayerSessions sessions, RunLog log) {
-    private static final List<String> PERMISSIONS = List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION);
+    private static final List<String> PERMISSIONS =
+            List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION, Actor.REMOTE_PERMISSION);
     private static final int SESSIONS_PER_WORKER = 16;
     private static final int MAX_SESSION_COUNT = 512;
     private static final int MAX_PIPELINED_EDITS = 1024;
@@ -42,6 +46,32 @@ public record WorldSetup(Population population, PlayerSessions sessions, RunLog 
 
     /** The rejection of an installation that an earlier run on the same cluster has already made. */
     private static final String ALREADY_INSTALLED_REASON = "position has a container or machine";
+
+    /** {@code ClaimChunk} of the land claims example. */
+    private static final int CLAIM_CHUNK_ACTION_ID = 1200;
+
+    /** Claims each chunk with a player's container or a conveyor. The claims admit the bots, by a permission of theirs. */
+    public void claimChunks() {
+        WorldLayout layout = population.getLayout();
+        List<BlockPosition> chunks = Stream.concat(
+                        layout.listRegionContainers().stream().map(ContainerSite::position),
+                        layout.getMachines().stream()
+                                .filter(machine -> !machine.containers().isEmpty())
+                                .map(MachineSite::position))
+                .map(position -> BlockPosition.ofBlockIndex(position.getChunkId(), 0))
+                .distinct()
+                .toList();
+        log.printProgress("Claiming %d chunks".formatted(chunks.size()));
+        installSites(chunks, Function.identity(), position -> {
+            ByteBuffer coordinates = ByteBuffer.allocate(3 * Integer.BYTES)
+                    .putInt(position.x())
+                    .putInt(position.y())
+                    .putInt(position.z());
+            ByteString payload =
+                    ByteString.copyFrom(coordinates.array()).concat(ByteString.copyFromUtf8(Actor.REMOTE_PERMISSION));
+            return new Action(CLAIM_CHUNK_ACTION_ID, payload, Positions.toMessage(position));
+        });
+    }
 
     public void stockWorld() {
         WorldLayout layout = population.getLayout();

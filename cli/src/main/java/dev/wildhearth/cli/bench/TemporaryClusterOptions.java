@@ -45,6 +45,12 @@ final class TemporaryClusterOptions {
     @Option(names = "--keep-data", description = "Keeps the stopped cluster in the output directory.")
     private boolean keepsData;
 
+    @Option(
+            names = "--land-claims",
+            paramLabel = "JAR",
+            description = "Installs the land claims example, and claims each chunk with a container or conveyor.")
+    private Optional<Path> landClaimsJar = Optional.empty();
+
     ClusterOptions toClusterOptions() {
         return new ClusterOptions(
                 replicaCount,
@@ -55,6 +61,7 @@ final class TemporaryClusterOptions {
                 basePort,
                 settings,
                 worldCache,
-                keepsData);
+                keepsData,
+                landClaimsJar);
     }
 }

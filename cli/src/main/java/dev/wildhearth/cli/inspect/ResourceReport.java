@@ -29,7 +29,11 @@ record ResourceReport(
         SortedMap<String, byte[]> customData) {
     sealed interface Details {}
 
-    record ChunkDetails(long blockVersion, List<MachineReport> machines) implements Details {}
+    record ChunkDetails(
+            long blockVersion, List<MachineReport> machines, List<BlockDataReport> blockData, int pendingUpdateCount)
+            implements Details {}
+
+    record BlockDataReport(String location, String key, byte[] value) {}
 
     record PlayerDetails(@Nullable String location, long loginCount, long lastSequenceNumber) implements Details {}
 
@@ -58,8 +62,13 @@ record ResourceReport(
                         container.getSpec(),
                         describeSlots(container))));
         Details details = switch (resource) {
-            case Chunk chunk -> new ChunkDetails(chunk.getBlockVersion(), describeMachines(chunk));
             case NamedResource named -> new RecordDetails(named.findName().orElse(null));
+            case Chunk chunk ->
+                new ChunkDetails(
+                        chunk.getBlockVersion(),
+                        describeMachines(chunk),
+                        describeBlockData(chunk),
+                        chunk.getBlockUpdates().size());
             case PlayerRecord player ->
                 new PlayerDetails(
                         player.getPosition().map(BlockPosition::toString).orElse(null),
@@ -80,6 +89,13 @@ record ResourceReport(
             return "container(" + blockIndex + ")";
         }
         return id.isChunk() ? BlockPosition.ofBlockIndex(id, blockIndex).toString() : "inventory";
+    }
+
+    private static List<BlockDataReport> describeBlockData(Chunk chunk) {
+        return chunk.getBlockData().listEntries("").stream()
+                .map(entry -> new BlockDataReport(
+                        formatLocation(chunk.getId(), entry.blockIndex()), entry.key(), entry.value()))
+                .toList();
     }
 
     private static List<MachineReport> describeMachines(Chunk chunk) {

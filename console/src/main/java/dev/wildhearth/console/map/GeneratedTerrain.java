@@ -1,6 +1,5 @@
 package dev.wildhearth.console.map;
 
-import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 
@@ -20,15 +19,9 @@ public final class GeneratedTerrain {
         var surface = new Surface(TILE_SIDE);
         for (int z = 0; z < TILE_SIDE; z++) {
             for (int x = 0; x < TILE_SIDE; x++) {
-                int height =
-                        generator.getSurfaceHeight((tileX * TILE_SIDE + x) << level, (tileZ * TILE_SIDE + z) << level);
-                surface.setColumn(
-                        x,
-                        z,
-                        height,
-                        height < TerrainGenerator.SEA_LEVEL
-                                ? NaturalBlocks.WATER
-                                : TerrainGenerator.getGroundType(height));
+                TerrainGenerator.ColumnTop top =
+                        generator.computeColumnTop((tileX * TILE_SIDE + x) << level, (tileZ * TILE_SIDE + z) << level);
+                surface.setColumn(x, z, top.y(), top.blockType());
             }
         }
         return surface.bytes();

@@ -34,7 +34,8 @@ final class BuyItems implements Rule<BuyItems.Order, ActionTransaction> {
     public void apply(Order order, ActionTransaction transaction) {
         Listing listing = order.listing();
         Inventory chest = transaction.getContainer(listing.chest());
-        byte[] terms = transaction.getChunkData(listing.chest()).getValue(listing.getKey());
+        Listing.migrateListings(listing.chest(), transaction);
+        byte[] terms = transaction.getBlockData(listing.chest()).getValue(listing.getKey());
         if (!Arrays.equals(terms, listing.encodeTerms(chest.getSpec().ownerId()))) {
             throw new RejectionException("not for sale at this price: unitPrice=" + listing.unitPrice());
         }

@@ -9,6 +9,8 @@ import java.nio.ByteBuffer;
 
 /** Lists an item in the player's own chest. A price of 0 or less removes the listing. */
 final class SetPrice implements Rule<Listing, ActionTransaction> {
+    static final int MAX_LISTING_COUNT = 27;
+
     @Override
     public Listing decodePayload(byte[] payload) {
         return Listing.read(ByteBuffer.wrap(payload));
@@ -25,11 +27,16 @@ final class SetPrice implements Rule<Listing, ActionTransaction> {
         if (transaction.openContainer(listing.chest()).getSpec().ownerId() != sellerId) {
             throw new RejectionException("a shared chest cannot be a shop: position=" + listing.chest());
         }
-        CustomData chunkData = transaction.getChunkData(listing.chest());
+        Listing.migrateListings(listing.chest(), transaction);
+        CustomData chestData = transaction.getBlockData(listing.chest());
         if (listing.unitPrice() > 0) {
-            chunkData.setValue(listing.getKey(), listing.encodeTerms(sellerId));
+            if (chestData.getValue(listing.getKey()).length == 0
+                    && chestData.listKeys(Listing.KEY_PREFIX).size() >= MAX_LISTING_COUNT) {
+                throw new RejectionException("chest has too many listings: maxListingCount=" + MAX_LISTING_COUNT);
+            }
+            chestData.setValue(listing.getKey(), listing.encodeTerms(sellerId));
         } else {
-            chunkData.removeValue(listing.getKey());
+            chestData.removeValue(listing.getKey());
         }
     }
 }

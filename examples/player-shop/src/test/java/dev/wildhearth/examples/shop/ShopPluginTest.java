@@ -11,6 +11,7 @@ import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Outcome;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -58,6 +59,47 @@ class ShopPluginTest {
     @Test
     void rejectsPriceFromAnotherPlayer() {
         assertThat(setPrice(BUYER, 1).reason()).contains("another player");
+    }
+
+    @Test
+    void removesListingWithChestBlock() {
+        assertThat(world.getBlockData(CHEST, "shop/" + NaturalBlocks.LOG)).isNotEmpty();
+
+        world.update(transaction -> transaction.setBlock(CHEST, NaturalBlocks.STONE));
+
+        assertThat(world.getBlockData(CHEST, "shop/" + NaturalBlocks.LOG)).isEmpty();
+        assertThat(listChunkKeys()).isEmpty();
+    }
+
+    @Test
+    void migratesListingsOfFirstVersionAndDropsOrphans() {
+        setPrice(SELLER, 0);
+        byte[] terms = new Listing(CHEST, NaturalBlocks.LOG, 2).encodeTerms(SELLER.playerId());
+        world.update(transaction -> {
+            transaction.getChunkData(CHEST).setValue("shop/" + CHEST.getBlockIndex() + "/" + NaturalBlocks.LOG, terms);
+            transaction.getChunkData(CHEST).setValue("shop/0/1", terms);
+        });
+
+        assertThat(buyLogs(2, 1)).isEqualTo(Outcome.SAVED);
+
+        assertThat(listChunkKeys()).isEmpty();
+        assertThat(world.getBlockData(BlockPosition.ofBlockIndex(CHEST.getChunkId(), 0), "shop/1"))
+                .isEmpty();
+    }
+
+    @Test
+    void limitsListingsPerChest() {
+        long savedCount = IntStream.range(100, 200)
+                .mapToObj(itemType -> encodeInts(CHEST.x(), CHEST.y(), CHEST.z(), itemType, 1))
+                .filter(payload -> world.runAction(SELLER, ShopPlugin.SET_PRICE_ACTION_ID, payload)
+                        .equals(Outcome.SAVED))
+                .count();
+
+        assertThat(savedCount).isEqualTo(SetPrice.MAX_LISTING_COUNT - 1);
+    }
+
+    private List<String> listChunkKeys() {
+        return world.query(transaction -> transaction.getChunkData(CHEST).listKeys(""));
     }
 
     private Outcome setPrice(Actor actor, int unitPrice) {

@@ -1,0 +1,72 @@
+package dev.wildhearth.examples.claims;
+
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.api.Transaction;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
+
+/**
+ * The claim of one chunk. It is public data of the chunk's first bedrock block, so it is loaded with the chunk, and clients
+ * can show it. The value is the owner's id as a big-endian 64-bit integer, and then the permission in UTF-8.
+ *
+ * @param memberPermission admits the players whose tokens have it, such as {@code guild:red}; empty to admit nobody
+ */
+record Claim(long ownerId, String memberPermission) {
+    private static final String DATA_KEY = "client/claim";
+    private static final String COUNT_KEY = "claims/count";
+
+    static Optional<Claim> findClaim(BlockPosition position, Transaction transaction) {
+        ByteBuffer value = ByteBuffer.wrap(getClaimData(position, transaction).getValue(DATA_KEY));
+        return value.hasRemaining() ? Optional.of(new Claim(value.getLong(), readText(value))) : Optional.empty();
+    }
+
+    static void removeClaim(BlockPosition position, Transaction transaction) {
+        getClaimData(position, transaction).removeValue(DATA_KEY);
+    }
+
+    /** Changes the number of a player's claims by {@code difference}, and returns the new number. */
+    static int addToClaimCount(long playerId, int difference, Transaction transaction) {
+        CustomData data = transaction.getPlayerData(playerId);
+        ByteBuffer value = ByteBuffer.wrap(data.getValue(COUNT_KEY));
+        int claimCount = (value.hasRemaining() ? value.getInt() : 0) + difference;
+        data.setValue(
+                COUNT_KEY, ByteBuffer.allocate(Integer.BYTES).putInt(claimCount).array());
+        return claimCount;
+    }
+
+    /** Reads the rest of {@code buffer}. */
+    static String readText(ByteBuffer buffer) {
+        byte[] bytes = new byte[buffer.remaining()];
+        buffer.get(bytes);
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    void saveClaim(BlockPosition position, Transaction transaction) {
+        byte[] permission = memberPermission.getBytes(StandardCharsets.UTF_8);
+        byte[] value = ByteBuffer.allocate(Long.BYTES + permission.length)
+                .putLong(ownerId)
+                .put(permission)
+                .array();
+        getClaimData(position, transaction).setValue(DATA_KEY, value);
+    }
+
+    boolean isManagedBy(Actor actor) {
+        return actor.playerId() == ownerId || actor.hasPermission(Actor.ADMIN_PERMISSION);
+    }
+
+    boolean admitsActor(Actor actor) {
+        return isManagedBy(actor) || (!memberPermission.isEmpty() && actor.hasPermission(memberPermission));
+    }
+
+    RejectionException createRejection(BlockPosition position) {
+        return new RejectionException("land is claimed: position=" + position + " ownerId=" + ownerId);
+    }
+
+    private static CustomData getClaimData(BlockPosition position, Transaction transaction) {
+        return transaction.getBlockData(BlockPosition.ofBlockIndex(position.getChunkId(), 0));
+    }
+}

@@ -1,0 +1,135 @@
+package dev.wildhearth.examples.claims;
+
+import static dev.wildhearth.world.Outcome.SAVED;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.game.Materials;
+import dev.wildhearth.game.WildhearthPlugin;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.Outcome;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClaimsPluginTest {
+    private static final Actor OWNER = new Actor(1, toBlock(32), List.of(Actor.REMOTE_PERMISSION));
+    private static final Actor STRANGER = new Actor(2, toBlock(32), List.of());
+    private static final Actor MEMBER = new Actor(3, toBlock(32), List.of("guild:red"));
+    private static final String VETO = "land is claimed";
+
+    private final TestWorld world = new TestWorld(new WildhearthPlugin(), new ClaimsPlugin());
+
+    @BeforeEach
+    void claimChunkWithSharedChest() {
+        assertThat(claimChunk(OWNER, 32, "guild:red")).isEqualTo(SAVED);
+        assertThat(placeBlock(OWNER, 32, Materials.SHARED_CHEST)).isEqualTo(SAVED);
+        world.giveItems(OWNER.playerId(), ItemStack.of(NaturalBlocks.LOG, 5));
+        runAction(OWNER, Actions.exchangeItems(toPosition(32), Actions.createItems(NaturalBlocks.LOG, 5), null));
+    }
+
+    @Test
+    void vetoesStrangerAndAdmitsMember() {
+        Action withdrawal = Actions.exchangeItems(toPosition(32), null, Actions.createItems(NaturalBlocks.LOG, 1));
+
+        assertThat(placeBlock(STRANGER, 33, NaturalBlocks.STONE).reason()).startsWith(VETO);
+        assertThat(runAction(STRANGER, withdrawal).reason()).startsWith(VETO);
+        assertThat(runAction(STRANGER, Actions.breakBlock(toPosition(32))).reason())
+                .startsWith(VETO);
+        assertThat(world.countPlayerItems(STRANGER.playerId(), NaturalBlocks.STONE))
+                .isEqualTo(1);
+        assertThat(placeBlock(STRANGER, 31, NaturalBlocks.STONE)).isEqualTo(SAVED);
+        assertThat(runAction(MEMBER, withdrawal)).isEqualTo(SAVED);
+        assertThat(world.countContainerItems(toBlock(32), NaturalBlocks.LOG)).isEqualTo(4);
+    }
+
+    @Test
+    void vetoesExplosionFromAdjacentChunk() {
+        placeBlock(STRANGER, 31, Materials.EXPLOSIVE);
+
+        assertThat(runAction(STRANGER, Actions.igniteExplosive(toPosition(31))).reason())
+                .startsWith(VETO);
+
+        assertThat(world.getBlock(toBlock(31))).isEqualTo(Materials.EXPLOSIVE);
+        assertThat(world.countContainerItems(toBlock(32), NaturalBlocks.LOG)).isEqualTo(5);
+    }
+
+    @Test
+    void vetoesStrangersConveyorUntilRelease() {
+        placeBlock(STRANGER, 30, Materials.CHEST);
+        placeBlock(STRANGER, 31, Materials.CONVEYOR);
+        Action link = Actions.linkMachine(toPosition(31), List.of(toPosition(32), toPosition(30)), false);
+        assertThat(runAction(STRANGER, link)).isEqualTo(SAVED);
+
+        assertThat(world.advanceTicks(16))
+                .hasSize(2)
+                .allMatch(outcome -> outcome.reason().startsWith(VETO));
+        assertThat(releaseChunk(OWNER, 32)).isEqualTo(SAVED);
+        world.advanceTicks(16);
+
+        assertThat(world.countContainerItems(toBlock(30), NaturalBlocks.LOG)).isEqualTo(2);
+    }
+
+    @Test
+    void letsOnlyOwnerChangeClaim() {
+        assertThat(claimChunk(MEMBER, 32, "").reason()).startsWith(VETO);
+        assertThat(releaseChunk(MEMBER, 32).reason()).startsWith(VETO);
+        assertThat(claimChunk(OWNER, 32, "")).isEqualTo(SAVED);
+        assertThat(placeBlock(MEMBER, 33, NaturalBlocks.STONE).reason()).startsWith(VETO);
+    }
+
+    @Test
+    void limitsClaimsPerPlayer() {
+        for (int index = 1; index < ClaimChunk.MAX_CLAIM_COUNT; index++) {
+            assertThat(claimChunk(OWNER, 32 + 16 * index, "")).isEqualTo(SAVED);
+        }
+
+        assertThat(claimChunk(OWNER, 0, "").reason()).startsWith("too many claims");
+        releaseChunk(OWNER, 32);
+        assertThat(claimChunk(OWNER, 0, "")).isEqualTo(SAVED);
+    }
+
+    private Outcome claimChunk(Actor actor, int x, String memberPermission) {
+        return world.runAction(actor, ClaimsPlugin.CLAIM_CHUNK_ACTION_ID, encodePayload(x, memberPermission));
+    }
+
+    private Outcome releaseChunk(Actor actor, int x) {
+        return world.runAction(actor, ClaimsPlugin.RELEASE_CHUNK_ACTION_ID, encodePayload(x, ""));
+    }
+
+    private static byte[] encodePayload(int x, String text) {
+        byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(3 * Integer.BYTES + bytes.length)
+                .putInt(x)
+                .putInt(220)
+                .putInt(40)
+                .put(bytes)
+                .array();
+    }
+
+    private Outcome runAction(Actor actor, Action action) {
+        return world.runAction(actor, action.actionId(), action.payload().toByteArray());
+    }
+
+    private Outcome placeBlock(Actor actor, int x, int blockType) {
+        world.giveItems(actor.playerId(), ItemStack.of(blockType, 1));
+        return runAction(actor, Actions.placeBlock(toPosition(x), blockType));
+    }
+
+    /** Blocks with x up to 31 are in one chunk, and those from 32 in the next. */
+    private static BlockPosition toBlock(int x) {
+        return new BlockPosition(x, 220, 40);
+    }
+
+    private static Position toPosition(int x) {
+        return Actions.createPosition(x, 220, 40);
+    }
+}
