@@ -114,10 +114,12 @@ final class FollowerProgress implements RaftCore.RequestSender {
         previousTickRound = getSentRound();
     }
 
-    /** An answer on the bypass confirms the term, but says nothing about the requests that it has overtaken. */
+    /**
+     * An answer on the bypass confirms the term, but says nothing about the requests that it has overtaken. The two
+     * connections may be from different processes of the follower, and one's status must not apply to the other's answers.
+     */
     void handleBypassResponse(RaftResponse response) {
-        if (response.body() instanceof RaftResponse.HeartbeatAck ack && ack.round() > acknowledgedRound) {
-            status = response.status();
+        if (response.body() instanceof RaftResponse.HeartbeatAck ack && ack.round() > acknowledgedRound && response.status() == status) {
             silentTickCount = 0;
             acknowledgedRound = ack.round();
         }
