@@ -1,5 +1,6 @@
 package dev.wildhearth.client;
 
+import java.util.LongSummaryStatistics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -100,6 +101,23 @@ class WildhearthClientTest {
         network.advanceTime(Duration.ofSeconds(1));
 
         assertThat(network.connections.getLast()).isNotSameAs(connection);
+    }
+
+    @Test
+    void spreadsReconnectionsAndDelaysFurtherAttempts() {
+        var firstDelays = new LongSummaryStatistics();
+        var furtherDelays = new LongSummaryStatistics();
+        for (int count = 0; count < 100; count++) {
+            firstDelays.accept(measureReconnectMillis());
+            furtherDelays.accept(measureReconnectMillis());
+            connection.handler.onClose("refused");
+            acceptLogin(LAST_SEQUENCE_NUMBER);
+        }
+
+        assertThat(firstDelays.getMin()).isLessThan(50);
+        assertThat(firstDelays.getMax()).isBetween(150L, 200L);
+        assertThat(furtherDelays.getMin()).isBetween(100L, 200L);
+        assertThat(furtherDelays.getMax()).isBetween(900L, 1000L);
     }
 
     @Test
@@ -297,6 +315,13 @@ class WildhearthClientTest {
 
         assertThat(Duration.ofNanos(network.getMonotonicNanos()))
                 .isBetween(Duration.ofSeconds(3), Duration.ofSeconds(5));
+    }
+
+    private long measureReconnectMillis() {
+        long lossNanos = network.getMonotonicNanos();
+        connection.handler.onClose("reset");
+        connection = network.waitForConnection();
+        return Duration.ofNanos(network.getMonotonicNanos() - lossNanos).toMillis();
     }
 
     private void acceptLogin(long lastSequenceNumber) {

@@ -14,6 +14,8 @@ import java.util.Optional;
 
 /** Assigns columns of areas to the live workers in turn. */
 final class FakePlacement implements GatewayPlacementView {
+    final List<Boolean> overloadReports = new ArrayList<>();
+
     private final List<NodeId> liveWorkers;
     private GatewayPlan plan = GatewayPlan.EMPTY;
     private final List<Runnable> listeners = new ArrayList<>();
@@ -54,7 +56,9 @@ final class FakePlacement implements GatewayPlacementView {
     }
 
     @Override
-    public void sendReport(PlacementProtocol.GatewayReport report) {}
+    public void sendReport(PlacementProtocol.GatewayReport report) {
+        overloadReports.add(report.isOverloaded());
+    }
 
     @Override
     public boolean isHot(AreaId areaId) {

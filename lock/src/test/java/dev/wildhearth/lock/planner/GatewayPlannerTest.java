@@ -146,6 +146,35 @@ class GatewayPlannerTest {
         assertThat(getShare(listedGateways.getFirst())).isEqualTo(isSheddingExpected ? Shares.FULL / 4 : Shares.FULL);
     }
 
+    /** One gateway sheds 6% of its players per second, and several share that rate. */
+    @ParameterizedTest
+    @CsvSource({"1, 20", "4, 5"})
+    void shedsAtLimitedRateFromFifthSecondUntilCongestionEnds(int overloadedCount, int expectedStepCount) {
+        startCluster(13, 26);
+        NodeId gateway = listedGateways.getFirst();
+        overloadedGateways.addAll(listedGateways.subList(0, overloadedCount));
+
+        runSeconds(14);
+        int share = getShare(gateway);
+        overloadedGateways.clear();
+        runSeconds(10);
+
+        assertThat(Shares.FULL - share).isBetween(expectedStepCount, expectedStepCount + 1);
+        assertThat(getShare(gateway)).isEqualTo(share);
+    }
+
+    @Test
+    void shedsNobodyToGatewayThatHasStoppedReporting() {
+        startCluster(2, 12);
+        stoppedGateways.add(listedGateways.getLast());
+        runSeconds(1);
+        overloadedGateways.add(listedGateways.getFirst());
+
+        runSeconds(20);
+
+        assertThat(getShare(listedGateways.getFirst())).isEqualTo(Shares.FULL);
+    }
+
     @Test
     void keepsShareOfCongestedGatewayThatHasFewPlayers() {
         startCluster(4, 12);
