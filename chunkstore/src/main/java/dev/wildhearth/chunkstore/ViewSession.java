@@ -33,9 +33,13 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
             this.partition = partition;
         }
 
+        /** Before the choice of a branch, the same version may have had other content. */
+        boolean precedesBranch() {
+            return command.minPosition() < partition.status.branchPosition();
+        }
+
         boolean hasVersionOf(Resource resource) {
-            // Before the choice of a branch, the same version may have had other content.
-            if (command.minPosition() < partition.status.branchPosition()) {
+            if (precedesBranch()) {
                 return false;
             }
             return (command.isBlocksOnly() && resource instanceof Chunk chunk)
@@ -140,7 +144,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                         : entry.encodeImage(entry.id.isChunk(), !entry.id.isChunk());
                 activateSubscription(
                         request,
-                        new ViewProtocol.Snapshot(request.command.requestId(), image, request.partition.getPosition()));
+                        new ViewProtocol.Snapshot(request.command.requestId(), image, request.partition.getPosition(), request.precedesBranch()));
             }
         }
         admissionQueue.finishRequest();

@@ -1,5 +1,7 @@
 package dev.wildhearth.simulator;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.wildhearth.world.NaturalBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
@@ -47,10 +49,7 @@ class ForkTest {
                     .toList();
     private final ClusterNode damagedStore = stores.getFirst();
     private final List<ClusterNode> intactStores = stores.subList(1, stores.size());
-    private final PlayerClient player = cluster.logIn(LongStream.range(1, 100)
-            .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition)
-            .findFirst()
-            .orElseThrow());
+    private final PlayerClient player = cluster.logIn(findPlayerInOtherPartition(1));
 
     @AfterEach
     void closeCluster() {
@@ -94,6 +93,41 @@ class ForkTest {
         assertAllCopiesMatch();
     }
 
+    /** The chosen branch has version 1. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 3})
+    void replacesViewOfUndoneBranchAndFollowsChosenOne(int undoneVersion) {
+        Position undoneChest = CHEST.toBuilder().setY(CHEST.getY() + 1).build();
+        startSecondBranch();
+        // The gateway must not continue its subscription from the first branch.
+        player.getSdk().close();
+        cluster.runMillis(1000);
+        PlayerClient viewer = cluster.logIn(player.getPlayerId());
+        cluster.saveEdit(viewer, Town.installChest(undoneChest, 30, 0));
+        viewer.getSdk().openContainer(undoneChest);
+        cluster.waitUntil(() -> viewer.getView().getContainer(undoneChest).isPresent());
+        for (int version = 1; version < undoneVersion; version++) {
+            cluster.saveEdit(viewer, Actions.exchangeItems(undoneChest, null, TestCluster.createStone(1)));
+        }
+        cluster.runMillis(500);
+        assertThat(viewer.getView().getBlock(CHEST)).hasValue(NaturalBlocks.AIR);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        waitUntilStopped(StopReason.FORKED);
+
+        chooseBranch(intactStores.getFirst());
+        cluster.servers.waitUntilReplicated();
+        cluster.runMillis(1000);
+
+        assertThat(viewer.getView().getBlock(undoneChest)).hasValue(NaturalBlocks.AIR);
+        assertThat(viewer.getView().getBlock(CHEST).orElseThrow()).isNotEqualTo(NaturalBlocks.AIR);
+        assertThat(viewer.getView().getContainer(undoneChest)).isEmpty();
+        // Through the other gateway, so that the viewer's gets the delta from a store.
+        PlayerClient editor = cluster.startClient(findPlayerInOtherPartition(100), 1);
+        cluster.saveEdit(editor, Actions.breakBlock(CHEST));
+        cluster.runMillis(500);
+        assertThat(viewer.getView().getBlock(CHEST)).hasValue(NaturalBlocks.AIR);
+    }
+
     @Test
     void servesNoOtherBranchFromStoreThatMissedTheChoice() {
         forkChunk();
@@ -131,19 +165,28 @@ class ForkTest {
         cluster.assertInvariantsHold();
     }
 
-    /** Leaves 5 stone in the intact stores' branch, and 28 in the other, whose version 2 would fit the first. */
-    private void forkChunk() {
+    /** Leaves only the store running that has lost the chunk's first version. */
+    private void startSecondBranch() {
         cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
         cluster.runMillis(5000);
         cluster.servers.waitUntil(() -> fetchStatus().fenceEntryCount() == 0, () -> "fence entries are not evicted");
         stores.forEach(ClusterNode::losePower);
         new RowDamage(damagedStore, world).revertRows(partition, new MemoryRowStore(), () -> true);
         damagedStore.ensureRunning();
+    }
+
+    /** Leaves 5 stone in the intact stores' branch, and 28 in the other, whose version 2 would fit the first. */
+    private void forkChunk() {
+        startSecondBranch();
         cluster.saveEdit(player, Town.installChest(CHEST, 30, 0));
         cluster.saveEdit(player, WITHDRAWAL);
         cluster.saveEdit(player, WITHDRAWAL);
         intactStores.forEach(ClusterNode::ensureRunning);
         waitUntilStopped(StopReason.FORKED);
+    }
+
+    private long findPlayerInOtherPartition(long firstPlayerId) {
+        return LongStream.range(firstPlayerId, firstPlayerId + 99).filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition).findFirst().orElseThrow();
     }
 
     private void chooseBranch(ClusterNode store) {

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class ViewProtocol {
     public static final Protocol<Commands, Update> PROTOCOL =
-            Protocol.of("store-view", 1, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-view", 2, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
 
     /** The store sends an update at this interval, unless it has sent one in the last half of it. */
     public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
@@ -64,9 +64,13 @@ public final class ViewProtocol {
     /** An event of the connection's subscriptions. */
     public sealed interface Event {}
 
-    /** Starts a subscription with the resource's contents. */
+    /**
+     * Starts a subscription with the resource's contents.
+     *
+     * @param isNewBranch whether an operator has chosen a branch after the requested position
+     */
     @Tag(1)
-    public record Snapshot(long requestId, ResourceImage image, long position) implements Event {}
+    public record Snapshot(long requestId, ResourceImage image, long position, boolean isNewBranch) implements Event {}
 
     /** Starts a subscription whose subscriber already has the version at {@code position}. */
     @Tag(2)

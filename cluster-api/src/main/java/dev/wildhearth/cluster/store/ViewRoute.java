@@ -166,6 +166,10 @@ final class ViewRoute {
             subscription.onUnedited = null;
             subscription.hasBlocksOnly = subscription.requestsBlocksOnly;
             subscription.nextVersion = snapshot.image().readVersion() + 1;
+            if (snapshot.isNewBranch()) {
+                subscription.offeredVersion = 0;
+                listener.onBranchChosen(snapshot.image().resourceId());
+            }
             listener.onSnapshot(snapshot.image(), snapshot.position());
         }
     }

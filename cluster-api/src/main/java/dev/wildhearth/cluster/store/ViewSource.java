@@ -19,6 +19,9 @@ public interface ViewSource {
          */
         void onSnapshot(ResourceImage image, long position);
 
+        /** Precedes a snapshot that may differ from what was delivered under the same version, or have a lower one. */
+        default void onBranchChosen(ResourceId resourceId) {}
+
         void onDelta(ResourceDelta delta, long position);
 
         /** {@link #getWatermark} has advanced for some resources. */

@@ -154,6 +154,10 @@ final class ChunkCache {
         contents.putContents(entry, image, state.blockChanges());
     }
 
+    void discardVersions(ResourceId chunkId) {
+        entries.get(chunkId.value()).discardVersions();
+    }
+
     void applyDelta(ResourceDelta delta, long position) {
         ChunkEntry entry = entries.get(delta.resourceId().value());
         entry.applyDelta(delta, position);

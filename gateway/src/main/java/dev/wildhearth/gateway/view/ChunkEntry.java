@@ -93,6 +93,12 @@ final class ChunkEntry {
         return containerLogs.computeIfAbsent(container.getBlockIndex(), (int _) -> new ChangeLog<>(container));
     }
 
+    /** Makes the snapshot that follows replace every reader's copy, whatever its version. */
+    void discardVersions() {
+        version = UNKNOWN_VERSION;
+        blockVersion = UNKNOWN_VERSION;
+    }
+
     /** Adopts the versions of {@code state}. Readers need a snapshot if that skips a change. */
     void applySnapshot(ResourceImage.BlockState state, long logPosition) {
         if (state.blockVersion() != blockVersion) {

@@ -131,6 +131,15 @@ public final class ViewService {
         }
 
         @Override
+        public void onBranchChosen(ResourceId resourceId) {
+            if (resourceId.isChunk()) {
+                chunkCache.discardVersions(resourceId);
+            } else {
+                playersById.get(resourceId.getPlayerId()).log.invalidate();
+            }
+        }
+
+        @Override
         public void onDelta(ResourceDelta delta, long position) {
             commitClock.startDelta(position);
             if (delta.resourceId().isChunk()) {
