@@ -144,7 +144,11 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                         : entry.encodeImage(entry.id.isChunk(), !entry.id.isChunk());
                 activateSubscription(
                         request,
-                        new ViewProtocol.Snapshot(request.command.requestId(), image, request.partition.getPosition(), request.precedesBranch()));
+                        new ViewProtocol.Snapshot(
+                                request.command.requestId(),
+                                image,
+                                request.partition.getPosition(),
+                                request.precedesBranch()));
             }
         }
         admissionQueue.finishRequest();

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.gateway.view.ViewSettings;
 import dev.wildhearth.runtime.Metrics;
 import java.time.Duration;
@@ -32,6 +33,8 @@ final class FlushDelay {
     /** {@code extraNanos} can reach this even with a fixed delay, so that one short round trip ends no congestion. */
     private static final long MIN_EXTRA_LIMIT_NANOS = Duration.ofMillis(80).toNanos();
 
+    private static final long RECEDING_DECREASE_NANOS = 8 * DECREASE_NANOS;
+
     private final long minDelayNanos;
     private final long maxDelayNanos;
     private final Metrics.Gauge delayGauge;
@@ -39,6 +42,9 @@ final class FlushDelay {
     private long windowMinNanos = Long.MAX_VALUE;
     private long previousWindowMinNanos = Long.MAX_VALUE;
     private long sampleCount;
+
+    /** The net decrease of the recent steps. Its bounds discard older ones. */
+    private long recentDecreaseNanos;
 
     FlushDelay(ViewSettings settings, Metrics metrics) {
         delayGauge =
@@ -51,9 +57,12 @@ final class FlushDelay {
         return Math.clamp(minDelayNanos + extraNanos, minDelayNanos, maxDelayNanos);
     }
 
-    /** Returns whether the tolerance is used up. */
-    boolean isCongested() {
-        return extraNanos >= 0;
+    /** Congestion begins once the tolerance is used up. */
+    Congestion getCongestion() {
+        if (extraNanos < 0) {
+            return Congestion.NONE;
+        }
+        return recentDecreaseNanos >= RECEDING_DECREASE_NANOS ? Congestion.RECEDING : Congestion.PERSISTENT;
     }
 
     void recordRoundTrip(long roundTripNanos) {
@@ -68,6 +77,7 @@ final class FlushDelay {
         long increaseNanos = queueingNanos > SEVERE_QUEUEING_NANOS ? SEVERE_INCREASE_NANOS : INCREASE_NANOS;
         long limitNanos = Math.max(MIN_EXTRA_LIMIT_NANOS, maxDelayNanos - minDelayNanos);
         long stepNanos = queueingNanos > QUEUEING_THRESHOLD_NANOS ? increaseNanos : -decreaseNanos;
+        recentDecreaseNanos = Math.clamp(recentDecreaseNanos - stepNanos, 0, 2 * RECEDING_DECREASE_NANOS);
         extraNanos = Math.clamp(extraNanos + stepNanos, -TOLERANCE_NANOS, limitNanos);
         delayGauge.set(TimeUnit.NANOSECONDS.toMillis(getDelayNanos()));
     }

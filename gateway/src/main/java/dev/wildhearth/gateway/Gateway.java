@@ -1,6 +1,7 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.cluster.placement.GatewayPlacementView;
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.gateway.message.MessageService;
@@ -89,8 +90,8 @@ public final class Gateway implements Server {
                 () -> Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {}));
         loop.scheduleRepeating(REPORT_PERIOD, () -> {
             if (getState() == State.SERVING) {
-                boolean isOverloaded = settings.shedLoad() && flushDelay.isCongested();
-                services.mover().reportPlayers(isOverloaded, placement::sendReport);
+                Congestion congestion = settings.shedLoad() ? flushDelay.getCongestion() : Congestion.NONE;
+                services.mover().reportPlayers(congestion, placement::sendReport);
             }
         });
     }

@@ -2,6 +2,7 @@ package dev.wildhearth.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import java.time.Duration;
@@ -14,14 +15,14 @@ class CongestionReportTest {
     private GatewayFixture fixture;
 
     @Test
-    void endsWithinFourSecondsAfterQueueHasDrained() {
+    void recedesWithinOneSecondAfterQueueHasDrained() {
         startGateway("gateway.shed_load", "true");
         runWithQueue(50, 5000);
-        assertThat(fixture.placement.overloadReports).endsWith(true);
+        assertThat(fixture.placement.congestionReports).endsWith(Congestion.PERSISTENT);
 
-        runWithQueue(0, 4000);
+        runWithQueue(0, 1000);
 
-        assertThat(fixture.placement.overloadReports).endsWith(false);
+        assertThat(fixture.placement.congestionReports).endsWith(Congestion.RECEDING);
     }
 
     @ParameterizedTest
@@ -29,14 +30,14 @@ class CongestionReportTest {
     void continuesUnderIntermittentQueue(String field, String value, int queuedMillis, int drainedMillis) {
         startGateway(field, value);
         runWithQueue(50, 3000);
-        fixture.placement.overloadReports.clear();
+        fixture.placement.congestionReports.clear();
 
         for (int step = 0; step < 20; step++) {
             runWithQueue(0, drainedMillis);
             runWithQueue(50, queuedMillis);
         }
 
-        assertThat(fixture.placement.overloadReports).containsOnly(true);
+        assertThat(fixture.placement.congestionReports).containsOnly(Congestion.PERSISTENT);
     }
 
     @Test
@@ -45,7 +46,7 @@ class CongestionReportTest {
 
         runWithQueue(50, 20_000);
 
-        assertThat(fixture.placement.overloadReports).containsOnly(false);
+        assertThat(fixture.placement.congestionReports).containsOnly(Congestion.NONE);
     }
 
     private void startGateway(String field, String value) {

@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.placement.GatewayPlacementView;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.GatewayTable;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.WorkerTable;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
@@ -14,7 +15,7 @@ import java.util.Optional;
 
 /** Assigns columns of areas to the live workers in turn. */
 final class FakePlacement implements GatewayPlacementView {
-    final List<Boolean> overloadReports = new ArrayList<>();
+    final List<Congestion> congestionReports = new ArrayList<>();
 
     private final List<NodeId> liveWorkers;
     private GatewayPlan plan = GatewayPlan.EMPTY;
@@ -57,7 +58,7 @@ final class FakePlacement implements GatewayPlacementView {
 
     @Override
     public void sendReport(PlacementProtocol.GatewayReport report) {
-        overloadReports.add(report.isOverloaded());
+        congestionReports.add(report.congestion());
     }
 
     @Override

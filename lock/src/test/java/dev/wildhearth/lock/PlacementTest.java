@@ -104,10 +104,14 @@ class PlacementTest {
             List<AreaId> reportedAreas = cluster.placement.getChangedSlots().stream()
                     .flatMap(range -> areasBySlot.subMap(range.start(), range.end()).values().stream())
                     .toList();
-            assertThat(Set.copyOf(reportedAreas)).hasSizeLessThan(areas.size() * 3 / 4)
-.filteredOn(area -> cluster.placement.findOwner(area).equals(owners.get(area)))
-.as("areas that have not moved").hasSizeLessThan(areas.size() / 4)
-.filteredOn(area -> area.mortonCode() >= 400).as("of those, areas without a link").hasSizeLessThan(areas.size() / 100);
+            assertThat(Set.copyOf(reportedAreas))
+                    .hasSizeLessThan(areas.size() * 3 / 4)
+                    .filteredOn(area -> cluster.placement.findOwner(area).equals(owners.get(area)))
+                    .as("areas that have not moved")
+                    .hasSizeLessThan(areas.size() / 4)
+                    .filteredOn(area -> area.mortonCode() >= 400)
+                    .as("of those, areas without a link")
+                    .hasSizeLessThan(areas.size() / 100);
             reportedAreas.forEach(updateOwner);
         });
         List<LoadReport.AreaLink> links = LongStream.range(0, 200)

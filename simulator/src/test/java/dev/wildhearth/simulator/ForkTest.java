@@ -1,7 +1,5 @@
 package dev.wildhearth.simulator;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.wildhearth.world.NaturalBlocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
@@ -20,6 +18,7 @@ import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One store loses a chunk's rows silently, and a worker builds on that store's copy. */
 class ForkTest {
@@ -186,7 +186,10 @@ class ForkTest {
     }
 
     private long findPlayerInOtherPartition(long firstPlayerId) {
-        return LongStream.range(firstPlayerId, firstPlayerId + 99).filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition).findFirst().orElseThrow();
+        return LongStream.range(firstPlayerId, firstPlayerId + 99)
+                .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     private void chooseBranch(ClusterNode store) {

@@ -12,7 +12,7 @@ import java.util.Optional;
 /** Streams committed versions of the placement from the lock service's leader, and gateways' reports to it. */
 public final class PlacementProtocol {
     public static final Protocol<Request, LeaderMessage<Update>> PROTOCOL = LeaderMessage.createProtocol(
-            "placement", 3, Request.class, Update.class, Role.WORKER, Role.GATEWAY, Role.COMMITLOG, Role.ADMIN);
+            "placement", 4, Request.class, Update.class, Role.WORKER, Role.GATEWAY, Role.COMMITLOG, Role.ADMIN);
 
     private PlacementProtocol() {}
 
@@ -23,25 +23,32 @@ public final class PlacementProtocol {
     @Tag(1)
     public record Subscribe(long knownVersion) implements Request {}
 
+    /** A gateway counts as congested for some seconds after its queue has drained, but then needs to shed no more. */
+    public enum Congestion {
+        NONE,
+        RECEDING,
+        PERSISTENT
+    }
+
     /**
      * The state of a gateway that is serving.
      *
-     * @param isOverloaded whether it is congested
      * @param fixedPlayerCount its players whose clients follow no redirect
      * @param movablePlayerCount its other players
      * @param sampledSlots evenly spaced quantiles of the movable players' slots
      */
     @Tag(2)
-    public record GatewayReport(boolean isOverloaded, int fixedPlayerCount, int movablePlayerCount, long[] sampledSlots)
+    public record GatewayReport(
+            Congestion congestion, int fixedPlayerCount, int movablePlayerCount, long[] sampledSlots)
             implements Request {
         private static final int MAX_SAMPLE_COUNT = 256;
 
         /** Samples {@code slots}, which has an element for each movable player, and sorts it. */
-        public static GatewayReport create(boolean isOverloaded, int fixedPlayerCount, int[] slots) {
+        public static GatewayReport create(Congestion congestion, int fixedPlayerCount, int[] slots) {
             Arrays.sort(slots);
             var samples = new long[Math.min(slots.length, MAX_SAMPLE_COUNT)];
             Arrays.setAll(samples, index -> slots[(int) ((index + 0.5) * slots.length / samples.length)]);
-            return new GatewayReport(isOverloaded, fixedPlayerCount, slots.length, samples);
+            return new GatewayReport(congestion, fixedPlayerCount, slots.length, samples);
         }
     }
 

@@ -119,7 +119,9 @@ final class FollowerProgress implements RaftCore.RequestSender {
      * connections may be from different processes of the follower, and one's status must not apply to the other's answers.
      */
     void handleBypassResponse(RaftResponse response) {
-        if (response.body() instanceof RaftResponse.HeartbeatAck ack && ack.round() > acknowledgedRound && response.status() == status) {
+        if (response.body() instanceof RaftResponse.HeartbeatAck ack
+                && ack.round() > acknowledgedRound
+                && response.status() == status) {
             silentTickCount = 0;
             acknowledgedRound = ack.round();
         }

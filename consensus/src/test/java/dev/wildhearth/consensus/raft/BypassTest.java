@@ -1,6 +1,5 @@
 package dev.wildhearth.consensus.raft;
 
-import java.util.function.Supplier;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.consensus.ConsensusSettings;
@@ -19,13 +18,15 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** A real leader with scripted followers, whose two connections can deliver answers of different processes in any order. */
 class BypassTest implements StateMachine, Replica.LeadershipListener {
-    private static final List<NodeId> MEMBERS =
-            IntStream.range(0, 3).mapToObj(index -> new NodeId(Role.LOCK, index)).toList();
+    private static final List<NodeId> MEMBERS = IntStream.range(0, 3)
+            .mapToObj(index -> new NodeId(Role.LOCK, index))
+            .toList();
 
     private final Simulation simulation = new Simulation(1);
     private int appliedCount;
@@ -41,28 +42,39 @@ class BypassTest implements StateMachine, Replica.LeadershipListener {
 
         ScriptedFollower(NodeId nodeId) {
             node = simulation.addNode(nodeId);
-            node.start().network().listen(PeerConnections.createProtocol(Role.LOCK), connection -> new ConnectionHandler<>() {
-                @Override
-                public void onMessage(RaftRequest request) {
-if (!(request.body() instanceof RaftRequest.RetirementQuery)) { answerRequest(connection, request); }
-                }
+            node.start()
+                    .network()
+                    .listen(PeerConnections.createProtocol(Role.LOCK), connection -> new ConnectionHandler<>() {
+                        @Override
+                        public void onMessage(RaftRequest request) {
+                            if (!(request.body() instanceof RaftRequest.RetirementQuery)) {
+                                answerRequest(connection, request);
+                            }
+                        }
 
-                @Override
-                public void onClose() {}
-            });
+                        @Override
+                        public void onClose() {}
+                    });
         }
 
         private void answerRequest(Connection<RaftResponse> connection, RaftRequest request) {
-            var response = new RaftResponse(request.term(), status, switch (request.body()) {
-                case RaftRequest.PreVote _ -> new RaftResponse.PreVoteGranted();
-                case RaftRequest.Vote _ -> new RaftResponse.VoteGranted();
-                case RaftRequest.Heartbeat heartbeat -> new RaftResponse.HeartbeatAck(heartbeat.round(), 0, true, Optional.empty());
-                case RaftRequest.Append append -> {
-                    orderedConnection = connection;
-                    yield new RaftResponse.AppendAccepted(append.sequence(), append.previousEntry().index() + append.entries().size());
-                }
-                default -> throw new IllegalStateException("unexpected request: request=" + request);
-            });
+            var response = new RaftResponse(
+                    request.term(),
+                    status,
+                    switch (request.body()) {
+                        case RaftRequest.PreVote _ -> new RaftResponse.PreVoteGranted();
+                        case RaftRequest.Vote _ -> new RaftResponse.VoteGranted();
+                        case RaftRequest.Heartbeat heartbeat ->
+                            new RaftResponse.HeartbeatAck(heartbeat.round(), 0, true, Optional.empty());
+                        case RaftRequest.Append append -> {
+                            orderedConnection = connection;
+                            yield new RaftResponse.AppendAccepted(
+                                    append.sequence(),
+                                    append.previousEntry().index()
+                                            + append.entries().size());
+                        }
+                        default -> throw new IllegalStateException("unexpected request: request=" + request);
+                    });
             if (answersHeartbeats || !(request.body() instanceof RaftRequest.Heartbeat)) {
                 connection.send(response);
             } else if (bypassAnswerSender == null && !connection.equals(orderedConnection)) {
@@ -79,7 +91,8 @@ if (!(request.body() instanceof RaftRequest.RetirementQuery)) { answerRequest(co
         RaftReplicaFactory.bootstrapGroup(leaderNode.getDisk(), 1, MEMBERS);
         var settings = new ConsensusSettings(Duration.ofSeconds(1), Duration.ofMillis(1), 8192, 100, 2048);
         Replica leader = new RaftReplicaFactory(leaderNode.start(), 1, settings).startReplica(this, this);
-        simulation.waitUntil(() -> leader.isLeader() && leader.getState() == Server.State.SERVING, Duration.ofSeconds(30));
+        simulation.waitUntil(
+                () -> leader.isLeader() && leader.getState() == Server.State.SERVING, Duration.ofSeconds(30));
         lostFollower.node.crash();
         restartingFollower.answersHeartbeats = false;
         simulation.waitUntil(() -> restartingFollower.bypassAnswerSender != null, Duration.ofSeconds(1));

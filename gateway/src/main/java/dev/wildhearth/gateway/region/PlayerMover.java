@@ -110,7 +110,8 @@ public final class PlayerMover {
     }
 
     /** Tells the planner where the players are. */
-    public void reportPlayers(boolean isOverloaded, Consumer<PlacementProtocol.GatewayReport> onReport) {
+    public void reportPlayers(
+            PlacementProtocol.Congestion congestion, Consumer<PlacementProtocol.GatewayReport> onReport) {
         int playerCount = players.size();
         var slots = new IntArrayList(playerCount);
         var misplacedCount = new AtomicInteger();
@@ -125,8 +126,8 @@ public final class PlayerMover {
         };
         Batches.scanItems(context.loop(), players.keySet(), collector, () -> {
             misplacedGauge.set(misplacedCount.get());
-            onReport.accept(PlacementProtocol.GatewayReport.create(
-                    isOverloaded, playerCount - slots.size(), slots.toIntArray()));
+            onReport.accept(
+                    PlacementProtocol.GatewayReport.create(congestion, playerCount - slots.size(), slots.toIntArray()));
         });
     }
 

@@ -54,7 +54,7 @@ public final class GatewayPlanner {
         shares.recordState(
                 gateway,
                 CrowdPlanner.computeLoad(report, crowds),
-                report.isOverloaded(),
+                report.congestion(),
                 isBusy ? 0 : Shares.FULL,
                 nowNanos);
     }

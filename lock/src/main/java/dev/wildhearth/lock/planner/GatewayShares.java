@@ -1,6 +1,7 @@
 package dev.wildhearth.lock.planner;
 
 import dev.wildhearth.cluster.placement.GatewayPlan;
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.Shares;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
@@ -43,6 +44,7 @@ final class GatewayShares {
         int share;
         boolean isShedding;
         boolean isOverloaded;
+        boolean isCongestionReceding;
         int load;
         long nextRaiseNanos;
         long lastHealthyNanos;
@@ -69,11 +71,12 @@ final class GatewayShares {
     }
 
     /** Records that {@code gatewayId} is serving. If it is new, it gets {@code initialShare}. */
-    void recordState(NodeId gatewayId, int load, boolean isOverloaded, int initialShare, long nowNanos) {
+    void recordState(NodeId gatewayId, int load, Congestion congestion, int initialShare, long nowNanos) {
         Gateway gateway = gateways.computeIfAbsent(gatewayId, _ -> new Gateway(initialShare, false, nowNanos));
         gateway.load = load;
-        gateway.isOverloaded = isOverloaded;
-        if (!isOverloaded) {
+        gateway.isOverloaded = congestion != Congestion.NONE;
+        gateway.isCongestionReceding = congestion == Congestion.RECEDING;
+        if (!gateway.isOverloaded) {
             gateway.lastHealthyNanos = nowNanos;
         }
     }
@@ -98,7 +101,8 @@ final class GatewayShares {
             nextLowerNanos = nowNanos + LOWER_INTERVAL_NANOS * overloaded.size();
             // A lower share would not relieve a gateway that has fewer players already, and would delay its refill.
             overloaded.stream()
-                    .filter(gateway -> gateway.load >= loadPerStep * (gateway.share - 1))
+                    .filter(gateway ->
+                            !gateway.isCongestionReceding && gateway.load >= loadPerStep * (gateway.share - 1))
                     .forEach(gateway -> lowerShare(gateway, nowNanos));
         }
         gateways.forEach((gatewayId, gateway) -> {

@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.placement.AreaCurve;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.GatewayTable;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.cluster.placement.PlacementProtocol.Congestion;
 import dev.wildhearth.cluster.placement.Region;
 import dev.wildhearth.cluster.placement.Shares;
 import dev.wildhearth.cluster.placement.WorkerTable;
@@ -45,6 +46,7 @@ class GatewayPlannerTest {
     private GatewayPlanner planner = new GatewayPlanner(GatewayPlan.EMPTY, slowGateways::contains, 0);
     private GatewayPlan plan = GatewayPlan.EMPTY;
     private WorkerTable workers;
+    private Congestion congestion = Congestion.PERSISTENT;
     private int moveCount;
     private long nowNanos;
 
@@ -156,6 +158,8 @@ class GatewayPlannerTest {
 
         runSeconds(14);
         int share = getShare(gateway);
+        congestion = Congestion.RECEDING;
+        runSeconds(5);
         overloadedGateways.clear();
         runSeconds(10);
 
@@ -267,7 +271,8 @@ class GatewayPlannerTest {
             slotsByGateway.keySet().removeAll(stoppedGateways);
             slotsByGateway.forEach((gateway, slots) -> planner.recordReport(
                     gateway,
-                    PlacementProtocol.GatewayReport.create(overloadedGateways.contains(gateway), 0, slots.toIntArray()),
+                    PlacementProtocol.GatewayReport.create(
+                            overloadedGateways.contains(gateway) ? congestion : Congestion.NONE, 0, slots.toIntArray()),
                     nowNanos));
             for (int planIndex = 0; planIndex < 4; planIndex++) {
                 nowNanos += PlacementPlanner.PLAN_INTERVAL.toNanos();
