@@ -1,6 +1,9 @@
 package dev.wildhearth.cli;
 
 import dev.wildhearth.cli.backup.BackupCommand;
+import dev.wildhearth.cli.ban.BanCommand;
+import dev.wildhearth.cli.ban.KickCommand;
+import dev.wildhearth.cli.ban.UnbanCommand;
 import dev.wildhearth.cli.bench.BenchCommand;
 import dev.wildhearth.cli.bench.BotsCommand;
 import dev.wildhearth.cli.bench.DemoCommand;
@@ -49,6 +52,9 @@ import picocli.CommandLine.Command;
             AuditCommand.class,
             UndoCommand.class,
             InspectCommand.class,
+            KickCommand.class,
+            BanCommand.class,
+            UnbanCommand.class,
             KeysCommand.class,
             TokenCommand.class,
             SimulateCommand.class,

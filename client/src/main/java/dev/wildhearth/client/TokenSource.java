@@ -3,6 +3,7 @@ package dev.wildhearth.client;
 import static java.util.Objects.requireNonNull;
 
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
@@ -39,13 +40,18 @@ final class TokenSource {
         });
     }
 
-    private boolean hasNewToken() {
-        String expiredToken = lastToken;
+    /** Returns the supplier's token, unless it fails. */
+    Optional<String> tryFetchToken() {
         try {
-            return !fetchToken().equals(expiredToken);
+            return Optional.of(fetchToken());
         } catch (Throwable failure) {
             scheduler.reportCallbackFailure(failure);
-            return false;
+            return Optional.empty();
         }
+    }
+
+    private boolean hasNewToken() {
+        String expiredToken = lastToken;
+        return tryFetchToken().filter(token -> !token.equals(expiredToken)).isPresent();
     }
 }

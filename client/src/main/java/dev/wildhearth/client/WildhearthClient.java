@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import com.google.protobuf.ByteString;
 import dev.wildhearth.client.cache.CachedView;
+import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Feature;
@@ -388,6 +389,11 @@ public final class WildhearthClient {
             }
             frame.getQueryRepliesList().forEach(queries::handleReply);
             frame.getGameMessagesList().forEach(listener::onGameMessage);
+            if (frame.getNeedsToken()) {
+                tokens.tryFetchToken()
+                        .ifPresent(token -> connector.sendFrame(
+                                ClientFrame.newBuilder().setToken(token).build()));
+            }
             if (frame.hasDisconnect()) {
                 handleDisconnect(frame.getDisconnect());
             }

@@ -2,6 +2,7 @@ package dev.wildhearth.engine;
 
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
@@ -30,6 +31,9 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
             throw new RejectionException("public state is too large: sizeBytes=%d maxBytes=%d"
                     .formatted(value.length, PlayerRecord.MAX_PUBLIC_STATE_BYTES));
         }
+        if (key.startsWith(Ban.KEY_PREFIX)) {
+            throw new RejectionException("custom data key is reserved: prefix=" + Ban.KEY_PREFIX);
+        }
         workingSet.applyMutation(resource, new Mutation.SetCustomData(key, value.clone()));
     }
 
@@ -37,7 +41,9 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
     public List<String> listKeys(String prefix) {
         workingSet.countAccess();
         List<String> keys = resource.listCustomKeys(prefix);
-        keys.removeIf(key -> key.equals(Teleport.DATA_KEY) || key.startsWith(QuotaLedger.KEY_PREFIX));
+        keys.removeIf(key -> key.startsWith(Ban.KEY_PREFIX)
+                || key.equals(Teleport.DATA_KEY)
+                || key.startsWith(QuotaLedger.KEY_PREFIX));
         return keys;
     }
 

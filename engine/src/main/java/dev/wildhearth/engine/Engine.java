@@ -158,6 +158,14 @@ public final class Engine {
         return prepareEdit(resourceId, QuotaLedger.NO_PAYER, _ -> _ -> {});
     }
 
+    /** Returns the resources of an edit that runs no rule, and needs two records with their custom data. */
+    public ResourceSet declareRecords(ResourceId ownId, ResourceId otherId) {
+        var resources = new ResourceSet(world, ownId);
+        resources.addResource(otherId, false);
+        resources.addCustomData();
+        return resources;
+    }
+
     public ExecutionResult executeEdit(PreparedEdit edit, Environment environment) {
         var workingSet = new WorkingSet(world, rules, edit.getResources(), environment);
         Throwable failure = null;
@@ -264,6 +272,10 @@ public final class Engine {
                 T transaction = transactionFactory.apply(workingSet);
                 workingSet.machineOwnerId = ownerId.orElseGet(() -> QuotaLedger.findMachinePayer(
                         workingSet, ((MachineTransaction) transaction).getMachinePosition()));
+                if (workingSet.machineOwnerId != 0
+                        && workingSet.environment.isOwnerSuspended(workingSet.machineOwnerId)) {
+                    throw new RuleNotReadyException();
+                }
                 rule.apply(payload, transaction);
             };
         } catch (IOException | DecodingException e) {

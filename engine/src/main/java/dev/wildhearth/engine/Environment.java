@@ -22,4 +22,9 @@ public interface Environment {
 
     /** A run has scheduled a block update. The run may still be rejected. */
     default void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {}
+
+    /** Returns whether a ban may have suspended the machines of {@code ownerId}, whose steps are then deferred. */
+    default boolean isOwnerSuspended(long ownerId) {
+        return false;
+    }
 }

@@ -7,6 +7,7 @@ import dev.wildhearth.checker.format.StorageRecord.ResourceState;
 import dev.wildhearth.checker.format.TerrainBlocks;
 import dev.wildhearth.checker.format.TerrainDecoder;
 import dev.wildhearth.checker.format.Write;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
@@ -151,6 +152,8 @@ final class StorageConverter {
                 case SetCustomData(String key, byte[] value)
                 when resourceId.equals(JournalEntry.RESOURCE_ID) && key.equals(JournalEntry.DATA_KEY) ->
                     writes.add(new Write.DataWrite(key, encodeRevertedIds(JournalEntry.decode(value))));
+                // Only an operator writes these keys, so no recorded edit explains them.
+                case SetCustomData set when set.key().startsWith(Ban.KEY_PREFIX) -> {}
                 case SetCustomData(String key, byte[] value) ->
                     writes.add(new Write.DataWrite(key, abbreviateData(value)));
                 case RecordOutcome(long sequenceNumber, Outcome outcome) ->

@@ -13,6 +13,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.WorldSettings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -65,6 +66,9 @@ final class Authenticator {
     private final WorldSettings world;
     private final BlockingExecutor executor;
 
+    /** Separate, so that tokens which expire together delay no login. */
+    private final BlockingExecutor renewalExecutor;
+
     /** The first source has the next turn. No set is empty. */
     private final SequencedMap<String, SequencedSet<Request>> requestsBySource = new LinkedHashMap<>();
 
@@ -73,6 +77,7 @@ final class Authenticator {
     Authenticator(EventLoop loop, WorldSettings world, TokenVerifier verifier) {
         this.verifier = verifier;
         this.world = world;
+        renewalExecutor = loop.createBlockingExecutor("token-renewal", 1);
         executor = loop.createBlockingExecutor("token-verifier", THREAD_COUNT);
     }
 
@@ -85,6 +90,16 @@ final class Authenticator {
                 .add(request);
         submitRequests();
         return request;
+    }
+
+    /** Verifies the token of a player who has logged in. {@code onResult} gets an empty result if it is invalid. */
+    void verifyRenewal(String token, Consumer<Optional<PlayerIdentity>> onResult) {
+        if (token.length() > MAX_TOKEN_CHARS) {
+            onResult.accept(Optional.empty());
+        } else {
+            renewalExecutor.submit(
+                    () -> Optional.of(verifier.verifyToken(token)), onResult, _ -> onResult.accept(Optional.empty()));
+        }
     }
 
     private void submitRequests() {

@@ -12,6 +12,7 @@ import dev.wildhearth.gateway.view.ViewAllowance;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.PlayerRecord;
@@ -116,6 +117,10 @@ final class LoginAttempt {
         }
     }
 
+    PlayerIdentity getIdentity() {
+        return identity;
+    }
+
     /** Returns null if the token exempts the connection from rate limits. */
     @Nullable
     PlayerLimits findLimits() {
@@ -200,7 +205,11 @@ final class LoginAttempt {
 
     private void refuseIfSuperseded(PlayerRecord playerRecord) {
         if (loggedIn != null && playerRecord.getEpoch() > loggedIn.epoch()) {
-            onRefused.accept(RefusalException.createSuperseded(hello.getClientId(), playerRecord.getClientId()));
+            onRefused.accept(Ban.readFrom(playerRecord)
+                    .filter(_ -> playerRecord.getClientId() == Ban.NO_CLIENT_ID)
+                    .map(RefusalException::createBanned)
+                    .orElseGet(
+                            () -> RefusalException.createSuperseded(hello.getClientId(), playerRecord.getClientId())));
         }
     }
 
@@ -271,6 +280,7 @@ final class LoginAttempt {
                 }
                 case PlayerReply.EpochMismatch mismatch ->
                     requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, mismatch.currentEpoch()));
+                case PlayerReply.Banned banned -> onRefused.accept(RefusalException.createBanned(banned.ban()));
                 case PlayerReply.Superseded superseded ->
                     onRefused.accept(
                             RefusalException.createSuperseded(hello.getClientId(), superseded.currentClientId()));

@@ -48,6 +48,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     private @Nullable LoginAttempt login;
     private @Nullable Standby standby;
     private @Nullable ActivePlayer player;
+    private @Nullable TokenRenewal tokenRenewal;
     private @Nullable ConnectedPlayer movablePlayer;
     private boolean isClosed;
 
@@ -76,7 +77,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             } else {
                 elapsedMillis = 0;
                 checkUnreadReplies();
-                player.handleFrame(FrameParser.parseFrame(message, false));
+                FrameParser.ParsedFrame frame = FrameParser.parseFrame(message, false);
+                player.handleFrame(frame);
+                requireNonNull(tokenRenewal).handleToken(frame.frame().getToken());
             }
         } catch (RefusalException refusal) {
             disconnect(refusal);
@@ -144,6 +147,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
         if (player != null && !isClosed) {
             checkActivity(player);
+            requireNonNull(tokenRenewal).checkExpiration();
         }
         stalledOutputMillis =
                 isClosed || sender.checkOutputProgress() ? 0 : stalledOutputMillis + CHECK_PERIOD.toMillis();
@@ -245,6 +249,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         var activePlayer = new ActivePlayer(services, result, requests, sender, this::disconnect);
         requireNonNull(login).setTeleportListener(activePlayer::applyTeleport);
         player = activePlayer;
+        tokenRenewal = new TokenRenewal(services, requireNonNull(login).getIdentity(), sender, this::disconnect);
         services.views().getLoginBacklog().removeLogin();
         movablePlayer = new ConnectedPlayer(
                 result.movement(), services.directory().isRedirectable(result.hello()), sender, this::disconnect);

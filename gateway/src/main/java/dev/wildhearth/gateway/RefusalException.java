@@ -2,6 +2,7 @@ package dev.wildhearth.gateway;
 
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
+import dev.wildhearth.world.Ban;
 
 /** Ends a player's connection with a code and a message. */
 final class RefusalException extends Exception {
@@ -45,6 +46,13 @@ final class RefusalException extends Exception {
                 .setRedirectAddress(address));
     }
 
+    static RefusalException createBanned(Ban ban) {
+        return new RefusalException(Disconnect.newBuilder()
+                .setCode(ban.isKick() ? Disconnect.Code.KICKED : Disconnect.Code.BANNED)
+                .setMessage(ban.reason().isEmpty() ? "an operator has disconnected this player" : ban.reason())
+                .setBanEndUnixMillis(ban.endUnixMillis() == Ban.PERMANENT ? 0 : ban.endUnixMillis()));
+    }
+
     static RefusalException createMalformed(String message) {
         return new RefusalException(Disconnect.Code.MALFORMED_REQUEST, message);
     }
@@ -55,6 +63,10 @@ final class RefusalException extends Exception {
 
     /** Reports a later login. A delayed login of the same client can cause one, so that client may reconnect. */
     static RefusalException createSuperseded(long clientId, long currentClientId) {
+        if (currentClientId == Ban.NO_CLIENT_ID) {
+            // The refusal of the client's next login has the reason.
+            return createUnavailable("an operator has ended this connection");
+        }
         return clientId == currentClientId
                 ? createUnavailable("this client has logged in on another connection")
                 : new RefusalException(Disconnect.Code.SUPERSEDED, "another client has logged in as this player");

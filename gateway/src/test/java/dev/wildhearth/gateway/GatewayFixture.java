@@ -97,6 +97,12 @@ final class GatewayFixture {
     }
 
     private static PlayerIdentity parseToken(String token) throws InvalidTokenException {
+        int separatorIndex = token.indexOf('@');
+        if (separatorIndex > 0) {
+            PlayerIdentity identity = parseToken(token.substring(0, separatorIndex));
+            return new PlayerIdentity(
+                    identity.playerId(), identity.permissions(), Long.parseLong(token.substring(separatorIndex + 1)));
+        }
         if (token.endsWith(" expired")) {
             throw new InvalidTokenException("invalid token: Expired JWT", new ExpiredJWTException("Expired JWT"));
         }

@@ -14,6 +14,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.operations.PrometheusMetrics;
+import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
@@ -105,6 +106,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 (source, messages) -> {},
+                new SuspendedOwners(loop, cluster),
                 metrics);
         return new WorkerSession(worker, new BlockUpdateScheduler(worker, new TickClock(loop)), new SessionId(1));
     }

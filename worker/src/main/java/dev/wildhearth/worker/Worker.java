@@ -11,6 +11,7 @@ import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.worker.context.MessagePublisher;
+import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
 import dev.wildhearth.worker.context.WorkerSettings;
@@ -62,6 +63,7 @@ public final class Worker implements Server {
                 clients.resourceReader(),
                 clients.placement(),
                 new MessagePublisher(context),
+                new SuspendedOwners(context.loop(), clients.resourceReader()),
                 new WorkerMetrics(context.metrics()));
         QueryService.startServing(context, worker);
         reportStorageReachability();

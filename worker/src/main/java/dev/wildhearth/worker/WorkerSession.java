@@ -42,7 +42,8 @@ final class WorkerSession implements SliceListener {
         scheduler = new EditScheduler(worker, this, largeEdits);
         leases = scheduler.getLeases();
         pipeline = new CommitPipeline(worker, leases);
-        rules = new RuleRunner(worker.engine(), worker.loop(), leases, load, updateTimer, sessionId);
+        rules = new RuleRunner(
+                worker.engine(), worker.loop(), leases, load, updateTimer, worker.suspendedOwners(), sessionId);
         router = new EditRouter(worker.nodeId(), worker.loop(), worker.placement(), leases, load);
         lookahead = new ChunkLookahead(worker.world(), leases, router);
         players = new PlayerService(worker, scheduler, pipeline, rules, router, lookahead, largeEdits);

@@ -11,8 +11,8 @@ import java.util.Set;
  * time. Each request gets one reply unless the connection closes; edits that run are answered in order.
  */
 public final class EditProtocol {
-    public static final Protocol<Requests, Replies> PROTOCOL =
-            new Protocol<>("edit", 7, Set.of(Role.GATEWAY), new RequestsCodec(), Codecs.derive(Replies.class));
+    public static final Protocol<Requests, Replies> PROTOCOL = new Protocol<>(
+            "edit", 8, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {

@@ -2,6 +2,7 @@ package dev.wildhearth.cluster.edit;
 
 import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.codec.Tag;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.ItemDefinition;
@@ -101,4 +102,16 @@ public sealed interface PlayerReply {
             return new GameContent(blocks, items, hasMovementCheck);
         }
     }
+
+    /** The login was refused, because the player is banned or the resuming client was kicked. */
+    @Tag(70)
+    record Banned(long requestId, Ban ban) implements PlayerReply {}
+
+    /** The {@link PlayerRequest.SetBan} is committed. {@code wasBanned} is whether a ban was active before it. */
+    @Tag(71)
+    record BanSet(long requestId, boolean wasBanned) implements PlayerReply {}
+
+    /** The {@link PlayerRequest.SetBan} exceeds a limit, and has changed nothing. */
+    @Tag(72)
+    record BanRefused(long requestId, String reason) implements PlayerReply {}
 }

@@ -2,10 +2,12 @@ package dev.wildhearth.cluster.edit;
 
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.Optional;
 
 /** A request on one player's record. Any of them may be resent, to any worker. */
 public sealed interface PlayerRequest {
@@ -70,4 +72,11 @@ public sealed interface PlayerRequest {
             return actor.playerId();
         }
     }
+
+    /**
+     * An administrator's ban or kick, which raises the epoch like a login, or the lifting of a ban if {@code ban} is empty.
+     * The comparison with {@code expectedEpoch} stops a delayed copy from reversing a later request.
+     */
+    @Tag(70)
+    record SetBan(long requestId, long playerId, long expectedEpoch, Optional<Ban> ban) implements PlayerRequest {}
 }

@@ -59,7 +59,9 @@ public final class JwtVerifier implements TokenVerifier {
                 throw new InvalidTokenException("invalid token: a permission is null");
             }
             var identity = new PlayerIdentity(
-                    parsePlayerId(claims.getSubject()), permissions == null ? List.of() : permissions);
+                    parsePlayerId(claims.getSubject()),
+                    permissions == null ? List.of() : permissions,
+                    claims.getExpirationTime().getTime());
             verifier.scope().validateIdentity(identity);
             return identity;
         } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {

@@ -3,7 +3,7 @@ package dev.wildhearth.protocol.auth;
 import java.util.List;
 
 /** The claims of a verified token. */
-public record PlayerIdentity(long playerId, List<String> permissions) {
+public record PlayerIdentity(long playerId, List<String> permissions, long expirationUnixMillis) {
     static final long MAX_PLAYER_ID = Long.MAX_VALUE >> 1;
 
     public PlayerIdentity {
@@ -12,5 +12,10 @@ public record PlayerIdentity(long playerId, List<String> permissions) {
         }
         // Every move and edit reads these. Shared strings stay in the processor's cache.
         permissions = List.copyOf(permissions.stream().map(String::intern).toList());
+    }
+
+    /** Creates an identity that does not expire. */
+    public PlayerIdentity(long playerId, List<String> permissions) {
+        this(playerId, permissions, Long.MAX_VALUE);
     }
 }

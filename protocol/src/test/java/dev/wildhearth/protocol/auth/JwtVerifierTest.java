@@ -20,6 +20,7 @@ import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
@@ -40,6 +41,10 @@ class JwtVerifierTest {
     @Test
     void verifiesTokenWithPublicKeysOnly() throws Exception {
         assertThat(verifier.verifyToken(issueToken(SigningKeys.parse(keys.toPrivateJson()))))
+                .matches(identity -> Math.abs(identity.expirationUnixMillis() - System.currentTimeMillis())
+                        < Duration.ofDays(2).toMillis())
+                .usingRecursiveComparison()
+                .ignoringFields("expirationUnixMillis")
                 .isEqualTo(IDENTITY);
         assertThatThrownBy(() -> SigningKeys.parse(keys.toPublicJson())).hasMessageContaining("private");
     }
@@ -81,6 +86,10 @@ class JwtVerifierTest {
 
         assertThat(isAccepted(signClaims(claims, studioKey))).isFalse();
         assertThat(verifier.verifyToken(signClaims(claims.issuer("studio"), studioKey)))
+                .matches(identity -> Math.abs(identity.expirationUnixMillis() - System.currentTimeMillis())
+                        < Duration.ofDays(2).toMillis())
+                .usingRecursiveComparison()
+                .ignoringFields("expirationUnixMillis")
                 .isEqualTo(IDENTITY);
         assertThat(isAccepted(signClaims(claims.subject("0"), studioKey))).isFalse();
         assertThat(isAccepted(signClaims(claims.subject("42").expirationTime(null), studioKey)))

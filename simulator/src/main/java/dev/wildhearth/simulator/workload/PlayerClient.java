@@ -26,6 +26,7 @@ public final class PlayerClient {
     private final PlayerRecorder recorder;
     private final WorldView view = new WorldView();
     private final WildhearthClient sdk;
+    private boolean mayBeBanned;
     private boolean isClosed;
 
     /** Starts logging in. Without {@code followsRedirects}, it acts like a client of release 0.2.0. */
@@ -71,6 +72,11 @@ public final class PlayerClient {
 
     public WorldView getView() {
         return view;
+    }
+
+    /** Makes a kick or ban an expected end of this client. */
+    public void expectBan() {
+        mayBeBanned = true;
     }
 
     public boolean isClosed() {
@@ -127,8 +133,11 @@ public final class PlayerClient {
             isClosed = true;
             logEvent(() -> "closed: " + cause.getMessage());
             if (cause.getCode() != Disconnect.Code.CODE_UNSPECIFIED && cause.getCode() != Disconnect.Code.SUPERSEDED) {
-                throw new AssertionError(
-                        "gateway refused a correct client: code=" + cause.getCode() + " message=" + cause.getMessage());
+                if (!mayBeBanned
+                        || (cause.getCode() != Disconnect.Code.BANNED && cause.getCode() != Disconnect.Code.KICKED)) {
+                    throw new AssertionError("gateway refused a correct client: code=" + cause.getCode() + " message="
+                            + cause.getMessage());
+                }
             }
         }
 

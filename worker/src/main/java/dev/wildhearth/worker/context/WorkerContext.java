@@ -21,4 +21,5 @@ public record WorkerContext(
         ResourceReader resourceReader,
         PlacementView placement,
         MessageSink messages,
+        SuspendedOwners suspendedOwners,
         WorkerMetrics metrics) {}

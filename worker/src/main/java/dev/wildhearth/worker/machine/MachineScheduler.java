@@ -48,6 +48,7 @@ public final class MachineScheduler {
     /** Starts the steps due up to {@code currentTick}, or skips them if {@code session} is null. */
     public void startDueSteps(long currentTick, @Nullable StepContext session) {
         ownedMachines.listOutdatedAreas();
+        worker.suspendedOwners().refreshList(ownedMachines.getMachineCount() > 0 || ownedMachines.isListing());
         removeCancelledMachines();
         if (session != null) {
             requestUpcomingChunks(currentTick, session);

@@ -85,6 +85,10 @@ final class OwnedMachines {
         return machineCount;
     }
 
+    boolean isListing() {
+        return listingCount > 0;
+    }
+
     void listOutdatedAreas() {
         Iterator<Area> iterator = outdatedAreas.iterator();
         while (listingCount < MAX_CONCURRENT_LISTINGS && iterator.hasNext()) {

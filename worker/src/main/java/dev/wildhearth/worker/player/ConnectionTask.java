@@ -12,6 +12,7 @@ import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
@@ -21,6 +22,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -105,7 +107,10 @@ final class ConnectionTask extends PlayerTask {
 
     private boolean tryExecuteLogin(PlayerRequest.Login login, PlayerRecord player) {
         long epoch = player.getEpoch();
-        if (isSuperseded(login, player)) {
+        Optional<Ban> ban = findApplicableBan(login, player);
+        if (ban.isPresent()) {
+            commitRead(_ -> new PlayerReply.Banned(login.requestId(), ban.get()));
+        } else if (isSuperseded(login, player)) {
             commitSuperseded();
         } else if (login.expectedEpoch() != epoch) {
             commitRead(_ -> new PlayerReply.EpochMismatch(login.requestId(), epoch));
@@ -200,6 +205,16 @@ final class ConnectionTask extends PlayerTask {
                 0,
                 ruleId,
                 commit -> new PlayerReply.LoggedIn(login.requestId(), epoch, lastSequenceNumber, commit.position()));
+    }
+
+    /** A kick refuses only the client that it disconnected. */
+    private Optional<Ban> findApplicableBan(PlayerRequest.Login login, PlayerRecord player) {
+        boolean wasKicked = login.isResume() && player.getClientId() == Ban.NO_CLIENT_ID;
+        return Ban.readFrom(player)
+                .filter(ban -> ban.isKick()
+                        ? wasKicked
+                        : ban.isActiveAt(getWorker().loop().getWallClockMillis()))
+                .or(() -> wasKicked ? Optional.of(Ban.createKick("")) : Optional.empty());
     }
 
     /** A resume is superseded by any other client's login, and a first login by a later attempt of its own client. */

@@ -95,6 +95,9 @@ public final class PlayerService {
             var action = new Action(rules, worker.loop(), edit, arrivalNanos, router.isHot(edit.anchorChunk()));
             return new ActionTask(taskContext, admission, accounting, action, gateway);
         }
+        if (request instanceof PlayerRequest.SetBan ban) {
+            return new BanTask(taskContext, ban, gateway);
+        }
         return new ConnectionTask(taskContext, rules, request, gateway);
     }
 

@@ -6,6 +6,7 @@ import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.worker.routing.LoadTracker;
 import dev.wildhearth.world.Resource;
@@ -24,6 +25,7 @@ public final class RuleRunner implements Environment {
     private final SessionLeases leases;
     private final LoadTracker load;
     private final BlockUpdateTimer updateTimer;
+    private final SuspendedOwners suspendedOwners;
     private final SessionId sessionId;
     private long uniqueItemCount;
 
@@ -33,7 +35,9 @@ public final class RuleRunner implements Environment {
             SessionLeases leases,
             LoadTracker load,
             BlockUpdateTimer updateTimer,
+            SuspendedOwners suspendedOwners,
             SessionId sessionId) {
+        this.suspendedOwners = suspendedOwners;
         this.updateTimer = updateTimer;
         this.engine = engine;
         this.loop = loop;
@@ -94,5 +98,10 @@ public final class RuleRunner implements Environment {
     @Override
     public void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {
         updateTimer.onBlockUpdateScheduled(chunkId, dueTick);
+    }
+
+    @Override
+    public boolean isOwnerSuspended(long ownerId) {
+        return suspendedOwners.isSuspended(ownerId);
     }
 }

@@ -1,0 +1,27 @@
+package dev.wildhearth.cli.ban;
+
+import dev.wildhearth.cli.DirectoryOption;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** Lifts a player's ban, and resumes the player's machines. */
+@Command(name = "unban", description = "Lifts a player's ban, and resumes the player's machines.")
+public final class UnbanCommand implements Callable<Integer> {
+    @Mixin
+    private final DirectoryOption directory = new DirectoryOption();
+
+    @Mixin
+    private final BanTarget target = new BanTarget();
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+        boolean wasBanned = target.setBan(directory, Optional::empty);
+        directory
+                .getOutput()
+                .println("Player " + target.playerId + (wasBanned ? " is no longer banned." : " is not banned."));
+        return 0;
+    }
+}

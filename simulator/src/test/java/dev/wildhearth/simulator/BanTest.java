@@ -1,0 +1,130 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.cluster.edit.BanClient;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.game.Materials;
+import dev.wildhearth.protocol.Disconnect;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.Ban;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+class BanTest {
+    private static final long GRIEFER_ID = 2;
+    private static final Position TARGET_CHEST = Town.CHESTS.getLast();
+
+    @AutoClose
+    private final TestCluster cluster = new TestCluster();
+
+    private final NodeContext admin = cluster.servers.startClientHost();
+    private final BanClient bans = new BanClient(admin, new PlacementClient(admin));
+    private final List<Disconnect> disconnects = new ArrayList<>();
+
+    @Test
+    void banEndsTheConnectionWithinASecondAndSurvivesAPowerLoss() {
+        PlayerClient griefer = logInGriefer();
+        for (int index = 0; index < 50; index++) {
+            griefer.getSdk()
+                    .submit(Actions.grantItemsToPlayer(GRIEFER_ID, List.of(TestCluster.createStone(1)), 0, 0), _ -> {});
+        }
+
+        Duration delay = cluster.measureDuration(() -> {
+            setBan(new Ban(Ban.PERMANENT, false, "theft"));
+            cluster.waitUntil(griefer::isClosed);
+        });
+        setBan(Ban.createKick("must not replace the ban"));
+        cluster.restartAfterPowerLoss();
+        cluster.waitUntil(startGriefer(0)::isClosed);
+        cluster.waitUntil(startGriefer(1)::isClosed);
+
+        assertThat(delay).isLessThan(Duration.ofSeconds(1));
+        assertThat(disconnects)
+                .hasSize(3)
+                .containsOnly(Disconnect.newBuilder()
+                        .setCode(Disconnect.Code.BANNED)
+                        .setMessage("theft")
+                        .build());
+        assertThat(setBan(null)).isTrue();
+        assertThat(setBan(null)).isFalse();
+        logInGriefer();
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void kickEndsTheClientAndAllowsANewLogin() {
+        PlayerClient griefer = logInGriefer();
+
+        setBan(Ban.createKick("warning"));
+        cluster.waitUntil(griefer::isClosed);
+
+        assertThat(disconnects).extracting(Disconnect::getCode).containsExactly(Disconnect.Code.KICKED);
+        cluster.saveEdit(logInGriefer(), Town.installChest(TARGET_CHEST, 1, 0));
+    }
+
+    @Test
+    void suspendsMachinesAcrossARestartUntilTheBanEnds() {
+        Position conveyor = Town.createPosition(2, 240, 2);
+        cluster.saveEdits(
+                logInGriefer(),
+                List.of(
+                        Town.installChest(Town.CHESTS.getFirst(), 100, 0),
+                        Town.installChest(TARGET_CHEST, 1, 0),
+                        Actions.grantItemsToPlayer(
+                                GRIEFER_ID, List.of(Actions.createItems(Materials.CONVEYOR, 1)), 0, 0),
+                        Actions.placeBlock(conveyor, Materials.CONVEYOR),
+                        Actions.linkMachine(conveyor, List.of(Town.CHESTS.getFirst(), TARGET_CHEST), false)));
+        PlayerClient viewer = cluster.logIn(1);
+        cluster.runMillis(3000);
+
+        setBan(new Ban(admin.loop().getWallClockMillis() + 30_000, true, ""));
+        cluster.runMillis(1000);
+        int expectedCount = cluster.countItems(viewer, TARGET_CHEST);
+        cluster.runMillis(3000);
+        cluster.restartAfterPowerLoss();
+
+        assertThat(cluster.countItems(viewer, TARGET_CHEST)).isGreaterThan(1).isEqualTo(expectedCount);
+        cluster.runMillis(30_000);
+        assertThat(cluster.countItems(logInGriefer(), TARGET_CHEST)).isGreaterThan(expectedCount);
+        cluster.assertInvariantsHold();
+    }
+
+    private boolean setBan(@Nullable Ban ban) {
+        CompletableFuture<Boolean> result = bans.setBan(GRIEFER_ID, Optional.ofNullable(ban));
+        cluster.waitUntil(result::isDone);
+        return result.join();
+    }
+
+    private PlayerClient logInGriefer() {
+        PlayerClient client = startGriefer(1);
+        cluster.waitUntil(client.getSdk()::isConnected);
+        return client;
+    }
+
+    private PlayerClient startGriefer(int gatewayIndex) {
+        PlayerClient client = cluster.startClient(
+                GRIEFER_ID,
+                ClientSettings.DEFAULTS.withViewRadiusChunks(1).withInitialGatewayIndex(gatewayIndex),
+                new ClientListener() {
+                    @Override
+                    public void onClosed(Disconnect cause) {
+                        disconnects.add(cause);
+                    }
+                });
+        client.expectBan();
+        return client;
+    }
+}

@@ -1,0 +1,54 @@
+package dev.wildhearth.world;
+
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.world.undo.JournalEntry;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * The bans that suspend machines, as one list that workers can read without leasing each owner's record. An entry
+ * commits together with its {@link Ban}.
+ */
+public record MachineSuspensions(Map<Long, Long> endUnixMillisByOwner) {
+    /** The record that belongs to no player. */
+    public static final ResourceId RESOURCE_ID = JournalEntry.RESOURCE_ID;
+
+    public static final int MAX_OWNER_COUNT = 2000;
+
+    private static final String DATA_KEY = Ban.KEY_PREFIX + "machines/v1";
+    private static final Codec<StoredList> CODEC = Codecs.derive(StoredList.class);
+
+    record Entry(long ownerId, long endUnixMillis) {}
+
+    record StoredList(List<Entry> entries) {}
+
+    public static MachineSuspensions readFrom(Resource resource) {
+        byte[] value = resource.getCustomValue(DATA_KEY);
+        List<Entry> entries =
+                value.length == 0 ? List.of() : CODEC.decode(value).entries();
+        return new MachineSuspensions(entries.stream().collect(Collectors.toMap(Entry::ownerId, Entry::endUnixMillis)));
+    }
+
+    public boolean isSuspended(long ownerId, long unixMillis) {
+        return !endUnixMillisByOwner.isEmpty() && unixMillis < endUnixMillisByOwner.getOrDefault(ownerId, 0L);
+    }
+
+    /** Replaces the entry of {@code ownerId}, and drops those that have ended by {@code nowUnixMillis}. */
+    public MachineSuspensions withEnd(long ownerId, long endUnixMillis, long nowUnixMillis) {
+        var ends = new TreeMap<>(endUnixMillisByOwner);
+        ends.put(ownerId, endUnixMillis);
+        ends.values().removeIf(end -> end <= nowUnixMillis);
+        return new MachineSuspensions(ends);
+    }
+
+    public Mutation toMutation() {
+        List<Entry> entries = endUnixMillisByOwner.entrySet().stream()
+                .map(entry -> new Entry(entry.getKey(), entry.getValue()))
+                .toList();
+        return new Mutation.SetCustomData(
+                DATA_KEY, entries.isEmpty() ? new byte[0] : CODEC.encode(new StoredList(entries)));
+    }
+}
