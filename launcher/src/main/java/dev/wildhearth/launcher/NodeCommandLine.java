@@ -107,7 +107,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     }
 
     /**
-     * The whole heap is mapped at the start, because only then does it get huge pages. The collector reuses the lowest
+     * The whole heap is mapped at the start, because only then does it get huge pages. The collector reuses the outermost
      * free regions, so the others stay untouched and cost no memory. See journal/garbage-collectors.md.
      */
     private static List<String> createResidentSizeOptions(long heapMib, List<String> overrides) {

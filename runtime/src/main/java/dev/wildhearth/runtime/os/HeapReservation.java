@@ -3,8 +3,6 @@ package dev.wildhearth.runtime.os;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
-import java.lang.invoke.VarHandle;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,19 +27,11 @@ public final class HeapReservation {
     private static final Path MAPPINGS_FILE = Path.of("/proc/self/maps");
     private static final Pattern ANONYMOUS_MAPPING =
             Pattern.compile("(?m)^(\\p{XDigit}+)-(\\p{XDigit}+) rw-p 0+ 00:00 0");
-    private static final VarHandle WORD = ValueLayout.JAVA_INT.varHandle();
-    private static final long PAGE_BYTES = 4 << 10;
 
     /** The JVM maps a heap with compressed references below this address, and {@code malloc} maps far above it. */
     private static final long MAX_END_ADDRESS = 32L << 30;
 
     private static final Duration CHECK_INTERVAL = Duration.ofMillis(250);
-
-    /** This part of the heap is kept committed beyond the highest usage so far. */
-    private static final int MARGIN_DIVISOR = 5;
-
-    /** Shenandoah allocates from the low end, and evacuates into this part at the high end. */
-    private static final int EVACUATION_DIVISOR = 20;
 
     private HeapReservation() {}
 
@@ -66,22 +56,12 @@ public final class HeapReservation {
     private static void followUsage(long heapBytes) throws IOException, InterruptedException {
         MemorySegment heap = MemorySegment.ofAddress(findHeapAddress(Files.readString(MAPPINGS_FILE), heapBytes))
                 .reinterpret(heapBytes);
-        long evacuationOffset = (heapBytes - heapBytes / EVACUATION_DIVISOR) / PAGE_BYTES * PAGE_BYTES;
-        touchPages(heap, evacuationOffset, heapBytes);
-        Runtime runtime = Runtime.getRuntime();
-        for (long offset = 0; offset < evacuationOffset; Thread.sleep(CHECK_INTERVAL)) {
-            long usedBytes = runtime.totalMemory() - runtime.freeMemory();
-            offset = touchPages(heap, offset, Math.min(evacuationOffset, usedBytes + heapBytes / MARGIN_DIVISOR));
+        // Shenandoah allocates from either end, and changes between them.
+        List<HeapEnd> ends = List.of(HeapEnd.createLowEnd(heap), HeapEnd.createHighEnd(heap));
+        while (ends.stream().mapToLong(HeapEnd::getCommittedBytes).sum() < heapBytes) {
+            ends.forEach(HeapEnd::commitMargin);
+            Thread.sleep(CHECK_INTERVAL);
         }
-    }
-
-    /** Returns the offset of the first page that it did not touch. */
-    private static long touchPages(MemorySegment heap, long startOffset, long endOffset) {
-        long offset = startOffset;
-        for (; offset < endOffset; offset += PAGE_BYTES) {
-            int _ = (int) WORD.getAndAdd(heap, offset, 0);
-        }
-        return offset;
     }
 
     /**
