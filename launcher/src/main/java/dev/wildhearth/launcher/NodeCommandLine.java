@@ -45,6 +45,22 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** On fewer cores, the nodes evict each other from the CPU caches wherever they run. */
     private static final int MIN_PINNING_CORE_COUNT = 4;
 
+    /**
+     * Each worker of a machine compiles the same code. These options nearly halve the optimizing compiler's time, and a
+     * worker that has a fraction of a core gains little from the omitted optimizations. See journal/warm-up.md.
+     */
+    private static final List<String> FAST_COMPILATION_OPTIONS = List.of(
+            "-XX:FreqInlineSize=35",
+            "-XX:MaxInlineSize=20",
+            "-XX:InlineSmallCode=500",
+            "-XX:MaxInlineLevel=5",
+            "-XX:LoopOptsCount=5",
+            "-XX:LoopUnrollLimit=0",
+            "-XX:-UseSuperWord",
+            "-XX:-PartialPeelLoop",
+            "-XX:-LoopUnswitching",
+            "-XX:-SplitIfBlocks");
+
     List<String> createCommand(NodeId nodeId) {
         List<String> command = createServerPrefix(settings.cpuList());
         long heapMib = computeHeapMib(nodeId);
@@ -68,6 +84,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         if (nodeId.role() == Role.WORKER) {
             // A worker rejects the edit whose rule has exhausted the heap, and then replaces its own process.
             command.add("-XX:-ExitOnOutOfMemoryError");
+            if (hasManyWorkers() && isCrowded()) {
+                command.addAll(FAST_COMPILATION_OPTIONS);
+            }
         }
         if (machineNodes.size() > MAX_OPTIMIZED_NODES_PER_CORE * settings.countCores()) {
             command.add("-XX:TieredStopAtLevel=1");
@@ -130,6 +149,10 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return 2 * machineNodes.size() > settings.countCores();
     }
 
+    private boolean hasManyWorkers() {
+        return machineNodes.stream().filter(node -> node.role() == Role.WORKER).count() > 4;
+    }
+
     private long computeHeapMib(NodeId nodeId) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
@@ -150,8 +173,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private int getMemoryWeight(NodeId nodeId) {
         return switch (nodeId.role()) {
             case LOCK, ADMIN -> 2;
-            case WORKER ->
-                machineNodes.stream().filter(node -> node.role() == Role.WORKER).count() > 4 ? 2 : 4;
+            case WORKER -> hasManyWorkers() ? 2 : 4;
             case COMMITLOG -> 4;
             case CHUNKSTORE, GATEWAY -> 8;
         };

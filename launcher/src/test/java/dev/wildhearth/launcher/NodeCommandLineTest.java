@@ -90,6 +90,24 @@ class NodeCommandLineTest {
                 .containsExactly("-XX:ConcGCThreads=1", "-XX:ConcGCThreads=4");
     }
 
+    @Test
+    void reducesInliningOnlyForMoreThanFourWorkersOnCrowdedMachine() {
+        assertThat(findInliningOption("0-7", createNodeIds(Role.WORKER, 5))).isEqualTo("-XX:FreqInlineSize=35");
+        assertThat(findInliningOption("0-3", createNodeIds(Role.WORKER, 4))).isEqualTo("-XX:FreqInlineSize=100");
+        assertThat(findInliningOption("0-9", createNodeIds(Role.WORKER, 5))).isEqualTo("-XX:FreqInlineSize=100");
+        assertThat(findInliningOption("0-7", createNodeIds(Role.GATEWAY, 5))).isEqualTo("-XX:FreqInlineSize=100");
+    }
+
+    /** Returns the effective {@code FreqInlineSize} option of the first of {@code nodeIds}. */
+    private String findInliningOption(String cpuList, List<NodeId> nodeIds) {
+        var settings = new JvmSettings(8L << 30, cpuList, JvmSettings.Collector.SHENANDOAH, true, Map.of());
+        return new NodeCommandLine(directory, settings, nodeIds)
+                .createCommand(nodeIds.getFirst()).stream()
+                        .filter(option -> option.startsWith("-XX:FreqInlineSize="))
+                        .toList()
+                        .getLast();
+    }
+
     private static List<NodeId> createNodeIds(Role role, int count) {
         return IntStream.range(0, count)
                 .mapToObj(index -> new NodeId(role, index))
