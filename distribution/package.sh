@@ -34,6 +34,13 @@ for module in client game-api engine game protocol world codec; do
   add_maven_file "wildhearth-$module" jar "$build_directory/lib/wildhearth-$module-$version.jar"
 done
 
+# Only the TypeScript SDK needs Node.js, so an archive for servers can be built without it.
+mkdir "$archive_root/npm"
+if ! { npm ci --silent && npm run --silent --workspace client-typescript build &&
+  npm pack --silent --workspace client-typescript --pack-destination "$archive_root/npm"; } >&2; then
+  echo "warning: the archive lacks the TypeScript SDK, whose build needs Node.js 20.19 or later and npm" >&2
+fi
+
 tar -c -z -C "$staging_directory" -f "$staging_directory/archive.tar.gz" "wildhearth-$version"
 mv "$staging_directory/archive.tar.gz" "$output_directory/wildhearth-$version.tar.gz"
 echo "$output_directory/wildhearth-$version.tar.gz"

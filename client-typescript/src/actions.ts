@@ -5,6 +5,17 @@ import {
   ExchangeItemsSchema,
   GrantItemsSchema,
   PlaceBlockSchema,
+  OfferTradeSchema,
+  AcceptTradeSchema,
+  CancelTradeSchema,
+  CraftItemsSchema,
+  GrantItemsToPlayerSchema,
+  IgniteExplosiveSchema,
+  InstallContainerSchema,
+  InstallMachineSchema,
+  LinkMachineSchema,
+  TriggerExplosionSchema,
+  TransferItemsSchema,
 } from "./generated/wildhearth/game_pb.js";
 import type { Action, ExpectedBlock } from "./edit-window.js";
 import type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction.js";
@@ -25,6 +36,7 @@ const AIR = 0;
 const FIRST_SPECIAL_TYPE = 10_000;
 const WATER = 10_001;
 const LAST_BUILDABLE_TYPE = 10_005;
+const MAX_EXPECTED_BLOCKS = 32;
 const MAX_EXPECTED_STACKS = 64;
 
 function defineAction<Schema extends DescMessage>(
@@ -94,3 +106,39 @@ export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItems
 });
 
 export const grantItems = defineAction(ActionId.GRANT_ITEMS, GrantItemsSchema);
+export const offerTrade = defineAction(ActionId.OFFER_TRADE, OfferTradeSchema);
+export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema);
+export const cancelTrade = defineAction(ActionId.CANCEL_TRADE, CancelTradeSchema);
+export const craftItems = defineAction(ActionId.CRAFT_ITEMS, CraftItemsSchema);
+export const grantItemsToPlayer = defineAction(ActionId.GRANT_ITEMS_TO_PLAYER, GrantItemsToPlayerSchema);
+export const igniteExplosive = defineAction(ActionId.IGNITE_EXPLOSIVE, IgniteExplosiveSchema, (action, view) =>
+  expectBlocks(view, action.position),
+);
+export const installContainer = defineAction(ActionId.INSTALL_CONTAINER, InstallContainerSchema, (action, view) =>
+  expectBlocks(view, action.position),
+);
+export const installMachine = defineAction(ActionId.INSTALL_MACHINE, InstallMachineSchema, (action, view) =>
+  expectBlocks(view, action.position),
+);
+export const linkMachine = defineAction(ActionId.LINK_MACHINE, LinkMachineSchema, (action, view) =>
+  expectBlocks(view, action.machine, ...action.containers),
+);
+export const triggerExplosion = defineAction(ActionId.TRIGGER_EXPLOSION, TriggerExplosionSchema, (action, view) =>
+  expectBlocks(view, ...action.centers),
+);
+export const transferItems = defineAction(
+  ActionId.TRANSFER_ITEMS,
+  TransferItemsSchema,
+  ({ source, target, items }, view) => ({
+    ...expectBlocks(view, source, target),
+    prediction: source && target && { removals: listChanges(source, items), additions: listChanges(target, items) },
+  }),
+);
+
+function expectBlocks(view: VisibleWorld, ...positions: (Position | undefined)[]): Intent {
+  return {
+    expectedBlocks: positions
+      .slice(0, MAX_EXPECTED_BLOCKS)
+      .flatMap((position) => (position ? expectBlock(view, position) : [])),
+  };
+}

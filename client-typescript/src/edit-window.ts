@@ -8,14 +8,18 @@ export type ExpectedBlock = MessageInitShape<typeof ExpectedBlockSchema>;
 export interface Action {
   actionId: number;
   payload: Uint8Array;
+  /** A position in the edit's main chunk, if that is far from the player. */
+  anchor?: Position;
   /** The edit is rejected unless the world has these. */
   expectedBlocks?: ExpectedBlock[];
 }
 
 export interface EditResult {
   /** "unknown" means that the client closed first, so the edit may or may not have been applied. */
-  status: "saved" | "rejected" | "expired" | "unknown";
+  status: "saved" | "rejected" | "expired" | "notSent" | "unknown";
   reason: string;
+  /** Set by the action's rule. */
+  payload?: Uint8Array;
 }
 
 interface PendingEdit {
@@ -64,11 +68,11 @@ export class EditWindow {
     const stackCount = blocks.reduce((count, block) => count + (block.contents?.items?.length ?? 0), 0);
     if (blocks.length > MAX_EXPECTED_BLOCKS || stackCount > MAX_EXPECTED_STACKS) {
       const reason = `limit exceeded: expectedBlocks=${blocks.length} expectedStacks=${stackCount}`;
-      return Promise.resolve({ status: "rejected", reason });
+      return Promise.resolve({ status: "notSent", reason });
     }
     if (this.pendingEdits.length >= MAX_PENDING_EDITS || action.payload.length > MAX_PAYLOAD_BYTES) {
       const reason = `limit exceeded: pendingEdits=${this.pendingEdits.length} payloadBytes=${action.payload.length}`;
-      return Promise.resolve({ status: "rejected", reason });
+      return Promise.resolve({ status: "notSent", reason });
     }
     const { deadlineUnixMillis } = this;
     return new Promise((resolve) =>
@@ -97,34 +101,34 @@ export class EditWindow {
     for (const edit of this.pendingEdits) edit.isSent = false;
   }
 
-  /** Returns the unsent edits that fit in the window and that the gateway can judge now, and marks them as sent. */
-  takeSendableEdits(gatewayPosition: Position): (Action & { sequenceNumber: bigint; deadlineUnixMillis?: bigint })[] {
+  /** Returns the next unsent edit, if it fits in the window and the gateway can judge it now, and marks it as sent. */
+  takeSendableEdit(
+    gatewayPosition: Position,
+  ): (Action & { sequenceNumber: bigint; deadlineUnixMillis?: bigint }) | undefined {
     const windowEnd = (this.pendingEdits[0]?.sequenceNumber ?? this.lastSequenceNumber + 1n) + this.maxOutstandingEdits;
-    const edits = [];
-    for (const edit of this.pendingEdits.filter((edit) => !edit.isSent)) {
-      if ((edit.sequenceNumber ?? this.lastSequenceNumber + 1n) >= windowEnd) break;
-      if (edit.origin && this.needsPosition(edit) && !isSamePosition(edit.origin, gatewayPosition)) break;
-      if (edit.sequenceNumber === undefined) {
-        edit.sequenceNumber = ++this.lastSequenceNumber;
-        edit.onNumbered?.(edit.sequenceNumber);
-      }
-      if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
-      edit.isSent = true;
-      edits.push({ ...edit.action, sequenceNumber: edit.sequenceNumber, deadlineUnixMillis: edit.deadlineUnixMillis });
+    const edit = this.pendingEdits.find((edit) => !edit.isSent);
+    if (!edit || (edit.sequenceNumber ?? this.lastSequenceNumber + 1n) >= windowEnd) return undefined;
+    if (edit.origin && this.needsPosition(edit) && !isSamePosition(edit.origin, gatewayPosition)) return undefined;
+    if (edit.sequenceNumber === undefined) {
+      edit.sequenceNumber = ++this.lastSequenceNumber;
+      edit.onNumbered?.(edit.sequenceNumber);
     }
-    return edits;
+    if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
+    edit.isSent = true;
+    return { ...edit.action, sequenceNumber: edit.sequenceNumber, deadlineUnixMillis: edit.deadlineUnixMillis };
   }
 
   /** Ignores a reply that is a duplicate or is not final. */
   applyReply(reply: EditReply): void {
     const status = FINAL_STATUSES.get(reply.outcome);
     const index = this.pendingEdits.findIndex((edit) => edit.sequenceNumber === reply.sequenceNumber);
-    if (status && index >= 0) this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason: reply.reason });
+    if (status && index >= 0)
+      this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason: reply.reason, payload: reply.payload });
   }
 
   abandonEdits(reason: string): void {
     for (const edit of this.pendingEdits.splice(0)) {
-      edit.resolve({ status: edit.sequenceNumber === undefined ? "rejected" : "unknown", reason });
+      edit.resolve({ status: edit.sequenceNumber === undefined ? "notSent" : "unknown", reason });
     }
   }
 

@@ -11,3 +11,4 @@ export type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./predicti
 export { CHUNK_SIDE, getBlockIndex, WORLD_HEIGHT } from "./terrain.js";
 export * from "./transport.js";
 export type { Chunk, Container, Position, Slots, WorldView } from "./world-view.js";
+export type { QueryResult } from "./query-window.js";

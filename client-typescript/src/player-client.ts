@@ -5,6 +5,8 @@ import {
   Outcome,
   ServerFrameSchema,
   type Disconnect,
+  type GameMessage,
+  type NearbyPlayer,
   type HelloSchema,
   Feature,
   type ServerFrame,
@@ -16,6 +18,9 @@ import type { ChunkStorage } from "./chunk-cache.js";
 import { EditWindow, type EditResult } from "./edit-window.js";
 import { decodePackedDelta } from "./packed-changes.js";
 import { PredictedView } from "./predicted-view.js";
+import { QueryWindow, type QueryResult } from "./query-window.js";
+import { RequestPacer } from "./request-pacer.js";
+import { CHUNK_SIDE, WORLD_HEIGHT } from "./terrain.js";
 import { GatewayList, Standby, type ConnectToAddress } from "./redirects.js";
 import { isSamePosition, SpeedLimit } from "./speed-limit.js";
 import type { Connection, ConnectionHandler } from "./transport.js";
@@ -34,12 +39,26 @@ export interface ClientOptions {
   /** If set, an edit expires unless it runs within this time of the view from which it was submitted. */
   maxEditAgeMillis?: number;
   /** Called after the client's state or view has changed. */
-  onChange: () => void;
+  onChange?: () => void;
+  /** Receives each frame after the views have applied it. */
+  onFrame?: (frame: ServerFrame) => void;
+  onGameMessage?: (message: GameMessage) => void;
 }
 
 const PROTOCOL_VERSION = 1;
-const FEATURES: Feature[] = [Feature.PACKED_DELTAS, Feature.VIEW_RADIUS, Feature.PRECONDITIONS, Feature.PREDICTION];
+const FEATURES: Feature[] = [
+  Feature.TOKEN_RENEWAL,
+  Feature.QUERIES,
+  Feature.MESSAGES,
+  Feature.APPEARANCE,
+  Feature.PACKED_DELTAS,
+  Feature.VIEW_RADIUS,
+  Feature.PRECONDITIONS,
+  Feature.PREDICTION,
+];
 const TICK_MILLIS = 1000;
+const PACING_INTERVAL_MILLIS = 20;
+const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
 const MIN_BACKOFF_MILLIS = 100;
 const MAX_BACKOFF_MILLIS = 3000;
@@ -53,11 +72,23 @@ export class PlayerClient {
   moveNumber = 0n;
   state: "connecting" | "connected" | "closed" = "connecting";
   closeReason = "";
+  /** Set if a gateway has closed the client, as for a kick or ban. */
+  closeCause?: Disconnect;
+  readonly nearbyPlayers = new Map<bigint, NearbyPlayer>();
+  /** The player's custom data whose keys start with `client/`, such as trade offers. */
+  readonly playerData = new Map<string, Uint8Array>();
   playerId?: bigint;
   position?: Position;
 
   private clientId = (crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n) >> 1n;
   private readonly edits = new EditWindow();
+  private readonly queries = new QueryWindow();
+  private pacer = new RequestPacer();
+  private pacingTimer?: ReturnType<typeof setTimeout>;
+  private pose?: { yaw: number; pitch: number; state: Uint8Array };
+  private isPoseSent = false;
+  private maxCoordinate = 2 ** 24 - 1;
+  private unsentCloses: Position[] = [];
   private readonly tickTimer = setInterval(() => this.runTick(), TICK_MILLIS);
   private reconnectTimer?: ReturnType<typeof setTimeout>;
   private connection?: Connection;
@@ -99,15 +130,34 @@ export class PlayerClient {
     void result.then(({ status }) => {
       if (status === "saved") return;
       this.predictedView.removeEdit(predicted);
-      this.options.onChange();
+      invokeCallback(this.options.onChange);
     });
     if (this.state === "closed") this.edits.abandonEdits(this.closeReason);
     this.sendRequests();
     return result;
   }
 
-  moveTo(position: Position): void {
-    this.position = position;
+  /** Runs a plug-in's read-only query. */
+  sendQuery(queryId: number, payload: Uint8Array): Promise<QueryResult> {
+    const result = this.queries.addQuery(queryId, payload);
+    if (this.state === "closed") this.queries.abandonQueries(this.closeReason);
+    this.sendRequests();
+    return result;
+  }
+
+  /** Sets what nearby players are shown. Angles are in 65,536ths of a turn. */
+  setPose(yaw: number, pitch: number, state = new Uint8Array()): void {
+    if (state.length > MAX_POSE_STATE_BYTES)
+      throw new RangeError(`state is too large: sizeBytes=${state.length} limit=${MAX_POSE_STATE_BYTES}`);
+    this.pose = { yaw: yaw & 0xffff, pitch: pitch & 0xffff, state };
+    this.isPoseSent = false;
+    this.sendRequests();
+  }
+
+  /** Moves to the block in the world that is nearest to the given position. */
+  moveTo({ x, y, z }: Position): void {
+    const clamp = (value: number, max = this.maxCoordinate) => Math.min(Math.max(Math.floor(value) || 0, 0), max);
+    this.position = { x: clamp(x), y: clamp(y, WORLD_HEIGHT - 1), z: clamp(z) };
     this.moveNumber++;
     this.sendRequests();
   }
@@ -129,7 +179,8 @@ export class PlayerClient {
   closeContainer(position: Position): void {
     this.view.removeContainer(position);
     this.unsentOpens = this.unsentOpens.filter((other) => !isSamePosition(other, position));
-    this.sendIfConnected({ closeContainers: [position] });
+    this.unsentCloses.push(position);
+    this.sendRequests();
   }
 
   close(reason = ""): void {
@@ -140,7 +191,8 @@ export class PlayerClient {
     this.closeConnections();
     this.cachedView?.close();
     this.edits.abandonEdits(reason);
-    this.options.onChange();
+    this.queries.abandonQueries(reason);
+    invokeCallback(this.options.onChange);
   }
 
   private startLogin(address?: string): void {
@@ -192,7 +244,7 @@ export class PlayerClient {
         } catch (error) {
           this.close(`invalid frame: cause=${String(error)}`);
         }
-        this.options.onChange();
+        invokeCallback(this.options.onChange);
       },
       onClose: () => this.scheduleReconnect(),
     };
@@ -245,6 +297,12 @@ export class PlayerClient {
       this.needsResend ||= reply.outcome === Outcome.RETRY;
       this.edits.applyReply(reply);
     }
+    for (const reply of frame.queryReplies) this.queries.applyReply(reply);
+    if (frame.pong) this.pacer.recordPong();
+    if (frame.needsToken) this.renewToken().catch(() => undefined);
+    this.applyPlayers(frame);
+    invokeCallback(() => this.options.onFrame?.(frame));
+    for (const message of frame.gameMessages) invokeCallback(() => this.options.onGameMessage?.(message));
     if (frame.cursor.length > 0) this.cursor = frame.cursor;
     if (frame.redirectAddress && this.options.connectTo)
       this.startMove(frame.redirectAddress, this.options.connectTo).catch(() => undefined);
@@ -253,7 +311,33 @@ export class PlayerClient {
     this.sendRequests();
   }
 
+  /** The gateway repeats its request, so a failure needs no retry here. */
+  private async renewToken(): Promise<void> {
+    this.sendIfConnected({ token: await this.options.fetchToken() });
+  }
+
+  private applyPlayers({ nearbyPlayers, playerUpdates }: ServerFrame): void {
+    for (const playerId of nearbyPlayers?.removedPlayerIds ?? []) this.nearbyPlayers.delete(playerId);
+    for (const player of nearbyPlayers?.movedPlayers ?? []) {
+      player.appearance ??= this.nearbyPlayers.get(player.playerId)?.appearance;
+      this.nearbyPlayers.set(player.playerId, player);
+    }
+    for (const update of playerUpdates) {
+      if (update.isSnapshot) this.playerData.clear();
+      for (const { key, value } of update.data) {
+        if (value.length > 0) this.playerData.set(key, value);
+        else this.playerData.delete(key);
+      }
+    }
+  }
+
   private applyWelcome(welcome: Welcome): void {
+    this.pacer = new RequestPacer(welcome);
+    this.queries.startConnection();
+    this.nearbyPlayers.clear();
+    this.isPoseSent = false;
+    this.unsentCloses = [];
+    if (welcome.worldSideChunks > 0) this.maxCoordinate = welcome.worldSideChunks * CHUNK_SIDE - 1;
     this.state = "connected";
     this.playerId = welcome.playerId;
     this.gateways.recordWelcome(welcome.gatewayAddresses, this.connection?.address);
@@ -274,7 +358,10 @@ export class PlayerClient {
       this.startLogin(disconnect.redirectAddress);
     } else if (disconnect.code === Disconnect_Code.UNAVAILABLE) this.scheduleReconnect(disconnect.retryAfterMillis);
     else if (disconnect.isTokenExpired && this.playerId !== undefined) this.scheduleReconnect();
-    else this.close(`${Disconnect_Code[disconnect.code]}: ${disconnect.message}`);
+    else {
+      this.closeCause = disconnect;
+      this.close(`${Disconnect_Code[disconnect.code]}: ${disconnect.message}`);
+    }
   }
 
   private scheduleReconnect(minDelayMillis = 0): void {
@@ -283,12 +370,12 @@ export class PlayerClient {
     this.state = "connecting";
     this.reconnectTimer = setTimeout(() => this.startLogin(), minDelayMillis + Math.random() * this.backoffMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
-    this.options.onChange();
+    invokeCallback(this.options.onChange);
   }
 
   private runTick(): void {
     if (this.connection && ++this.silentTickCount > MAX_SILENT_TICKS) this.scheduleReconnect();
-    this.sendIfConnected({ ping: true });
+    if (this.pacer.canPing()) this.sendIfConnected({ ping: true });
     if (this.needsResend) {
       this.needsResend = false;
       this.edits.markAllUnsent();
@@ -298,14 +385,28 @@ export class PlayerClient {
 
   /** Sends edits, moves and opens in the order in which they were made, as far as the limits allow. */
   private sendRequests(): void {
+    if (this.state !== "connected") return;
+    if (this.pacer.canSend()) this.sendAllowedRequests();
+    if (this.pacer.needsPing()) this.sendIfConnected({ ping: true });
+    clearTimeout(this.pacingTimer);
+    if (!this.pacer.canSendEdit()) this.pacingTimer = setTimeout(() => this.sendRequests(), PACING_INTERVAL_MILLIS);
+  }
+
+  private sendAllowedRequests(): void {
+    for (const query of this.queries.takeSendableQueries()) this.sendFrame({ queries: [query] });
+    if (this.pose && !this.isPoseSent) this.sendFrame({ pose: this.pose });
+    this.isPoseSent = true;
+    if (this.unsentCloses.length > 0) this.sendFrame({ closeContainers: this.unsentCloses.splice(0) });
     if (this.state === "connected" && this.sentRadiusChunks !== this.viewRadiusChunks) {
       this.sentRadiusChunks = this.viewRadiusChunks;
       if (this.canChangeRadius) this.sendFrame({ viewRadiusChunks: this.viewRadiusChunks });
       else this.scheduleReconnect();
     }
-    while (this.state === "connected" && this.gatewayPosition && this.position) {
+    while (this.state === "connected" && this.gatewayPosition && this.position && this.pacer.canSend()) {
       // One frame per edit, so that a resend cannot exceed the frame size limit.
-      for (const edit of this.needsResend ? [] : this.edits.takeSendableEdits(this.gatewayPosition)) {
+      while (!this.needsResend && this.pacer.canSendEdit()) {
+        const edit = this.edits.takeSendableEdit(this.gatewayPosition);
+        if (!edit) break;
         this.sendFrame({ edits: [edit] });
       }
       if (this.unsentOpens.length > 0 && isSamePosition(this.gatewayPosition, this.position)) {
@@ -330,6 +431,18 @@ export class PlayerClient {
   }
 
   private sendFrame(frame: MessageInitShape<typeof ClientFrameSchema>): void {
-    this.connection?.send(toBinary(ClientFrameSchema, create(ClientFrameSchema, frame)));
+    const message = create(ClientFrameSchema, frame);
+    const bytes = toBinary(ClientFrameSchema, message);
+    this.pacer.recordFrame(message, bytes.length);
+    this.connection?.send(bytes);
+  }
+}
+
+/** What the application's callback throws must not interrupt the client. */
+function invokeCallback(callback?: () => void): void {
+  try {
+    callback?.();
+  } catch (error) {
+    console.error("a callback of PlayerClient failed", error);
   }
 }

@@ -22,11 +22,15 @@ export function connectWebSocket(url: string, handler: ConnectionHandler): Conne
   socket.binaryType = "arraybuffer";
   socket.onopen = () => handler.onOpen();
   socket.onmessage = (event: MessageEvent<ArrayBuffer>) => handler.onFrame(new Uint8Array(event.data));
-  socket.onclose = () => handler.onClose();
+  // Node.js reports a failed handshake only as an error.
+  socket.onclose = socket.onerror = () => {
+    socket.onclose = socket.onerror = null;
+    handler.onClose();
+  };
   return {
     send: (frame) => socket.send(frame),
     close() {
-      socket.onopen = socket.onmessage = socket.onclose = null;
+      socket.onopen = socket.onmessage = socket.onclose = socket.onerror = null;
       socket.close();
     },
   };

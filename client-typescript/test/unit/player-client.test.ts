@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Disconnect_Code, Outcome } from "../../src/generated/wildhearth/player_pb";
+import { Disconnect_Code, Outcome, QueryReply_Status } from "../../src/generated/wildhearth/player_pb";
 import { FakeGateway } from "./fake-gateway";
 
 test("resends unanswered edits unchanged, even if the server has applied them", async (context) => {
@@ -92,7 +92,7 @@ test("stops after a final disconnect, and reports sent edits as unknown", async 
   const statuses = gateway.submitEdits(2);
   gateway.sendFrame({ disconnect: { code: Disconnect_Code.SUPERSEDED } });
   await gateway.advanceSeconds(10);
-  assert.deepEqual(await statuses, ["unknown", "rejected"]);
+  assert.deepEqual(await statuses, ["unknown", "notSent"]);
   assert.equal(gateway.attemptIndexes.length, 1);
 });
 
@@ -129,4 +129,20 @@ test("abandons a login that gets frames but no welcome", async (context) => {
   }
 
   assert.equal(gateway.attemptIndexes.length, 2);
+});
+
+test("limits outstanding queries, and resends them after a reconnection although a callback throws", async (context) => {
+  context.mock.method(console, "error", () => undefined);
+  const gateway = new FakeGateway(context, { onChange: () => assert.fail("callback failure") });
+  await gateway.acceptLogin(0n);
+  const [result] = Array.from({ length: 6 }, () => gateway.client.sendQuery(1000, new Uint8Array()));
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+
+  gateway.sendFrame({
+    queryReplies: [{ requestId: 1n, status: QueryReply_Status.ANSWERED, payload: Uint8Array.of(9) }],
+  });
+
+  assert.equal(gateway.frames.flatMap((frame) => frame.queries).length, 5);
+  assert.deepEqual(await result, { status: "answered", reason: "", payload: Uint8Array.of(9) });
 });
