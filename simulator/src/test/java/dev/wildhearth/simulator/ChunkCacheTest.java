@@ -13,9 +13,10 @@ import dev.wildhearth.simulator.workload.SimulatedChunkCache;
 import dev.wildhearth.simulator.workload.Town;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 
-/** The checker must pass what a client is shown from its cache, and fail a cache that loses changes. */
+/** The checker must pass what a client is shown from its cache, and fail a wrong chunk from it. */
 class ChunkCacheTest {
     private final SimulatedChunkCache cache = new SimulatedChunkCache();
 
@@ -25,8 +26,22 @@ class ChunkCacheTest {
     }
 
     @Test
-    void detectsCacheThatLosesChanges() {
-        var brokenCache = new ChunkCache() {
+    void replacesChunkWhoseChangesCacheHasLost() {
+        assertThat(restartClient(createBrokenCache(ChunkSnapshot.Builder::clearBlockChanges))
+                        .violations())
+                .isEmpty();
+    }
+
+    /** A gateway compares no checksum of a chunk that was never edited. */
+    @Test
+    void detectsCacheThatAltersUneditedChunks() {
+        assertThat(restartClient(createBrokenCache(chunk -> chunk.addBlockChanges(0x1_FFFF)))
+                        .violationCounts())
+                .containsKey(Invariant.NO_UNSAVED_VIEWS);
+    }
+
+    private ChunkCache createBrokenCache(UnaryOperator<ChunkSnapshot.Builder> damage) {
+        return new ChunkCache() {
             @Override
             public CompletableFuture<List<ChunkSnapshot>> loadChunks(ByteString worldId, List<Coordinates> chunks) {
                 return cache.loadChunks(worldId, chunks);
@@ -34,11 +49,9 @@ class ChunkCacheTest {
 
             @Override
             public void storeChunk(ByteString worldId, ChunkSnapshot chunk) {
-                cache.storeChunk(worldId, chunk.toBuilder().clearBlockChanges().build());
+                cache.storeChunk(worldId, damage.apply(chunk.toBuilder()).build());
             }
         };
-
-        assertThat(restartClient(brokenCache).violationCounts()).containsKey(Invariant.NO_UNSAVED_VIEWS);
     }
 
     private static Verdict restartClient(ChunkCache cache) {
