@@ -40,7 +40,28 @@ Rejected without a trial:
 - Moving a wholly damaged database to the quarantine, and rebuilding at once. It needs a second copy of the disk, and `choose-branch` could not use it.
 - Hashing terrain and block changes unmerged. Healthy copies of a busy chunk compact at different versions, and would be suspected.
 
-RUNS
+## Runs on one machine
+
+Each column is one run of `repair.yaml` at `one_machine` size. **None passes.** The run at 3555b101 had shorter phases and no outage. It shared the
+machine with builds, and was invalid for generator lag.
+
+| | 8c04aaaf | 3555b101 | Limit |
+|---|---|---|---|
+| Failed edits | 0 | 0 | 0 |
+| Wiped store | **49.8 s** | **62.1 s** | 45 |
+| `ack` p99 during its rebuild | **127-132 ms** | **573-667 ms** | 100 |
+| Truncated file | 11.7 s | 17.2 s | 45 |
+| Return after 240 s | 27 s | Not run | 30 |
+
+In both, the [cold start's backlog](warm-up.md) lasted into the steady phase. The second had each thread's CPU time sampled:
+
+- In the warm-up, the stores' reads for workers took 1.4 cores, against 0.1 to 0.3 on a generated world. The likely cause is the read of custom data for its size.
+- The wiped store's first copy was complete about 16 s after the fault, and the others took 45 s. The servers used 15 of their 16 cores.
+- Hashing then took up to 1.6 cores, and the stores' collectors 1.3. Reading pages and writing files took only 0.5.
+
+In a profile of a smaller run, half of the stores' allocation during the rebuild was the two copies of each received page, first as a frame and then as
+rows. Hashing was a third, mostly for merging terrain. Decoding rows straight from the frame's buffer is the next thing to try. Also, `readValues`
+looks each absent row up twice, because RocksDB's Java `multiGet` does not tell absence from failure.
 
 ## A replaced store's vote
 

@@ -33,6 +33,30 @@ it needs code that is compiled ahead of time, which JDK 25 cannot store, or fewe
   a cache took 3 s. It is the best result with the optimizing compiler, but eager compilation doubled the C1 work after the power loss. It was not
   run without that flag. It was not adopted: a first start has no training run, and a synthetic one was not measured. It is the next thing to try.
 
+### Compiler options for workers
+
+In a run of `repair.yaml`, each of 12 workers spent about 15 core-seconds in the optimizing compiler, and they finished 90 s after the load began. One
+worker's log had 1,480 optimizing compilations of 1,348 methods, so recompilation is not the cause.
+
+One cold start at 3555b101, on a shared machine, gave each worker other options. The figures are core-seconds from the process's start until 25 s of load.
+Each row is one worker, and their regions differ, so the last column shows only large differences.
+
+| Options | Optimizing compiler | Event loop, last 15 s |
+|---|--:|--:|
+| Unchanged, two workers | 10.5, 10.2 | 3.8, 3.4 |
+| Fewer loop optimizations | 9.0 | 3.6 |
+| Less inlining | 6.7 | 4.3 |
+| Both (chosen) | 6.0 | 3.6 |
+| Thresholds of tier 4 about eight times as high | 5.1 | 4.9 |
+| Only C1 | 0 | 5.6 |
+| No speculation (`PerMethodTrapLimit=0`) | 12.5 | 4.7 |
+| Less inlining, no speculation and no branch profiles | 8.6 | 4.6 |
+| `Tier3DelayOn=1` | 10.5 | 3.8 |
+| The serial collector, which has no load barriers | 9.0 | 3.7 |
+
+The chosen options apply only where more than four workers share a crowded machine. Their cost at a worker's peak throughput was not measured,
+and they were not tried on other roles.
+
 ### Warm-up in a scratch cluster
 
 Commit 7900c916 has it, and de0a4a69 removes it. A worker or gateway first ran its role in a disposable cluster on loopback, whose
@@ -64,6 +88,19 @@ None of these was measured alone, and the gain of each is unproven.
 
 With the first three and a first reconnect delay of at most 200 ms, the reconnect p99 was 2,261 ms, in a run that had not yet recovered
 from the preceding worker crash. A whole `degraded.yaml` at 96066542 had 1,747 ms.
+
+## Against the release
+
+Each row is one cold start of 25 s on a shared machine. All were invalid for generator lag.
+
+| Commit | Highest p99 of a second, ms | First second with a p99 under 200 ms | Batches that the log refused |
+|---|--:|--:|--:|
+| c33b0fc, the release | 3,205 | 12 | 0 |
+| 3555b101 | 7,180 | 21 | 30 |
+
+A refused batch discards all of its worker's uncommitted edits. In a run of `repair.yaml` at the same commit, the refusals that were read named player records,
+which suggests the [early release](early-release.md) that 26de3f12 removed. The planner also moved regions about every second during that run's backlog,
+and five nodes were judged slow within 40 s.
 
 ## Too few cores
 
