@@ -43,3 +43,5 @@ Only the last was built, so the others have no measurements.
 One run each, on 12 shared cores at a load average near 150, for an empty world of 256 partitions: backup 28 s, restore
 10 s. These show only the fixed cost under contention. Throughput on a large world and the effect on edit latency are
 not measured, and the default of 32 MiB/s is a guess: half the rate at which stores copy from peers.
+
+[Continuous backups](continuous-backup.md) has the later, parallel design.
