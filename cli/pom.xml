@@ -123,6 +123,13 @@
       <type>pom</type>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>dev.wildhearth</groupId>
+      <artifactId>wildhearth-auction</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
   <build>
     <plugins>
@@ -180,6 +187,7 @@
         <version>3.5.6</version>
         <configuration>
           <systemPropertyVariables>
+            <auction.jar>${project.basedir}/../examples/auction/target/wildhearth-auction-${project.version}.jar</auction.jar>
             <playerShop.jar>${project.basedir}/../examples/player-shop/target/wildhearth-player-shop-${project.version}.jar</playerShop.jar>
             <examples.jarPattern>${project.basedir}/../examples/%1$s/target/wildhearth-%1$s-${project.version}.jar</examples.jarPattern>
           </systemPropertyVariables>

@@ -24,11 +24,13 @@ import dev.wildhearth.lock.LockSettings;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.worker.RuleSource;
 import dev.wildhearth.worker.Worker;
 import dev.wildhearth.worker.WorkerClients;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
+import java.util.Optional;
 
 /** Connects each role's server to its clients of the other roles. Call it on the node's event loop. */
 public class ServerAssembly {
@@ -74,8 +76,14 @@ public class ServerAssembly {
                         listener -> new RecordFeedClient(context, listener)));
     }
 
+    /** Creates a worker that can load no other rules. */
     public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
-        return HealthMonitor.attachTo(context, new Worker(context, settings, world, rules, createWorkerClients()));
+        return createWorker(settings, rules, _ -> Optional.empty());
+    }
+
+    public Server createWorker(WorkerSettings settings, RuleRegistry rules, RuleSource ruleSource) {
+        return HealthMonitor.attachTo(
+                context, new Worker(context, settings, world, rules, ruleSource, createWorkerClients()));
     }
 
     public Gateway createGateway(GatewaySettings settings, TokenVerifier tokenVerifier) {

@@ -15,6 +15,7 @@ import dev.wildhearth.cli.inspect.InspectCommand;
 import dev.wildhearth.cli.keys.KeysCommand;
 import dev.wildhearth.cli.keys.TokenCommand;
 import dev.wildhearth.cli.node.NodeCommand;
+import dev.wildhearth.cli.plugin.PluginsCommand;
 import dev.wildhearth.cli.simulate.SimulateCommand;
 import dev.wildhearth.cli.undo.UndoCommand;
 import dev.wildhearth.cli.world.WorldCommand;
@@ -48,6 +49,7 @@ import picocli.CommandLine.Command;
             NodeCommand.class,
             ConsoleCommand.class,
             WorldCommand.class,
+            PluginsCommand.class,
             BackupCommand.class,
             AuditCommand.class,
             UndoCommand.class,

@@ -18,12 +18,14 @@ public final class BlockUpdate {
     private static final int RETRY_DELAY_TICKS = 600;
 
     private final WorldSettings world;
+    private final RuleRegistry rules;
     private final BlockPosition position;
     private final int blockType;
     private final @Nullable Registration<BlockRule> rule;
 
     BlockUpdate(WorldSettings world, RuleRegistry rules, Chunk chunk, int blockIndex) {
         this.world = world;
+        this.rules = rules;
         position = BlockPosition.ofBlockIndex(chunk.getId(), blockIndex);
         blockType = chunk.getBlock(blockIndex);
         rule = rules.findBlockRule(blockType);
@@ -40,15 +42,16 @@ public final class BlockUpdate {
         resources.addChunkWithBlocks(position);
         var origin = new EditOrigin(getRuleId(), null, position, isIsolated);
         return new PreparedEdit(resources, QuotaLedger.NO_PAYER, workingSet -> {
-            var transaction = new InterceptorContext(workingSet, origin);
-            if (transaction.getBlock(position) == blockType
-                    && new BlockEvents(workingSet).tryTakeDueUpdate(position)
-                    && rule != null) {
-                workingSet.updatedPosition = position;
-                rule.selectForm(isIsolated).updateBlock(position, transaction);
-                workingSet.interceptChanges(origin);
-            }
-        });
+                    var transaction = new InterceptorContext(workingSet, origin);
+                    if (transaction.getBlock(position) == blockType
+                            && new BlockEvents(workingSet).tryTakeDueUpdate(position)
+                            && rule != null) {
+                        workingSet.updatedPosition = position;
+                        rule.selectForm(isIsolated).updateBlock(position, transaction);
+                        workingSet.interceptChanges(origin);
+                    }
+                })
+                .bindTo(rules);
     }
 
     /** Returns the edit that follows a rejected run. It postpones the update after a fault, and otherwise removes it. */

@@ -41,7 +41,7 @@ public final class Engine {
     /** Reasons are stored in the player record. */
     private static final int MAX_REASON_LENGTH = 160;
 
-    private final RuleRegistry rules;
+    private RuleRegistry rules;
     private final WorldSettings world;
     private final Quotas quotas;
     /** A faulty rule can fail for every edit, so each failure site is logged once. */
@@ -51,6 +51,11 @@ public final class Engine {
         this.rules = rules;
         this.world = world;
         this.quotas = quotas;
+    }
+
+    /** An edit that was prepared before this call ends with {@link ExecutionResult.Deferred}. */
+    public void replaceRules(RuleRegistry newRules) {
+        rules = newRules;
     }
 
     public WorldSettings getWorld() {
@@ -122,7 +127,7 @@ public final class Engine {
 
     /** Returns nothing if the game has no spawn rule. {@code actor} is at the default spawn position. */
     public Optional<PlayerSpawn> prepareSpawn(Actor actor) {
-        return rules.findSpawnRule().map(rule -> new PlayerSpawn(world, rule, actor));
+        return rules.findSpawnRule().map(rule -> new PlayerSpawn(world, rules, rule, actor));
     }
 
     /** The terrain of {@code chunk} must be loaded. */
@@ -217,14 +222,15 @@ public final class Engine {
             ResourceId ownResourceId, long payerId, Function<ResourceSet, Consumer<WorkingSet>> ruleBinder) {
         try {
             var resources = new ResourceSet(world, ownResourceId);
-            return new PreparedEdit(resources, payerId, ruleBinder.apply(resources));
+            return new PreparedEdit(resources, payerId, ruleBinder.apply(resources)).bindTo(rules);
         } catch (OutOfMemoryError e) {
             throw e;
         } catch (Throwable e) {
             RuntimeException failure = e instanceof RuleNotReadyException notReady ? notReady : convertFailure(e);
             return new PreparedEdit(new ResourceSet(world, ownResourceId), payerId, _ -> {
-                throw failure;
-            });
+                        throw failure;
+                    })
+                    .bindTo(rules);
         }
     }
 

@@ -13,12 +13,15 @@ public final class PlayerSpawn {
     private final PreparedEdit edit;
     private BlockPosition position;
 
-    PlayerSpawn(WorldSettings world, Registration<SpawnRule> rule, Actor actor) {
+    PlayerSpawn(WorldSettings world, RuleRegistry rules, Registration<SpawnRule> rule, Actor actor) {
         this.rule = rule;
         this.actor = actor;
         position = actor.position();
         edit = new PreparedEdit(
-                new ResourceSet(world, ResourceId.ofPlayer(actor.playerId())), actor.playerId(), this::applyRule);
+                        new ResourceSet(world, ResourceId.ofPlayer(actor.playerId())),
+                        actor.playerId(),
+                        this::applyRule)
+                .bindTo(rules);
     }
 
     public int getRuleId() {

@@ -1,12 +1,16 @@
 package dev.wildhearth.engine;
 
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** A rule bound to its decoded payload. It can be executed any number of times. */
 public final class PreparedEdit {
     private final ResourceSet resources;
     private final long payerId;
     private final Consumer<WorkingSet> body;
+
+    /** The registry from which {@link #body} has its rule, if it has one. */
+    private @Nullable RuleRegistry rules;
 
     PreparedEdit(ResourceSet resources, long payerId, Consumer<WorkingSet> body) {
         this.payerId = payerId;
@@ -21,7 +25,7 @@ public final class PreparedEdit {
 
     /** Returns the same edit with only the player's record or the machine's chunk. It asks for others as it runs. */
     public PreparedEdit withoutDeclarations() {
-        return new PreparedEdit(resources.withOnlyOwnResource(), payerId, body);
+        return new PreparedEdit(resources.withOnlyOwnResource(), payerId, body).bindTo(rules);
     }
 
     /** See {@link QuotaLedger#payerId}. */
@@ -29,7 +33,16 @@ public final class PreparedEdit {
         return payerId;
     }
 
+    /** Makes this edit unusable with any other registry, and returns it. */
+    PreparedEdit bindTo(@Nullable RuleRegistry newRules) {
+        rules = newRules;
+        return this;
+    }
+
     void applyRule(WorkingSet workingSet) {
+        if (rules != null && !rules.equals(workingSet.rules)) {
+            throw new RuleNotReadyException();
+        }
         body.accept(workingSet);
     }
 }

@@ -1,6 +1,6 @@
 package dev.wildhearth.engine;
 
-/** The rule is still initializing its classes. The run ends with {@link ExecutionResult.Deferred}. */
+/** The rule is initializing its classes, or was replaced. The run ends with {@link ExecutionResult.Deferred}. */
 public final class RuleNotReadyException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

@@ -42,4 +42,10 @@ sealed interface LockCommand {
 
     @Tag(75)
     record ChangeRegions(Regions regions) implements LockCommand {}
+
+    @Tag(50)
+    record ActivatePlugins(long number, String version, String previousVersion) implements LockCommand {}
+
+    @Tag(51)
+    record AcknowledgeRollout(long number, SessionId sessionId) implements LockCommand {}
 }

@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.codec.Tag;
@@ -69,6 +70,9 @@ final class LockState implements DecidingStateMachine {
     @Tag(75)
     record HeaderWithRegions(Header header, Regions regions) implements SnapshotHeader {}
 
+    @Tag(50)
+    record HeaderWithRollout(Header header, Regions regions, PluginRollout rollout) implements SnapshotHeader {}
+
     private static final Codec<SnapshotHeader> HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
     private static final Codec<List<LeaseProtocol.EventBatch>> EVENTS_CODEC =
             Codecs.createListCodec(Codecs.derive(LeaseProtocol.EventBatch.class));
@@ -86,6 +90,7 @@ final class LockState implements DecidingStateMachine {
     /** The sessions for which the current command has produced events. */
     private final List<Session> notifiedSessions = new ArrayList<>();
 
+    private PluginRollout rollout = PluginRollout.NONE;
     private long proposedAtMillis;
     private long lastEventNumber;
 
@@ -98,6 +103,10 @@ final class LockState implements DecidingStateMachine {
         leases = new LeaseTable(sessions, world.getInitialCounter(), new LeaseListener());
         placement = new PlacementTable(sessions, world.getInitialCounter() + 1);
         lastEventNumber = world.getInitialCounter();
+    }
+
+    PluginRollout getRollout() {
+        return rollout;
     }
 
     void addObserver(Observer observer) {
@@ -139,6 +148,8 @@ final class LockState implements DecidingStateMachine {
             case LockCommand.ApplyRequests requests ->
                 sessions.findSession(requests.sessionId())
                         .ifPresent(session -> applyRequests(session, requests.batch()));
+            case LockCommand.ActivatePlugins command -> activatePlugins(command);
+            case LockCommand.AcknowledgeRollout command -> acknowledgeRollout(command);
             case LockCommand.SweepLeases _ -> leases.sweepEndedRows();
             case LockCommand.ChangePlacement command -> changePlacement(command.change());
             case LockCommand.ChangeRegions command -> publishPlacement(placement.applyRegions(command.regions()));
@@ -162,9 +173,11 @@ final class LockState implements DecidingStateMachine {
                 sessions.toImage(),
                 leases.toImage(),
                 tableParts.stream().map(List::size).toList());
-        var headerWithRegions = new HeaderWithRegions(header, placement.getRegions());
+        SnapshotHeader fullHeader = rollout.number() == 0
+                ? new HeaderWithRegions(header, placement.getRegions())
+                : new HeaderWithRollout(header, placement.getRegions(), rollout);
         List<Supplier<byte[]>> parts = new ArrayList<>();
-        parts.add(() -> HEADER_CODEC.encode(headerWithRegions));
+        parts.add(() -> HEADER_CODEC.encode(fullHeader));
         tableParts.forEach(parts::addAll);
         sessions.getSessions().stream()
                 .flatMap(session -> session.outbox.streamBatches())
@@ -175,11 +188,13 @@ final class LockState implements DecidingStateMachine {
 
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
-        HeaderWithRegions headerWithRegions = switch (HEADER_CODEC.decode(parts.getFirst())) {
-            case Header released -> new HeaderWithRegions(released, Regions.EMPTY);
-            case HeaderWithRegions current -> current;
+        HeaderWithRollout fullHeader = switch (HEADER_CODEC.decode(parts.getFirst())) {
+            case Header released -> new HeaderWithRollout(released, Regions.EMPTY, PluginRollout.NONE);
+            case HeaderWithRegions earlier ->
+                new HeaderWithRollout(earlier.header(), earlier.regions(), PluginRollout.NONE);
+            case HeaderWithRollout current -> current;
         };
-        Header header = headerWithRegions.header();
+        Header header = fullHeader.header();
         Iterator<Integer> partCounts = header.partCounts().iterator();
         int startIndex = 1;
         for (LongTable table : getTables()) {
@@ -188,6 +203,7 @@ final class LockState implements DecidingStateMachine {
             startIndex = endIndex;
         }
         lastEventNumber = header.lastEventNumber();
+        rollout = fullHeader.rollout();
         sessions.restoreImage(header.sessions());
         for (byte[] part : parts.subList(startIndex, parts.size())) {
             for (LeaseProtocol.EventBatch batch : EVENTS_CODEC.decode(part)) {
@@ -195,7 +211,7 @@ final class LockState implements DecidingStateMachine {
             }
         }
         leases.restoreImage(header.leases());
-        placement.restoreVersion(header.placementVersion(), headerWithRegions.regions());
+        placement.restoreVersion(header.placementVersion(), fullHeader.regions());
     }
 
     private List<LongTable> getTables() {
@@ -222,10 +238,31 @@ final class LockState implements DecidingStateMachine {
 
     private void endSession(Session session, SessionEndReason reason) {
         sessions.removeSession(session);
+        rollout = rollout.withoutSession(session.getId());
         recordEvent(new LeaseEvent.SessionEnded(session.getId(), reason));
         observers.forEach(observer -> observer.onSessionEnded(session.getId(), reason));
         leases.transferContendedLeases(session);
         changePlacement(PlacementChange.EMPTY);
+    }
+
+    private void activatePlugins(LockCommand.ActivatePlugins command) {
+        if (command.number() == rollout.number() + 1) {
+            rollout = new PluginRollout(
+                    command.number(),
+                    command.version(),
+                    command.previousVersion(),
+                    sessions.getSessions().stream().map(Session::getId).toList());
+            changePlacement(PlacementChange.EMPTY);
+        }
+    }
+
+    private void acknowledgeRollout(LockCommand.AcknowledgeRollout command) {
+        if (command.number() == rollout.number() && !rollout.isComplete()) {
+            rollout = rollout.withoutSession(command.sessionId());
+            if (rollout.isComplete()) {
+                changePlacement(PlacementChange.EMPTY);
+            }
+        }
     }
 
     private void drainSession(Session session) {
@@ -255,7 +292,7 @@ final class LockState implements DecidingStateMachine {
     }
 
     private void publishPlacement(PlacementProtocol.Update update) {
-        observers.forEach(observer -> observer.onPlacementChanged(update));
+        observers.forEach(observer -> observer.onPlacementChanged(update.withRollout(rollout)));
     }
 
     private void recordEvent(LeaseEvent event) {

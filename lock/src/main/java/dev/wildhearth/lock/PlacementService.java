@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LoadReport;
 import dev.wildhearth.cluster.lock.LockAdminProtocol;
+import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.WorkerTable;
@@ -61,8 +62,21 @@ final class PlacementService implements LockState.Observer {
                         context.state()
                                 .placement
                                 .getUpdatesAfter(subscribe.knownVersion())
-                                .forEach(connection::send);
+                                .forEach(update -> connection.send(
+                                        update.withRollout(context.state().getRollout())));
                     }
+                    case PlacementProtocol.ActivatePlugins(long number, String version, String previousVersion) -> {
+                        if (connection.getPeer().role() == Role.ADMIN) {
+                            context.proposeCommand(new LockCommand.ActivatePlugins(number, version, previousVersion));
+                        }
+                    }
+                    case PlacementProtocol.AcknowledgeRollout(long number, SessionId sessionId) ->
+                        context.state()
+                                .sessions
+                                .findSession(sessionId)
+                                .filter(session -> session.getWorker().equals(connection.getPeer()))
+                                .ifPresent(_ ->
+                                        context.proposeCommand(new LockCommand.AcknowledgeRollout(number, sessionId)));
                     case PlacementProtocol.GatewayReport report -> {
                         if (connection.getPeer().role() == Role.GATEWAY) {
                             gatewayPlanner.recordReport(connection.getPeer(), report, context.getMonotonicNanos());

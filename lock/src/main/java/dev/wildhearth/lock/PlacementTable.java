@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.placement.AreaOverride;
 import dev.wildhearth.cluster.placement.PlacementProtocol.Update;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.consensus.LongTable;
 import dev.wildhearth.lock.planner.PlacementChange;
@@ -76,7 +77,8 @@ final class PlacementTable {
                     Optional.of(regions.workerRegions()),
                     Optional.of(regions.gatewayPlan()),
                     getOverrides(),
-                    List.of());
+                    List.of(),
+                    PluginRollout.NONE);
         }
         return List.of(cachedCompleteUpdate);
     }
@@ -119,7 +121,8 @@ final class PlacementTable {
                 findChange(regions.workerRegions(), newRegions.workerRegions()),
                 findChange(regions.gatewayPlan(), newRegions.gatewayPlan()),
                 change.overrides(),
-                change.removedOverrides());
+                change.removedOverrides(),
+                PluginRollout.NONE);
         publishedSessions = newSessions;
         regions = newRegions;
         cachedCompleteUpdate = null;

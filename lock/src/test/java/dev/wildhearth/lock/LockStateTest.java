@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cluster.lock.LeaseProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.GatewayPlan;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.placement.Region;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -56,6 +57,21 @@ class LockStateTest {
 
         assertThat(copy.placement.getRegions()).isEqualTo(Regions.EMPTY);
         assertThat(copy.placement.getUpdatesAfter(0).getFirst().sessions()).contains(List.of(session.placement));
+    }
+
+    @Test
+    void snapshotKeepsRolloutThatAwaitsSession() {
+        Session session = openSession();
+        applyCommand(state, new LockCommand.ActivatePlugins(1, "new", "old"));
+        applyCommand(state, new LockCommand.ActivatePlugins(1, "concurrent", "old"));
+        applyCommand(state, new LockCommand.AcknowledgeRollout(0, session.getId()));
+        var copy = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
+
+        copy.restoreSnapshot(encodeSnapshot(state));
+
+        assertThat(copy.getRollout()).isEqualTo(new PluginRollout(1, "new", "old", List.of(session.getId())));
+        applyCommand(copy, new LockCommand.AcknowledgeRollout(1, session.getId()));
+        assertThat(copy.getRollout().isComplete()).isTrue();
     }
 
     @Test

@@ -29,6 +29,7 @@ import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.WorldSettings;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.Param;
@@ -108,7 +109,11 @@ public class EditBenchmark extends Microbenchmark {
                 (source, messages) -> {},
                 new SuspendedOwners(loop, cluster),
                 metrics);
-        return new WorkerSession(worker, new BlockUpdateScheduler(worker, new TickClock(loop)), new SessionId(1));
+        return new WorkerSession(
+                worker,
+                new BlockUpdateScheduler(worker, new TickClock(loop)),
+                new RolloutFollower(worker, _ -> Optional.empty()),
+                new SessionId(1));
     }
 
     private PlayerRequest createRequest(Player player, Action action) {

@@ -33,6 +33,7 @@ import org.junit.jupiter.api.Test;
 
 /** Replies, queries, messages and appearances, from a rule to the SDK. */
 class PlayerCommunicationTest {
+    private static final long PLAYER_ID = PlayerTransport.FIRST_ORDINARY_PLAYER_ID;
     private static final int INCREMENT = 2000;
     private static final int SEND_TO_PLAYER = 2001;
     private static final int SEND_TO_AREA = 2002;
@@ -53,7 +54,7 @@ class PlayerCommunicationTest {
 
     @Test
     void repeatsReplyAfterReconnection() {
-        PlayerClient client = cluster.logIn(102);
+        PlayerClient client = cluster.logIn(PLAYER_ID);
         for (int count = 1; count <= 150; count++) {
             cluster.waitUntil(client.getSdk()::isConnected);
             CompletableFuture<EditResult> result =
@@ -70,7 +71,7 @@ class PlayerCommunicationTest {
 
     @Test
     void readsTwoRecordsAtOnePositionWhileWorkersChangeThem() {
-        PlayerClient reader = cluster.logIn(102);
+        PlayerClient reader = cluster.logIn(PLAYER_ID);
         PlayerClient writer = cluster.logIn(3);
         for (int round = 0; round < 30; round++) {
             int ownCount = cluster.runEdit(reader, PluginAssembly.createAction(INCREMENT, 1))
@@ -95,7 +96,7 @@ class PlayerCommunicationTest {
 
     @Test
     void rejectsInvalidQueriesAndLimitsRate() {
-        PlayerClient client = cluster.logIn(102);
+        PlayerClient client = cluster.logIn(PLAYER_ID);
 
         assertThat(runQuery(client, WRITE_QUERY).getReason()).startsWith("a query can neither change");
         assertThat(runQuery(client, 99).getReason()).startsWith("unknown query");
@@ -105,7 +106,7 @@ class PlayerCommunicationTest {
 
     @Test
     void answersQueryAfterLossOfEachWorker() {
-        PlayerClient client = cluster.logIn(102);
+        PlayerClient client = cluster.logIn(PLAYER_ID);
         for (NodeId workerId : cluster.servers.getNodeIds(Role.WORKER)) {
             cluster.servers.getNode(workerId).losePower();
             assertThat(runQuery(client, READ_QUERY).getStatus()).isEqualTo(QueryReply.Status.ANSWERED);
@@ -116,7 +117,7 @@ class PlayerCommunicationTest {
 
     @Test
     void deliversMessagesToTheirAudiencesWithinLimits() {
-        PlayerClient sender = cluster.logIn(102);
+        PlayerClient sender = cluster.logIn(PLAYER_ID);
         var nearTopics = new ArrayList<String>();
         var distantTopics = new ArrayList<String>();
         logInRecipient(3, nearTopics);
@@ -141,7 +142,7 @@ class PlayerCommunicationTest {
 
     @Test
     void showsPoseAndPublicStateAcrossGateways() {
-        PlayerClient player = cluster.logIn(102);
+        PlayerClient player = cluster.logIn(PLAYER_ID);
         WorldView view = logInRecipient(3, new ArrayList<>()).getView();
         Pose pose = Pose.newBuilder()
                 .setYaw(65_535)
@@ -158,13 +159,13 @@ class PlayerCommunicationTest {
         assertThat(cluster.runEdit(player, PluginAssembly.createAction(SET_STATE, 129))
                         .reason())
                 .startsWith("public state is too large");
-        cluster.waitUntil(() -> view.getAppearance(102).equals(expected));
+        cluster.waitUntil(() -> view.getAppearance(PLAYER_ID).equals(expected));
         player.getSdk().reconnect();
         cluster.runMillis(5000);
-        assertThat(view.getAppearance(102)).isEqualTo(expected);
+        assertThat(view.getAppearance(PLAYER_ID)).isEqualTo(expected);
 
         cluster.saveEdit(player, PluginAssembly.createAction(SET_STATE, 0));
-        cluster.waitUntil(() -> view.getAppearance(102)
+        cluster.waitUntil(() -> view.getAppearance(PLAYER_ID)
                 .equals(expected.toBuilder().clearPublicState().build()));
     }
 

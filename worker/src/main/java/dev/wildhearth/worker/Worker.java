@@ -40,6 +40,7 @@ public final class Worker implements Server {
     private final WorkerContext worker;
     private final MachineScheduler machines;
     private final BlockUpdateScheduler blockUpdates;
+    private final RolloutFollower rollout;
     private @Nullable WorkerSession session;
     private boolean isSlow;
     private boolean isStopping;
@@ -51,6 +52,7 @@ public final class Worker implements Server {
             WorkerSettings settings,
             WorldSettings world,
             RuleRegistry rules,
+            RuleSource ruleSource,
             WorkerClients clients) {
         worker = new WorkerContext(
                 context.nodeId(),
@@ -65,13 +67,15 @@ public final class Worker implements Server {
                 new MessagePublisher(context),
                 new SuspendedOwners(context.loop(), clients.resourceReader()),
                 new WorkerMetrics(context.metrics()));
-        QueryService.startServing(context, worker);
+        rollout = new RolloutFollower(worker, ruleSource);
+        QueryService.startServing(context, worker, rollout::lacksRules);
         reportStorageReachability();
         var clock = new TickClock(context.loop());
         blockUpdates = new BlockUpdateScheduler(worker, clock);
         machines = new MachineScheduler(worker, clock, clients.machineIndex(), blockUpdates);
         lastReportTick = clock.getCurrentTick();
         clock.startTicking(this::runTick);
+        worker.placement().addListener(() -> rollout.followRollout(session));
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
         context.network()
                 .listen(
@@ -97,6 +101,9 @@ public final class Worker implements Server {
 
     @Override
     public List<String> getProblems() {
+        if (rollout.lacksRules()) {
+            return rollout.findProblem().stream().toList();
+        }
         return session == null
                 ? List.of()
                 : session.pipeline.findProblem(worker.loop().getMonotonicNanos()).stream()
@@ -154,6 +161,7 @@ public final class Worker implements Server {
 
     private void runTick(long tick) {
         worker.metrics().ticks.increment();
+        rollout.followRollout(session);
         reportStorageReachability();
         replaceExhaustedSession();
         worker.lockSession().renewIfDue();
@@ -183,10 +191,11 @@ public final class Worker implements Server {
         worker.lockSession().replaceSession();
     }
 
-    /** A worker that can neither commit nor read must not keep areas and leases from workers that can. */
+    /** A worker that cannot commit, read or run rules must not keep areas and leases from workers that can. */
     private void reportStorageReachability() {
         worker.lockSession()
-                .setStorageReachable(worker.commitStream().isConnected()
+                .setStorageReachable(!rollout.lacksRules()
+                        && worker.commitStream().isConnected()
                         && worker.resourceReader().isConnected());
     }
 
@@ -207,7 +216,8 @@ public final class Worker implements Server {
         public void onSessionOpened(SessionId sessionId) {
             if (!isClosed) {
                 worker.commitStream().startSession(sessionId);
-                session = new WorkerSession(worker, blockUpdates, sessionId);
+                session = new WorkerSession(worker, blockUpdates, rollout, sessionId);
+                rollout.followRollout(session);
             }
         }
 

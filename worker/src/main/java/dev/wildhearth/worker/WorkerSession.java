@@ -24,6 +24,7 @@ import java.util.function.Consumer;
 
 /** All state that depends on one lock-service session. When that expires, the worker drops this object whole. */
 final class WorkerSession implements SliceListener {
+    final SessionId sessionId;
     final EditScheduler scheduler;
     final SessionLeases leases;
     final CommitPipeline pipeline;
@@ -33,11 +34,14 @@ final class WorkerSession implements SliceListener {
     private final LoadTracker load = new LoadTracker();
     private final LargeEditLimiter largeEdits = new LargeEditLimiter();
     private final WorkerContext worker;
+    private final RolloutFollower rollout;
     private final RuleRunner rules;
     private final EditRouter router;
     private final ChunkLookahead lookahead;
 
-    WorkerSession(WorkerContext worker, BlockUpdateTimer updateTimer, SessionId sessionId) {
+    WorkerSession(WorkerContext worker, BlockUpdateTimer updateTimer, RolloutFollower rollout, SessionId sessionId) {
+        this.sessionId = sessionId;
+        this.rollout = rollout;
         this.worker = worker;
         scheduler = new EditScheduler(worker, this, largeEdits);
         leases = scheduler.getLeases();
@@ -95,6 +99,7 @@ final class WorkerSession implements SliceListener {
     @Override
     public boolean isPaused() {
         return pipeline.isFull()
+                || rollout.isPaused()
                 || !rules.hasUniqueItemIds()
                 || !leases.getCache().tryMakeRoom();
     }

@@ -4,9 +4,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterHealth;
 import dev.wildhearth.launcher.NodeStatus;
+import dev.wildhearth.launcher.plugin.PluginProtocol;
+import dev.wildhearth.launcher.plugin.PluginStatus;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.NodeConfig;
@@ -38,10 +42,12 @@ final class StatusCommand implements Runnable {
         try (Cluster cluster = directoryOption.openCluster()) {
             ClusterConfig config = cluster.getConfig();
             ClusterHealth health = cluster.fetchHealth(LOG_TIMEOUT);
+            PluginStatus plugins = fetchPlugins(cluster, health);
             if (printsJson) {
-                printJson(config, health);
+                printJson(config, health, plugins);
             } else {
                 printTable(config, health.statuses());
+                plugins.formatLines().forEach(directoryOption.getOutput()::println);
                 printSummary(health);
             }
         }
@@ -68,7 +74,34 @@ final class StatusCommand implements Runnable {
         }
     }
 
-    private void printJson(ClusterConfig config, ClusterHealth health) {
+    private static PluginStatus fetchPlugins(Cluster cluster, ClusterHealth health) {
+        List<NodeStatus> statuses = health.statuses();
+        if (statuses.stream()
+                .noneMatch(status ->
+                        status.id().role() == Role.WORKER && status.version().isPresent())) {
+            return PluginStatus.UNKNOWN;
+        }
+        return PluginStatus.fetchStatus(
+                cluster, statuses.stream().anyMatch(status -> status.id().role() == Role.LOCK && status.leader()));
+    }
+
+    private static void addPlugins(ObjectNode entry, PluginStatus plugins) {
+        entry.put(
+                        "deployed_version",
+                        plugins.rollout().map(PluginRollout::version).orElse(null))
+                .put(
+                        "previous_version",
+                        plugins.rollout().map(PluginRollout::previousVersion).orElse(null))
+                .put("mismatch", plugins.hasMismatch());
+        ArrayNode versions = entry.putArray("running");
+        plugins.workersByJars().forEach((jars, workers) -> {
+            ObjectNode version = versions.addObject().put("version", PluginProtocol.computeVersion(jars));
+            jars.stream().map(PluginProtocol.Jar::name).forEach(version.putArray("jars")::add);
+            workers.stream().map(NodeId::toString).forEach(version.putArray("ids")::add);
+        });
+    }
+
+    private void printJson(ClusterConfig config, ClusterHealth health, PluginStatus plugins) {
         ObjectNode document = JsonNodeFactory.instance.objectNode();
         ArrayNode entries = document.putArray("nodes");
         for (NodeStatus status : health.statuses()) {
@@ -104,6 +137,7 @@ final class StatusCommand implements Runnable {
                 entry.put("player_url", node.getPlayerUri().toString());
             }
         }
+        addPlugins(document.putObject("plugins"), plugins);
         document.put("saving_edits", health.listSavingFailures().isEmpty());
         health.listSavingFailures().forEach(document.putArray("saving_failures")::add);
         health.listWarnings().forEach(document.putArray("warnings")::add);

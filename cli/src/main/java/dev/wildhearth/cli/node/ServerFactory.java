@@ -2,9 +2,10 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
-import dev.wildhearth.cli.plugin.PluginLoader;
+import dev.wildhearth.cli.plugin.JarRuleSource;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
+import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
@@ -73,11 +74,10 @@ record ServerFactory(
         RulePreloader.runActions();
         var plugins = PluginSnapshot.copyInstalledJars(
                 directory, directory.getTemporaryDirectory(context.nodeId()).resolve("plugins"));
-        plugins.startServing(context);
+        var ruleSource = new JarRuleSource(
+                context, new PluginStore(context, directory, plugins), replacement.getBlockingRuleIds(), replacement);
         LOGGER.info("loading plug-ins: jars={}", plugins.getJars());
-        return assembly.createWorker(
-                settings.worker(),
-                PluginLoader.loadRules(plugins.getFiles(), replacement.getBlockingRuleIds(), replacement));
+        return assembly.createWorker(settings.worker(), ruleSource.loadInstalledRules(), ruleSource);
     }
 
     private Server createChunkStore(ServerAssembly assembly)

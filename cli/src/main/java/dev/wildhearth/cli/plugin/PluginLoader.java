@@ -31,13 +31,18 @@ public final class PluginLoader {
     /** Registers the rules of all plug-ins. A plug-in that cannot be loaded or registered is an error that names the jars. */
     public static RuleRegistry loadRules(List<Path> jars, Set<Integer> blockingRuleIds, RuleFaultListener listener)
             throws IOException {
+        return loadRules(jars, blockingRuleIds, new RuleWatchdog(listener));
+    }
+
+    static RuleRegistry loadRules(List<Path> jars, Set<Integer> blockingRuleIds, RuleWatchdog watchdog)
+            throws IOException {
         var urls = new ArrayList<URL>();
         for (Path jar : jars) {
             urls.add(jar.toUri().toURL());
         }
         try {
-            return new RuleRegistry(loadPlugins(urls, blockingRuleIds, listener));
-        } catch (ServiceConfigurationError | LinkageError | RuntimeException e) {
+            return new RuleRegistry(loadPlugins(urls, blockingRuleIds, watchdog));
+        } catch (ServiceConfigurationError | LinkageError | AssertionError | StackOverflowError | RuntimeException e) {
             throw new ConfigurationException(
                     "cannot load the plug-ins: files=%s cause=%s%s"
                             .formatted(
@@ -55,8 +60,11 @@ public final class PluginLoader {
      */
     public static List<GamePlugin> loadPlugins(
             List<URL> jars, Set<Integer> blockingRuleIds, RuleFaultListener listener) {
+        return loadPlugins(jars, blockingRuleIds, new RuleWatchdog(listener));
+    }
+
+    private static List<GamePlugin> loadPlugins(List<URL> jars, Set<Integer> blockingRuleIds, RuleWatchdog watchdog) {
         var classLoader = new InstrumentingClassLoader(jars);
-        var watchdog = new RuleWatchdog(listener);
         if (!jars.isEmpty()) {
             watchdog.start();
         }

@@ -14,6 +14,7 @@ final class RuleWatchdog {
     private final RuleTimer eventLoopTimer;
     private final List<RuleThread> threads = new CopyOnWriteArrayList<>();
     private @Nullable RuleThread currentThread;
+    private boolean isStarted;
 
     /** Released when a rule exhausts the heap, so that its edit can be rejected even if it retains all that it took. */
     @SuppressWarnings("UnusedVariable")
@@ -24,7 +25,12 @@ final class RuleWatchdog {
         eventLoopTimer = new RuleTimer(listener::onEventLoopBlocked);
     }
 
-    void start() {
+    /** Only the first call has an effect. */
+    synchronized void start() {
+        if (isStarted) {
+            return;
+        }
+        isStarted = true;
         heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
         Thread.ofPlatform().name("rule-watchdog").daemon().start(this::checkTimers);
     }

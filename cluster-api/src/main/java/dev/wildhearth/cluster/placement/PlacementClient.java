@@ -25,6 +25,7 @@ public final class PlacementClient implements GatewayPlacementView {
     private GatewayPlan gatewayPlan = GatewayPlan.EMPTY;
     private WorkerTable workers = new WorkerTable(List.of(), List.of());
     private GatewayTable gateways = new GatewayTable(gatewayPlan, workers);
+    private PluginRollout rollout = PluginRollout.NONE;
     private long lastSessionId;
     private long version;
 
@@ -88,6 +89,26 @@ public final class PlacementClient implements GatewayPlacementView {
         listeners.add(listener);
     }
 
+    /** Returns the latest known rollout, once the first update has arrived. */
+    public Optional<PluginRollout> findRollout() {
+        return version == 0 ? Optional.empty() : Optional.of(rollout);
+    }
+
+    @Override
+    public PluginRollout getRollout() {
+        return rollout;
+    }
+
+    @Override
+    public boolean isOlderThan(SessionId sessionId) {
+        return lastSessionId < sessionId.value();
+    }
+
+    @Override
+    public void sendRequest(PlacementProtocol.Request request) {
+        connection.send(request);
+    }
+
     public void close() {
         connection.close();
     }
@@ -108,6 +129,10 @@ public final class PlacementClient implements GatewayPlacementView {
         }
         version = update.version();
         lastSessionId = update.lastSessionId();
+        // A former leader may have sent a later rollout with an earlier version.
+        if (update.rollout().number() >= rollout.number()) {
+            rollout = update.rollout();
+        }
         update.removedOverrides().forEach(areaId -> overrides.remove(areaId.mortonCode()));
         update.overrides().forEach(override -> overrides.put(override.areaId().mortonCode(), override));
         changedSlots.clear();

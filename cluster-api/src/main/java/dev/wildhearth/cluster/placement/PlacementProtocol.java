@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.placement;
 
 import dev.wildhearth.cluster.lock.LeaderMessage;
+import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
@@ -29,6 +30,14 @@ public final class PlacementProtocol {
         RECEDING,
         PERSISTENT
     }
+
+    /** Starts the {@link PluginRollout} {@code number}, if that is the next one. Only an administrator may. */
+    @Tag(50)
+    public record ActivatePlugins(long number, String version, String previousVersion) implements Request {}
+
+    /** The session has no uncommitted edit, and runs no further one with a version before the rollout {@code number}. */
+    @Tag(51)
+    public record AcknowledgeRollout(long number, SessionId sessionId) implements Request {}
 
     /**
      * The state of a gateway that is serving.
@@ -68,7 +77,21 @@ public final class PlacementProtocol {
             Optional<List<Region>> workerRegions,
             Optional<GatewayPlan> gatewayPlan,
             List<AreaOverride> overrides,
-            List<AreaId> removedOverrides) {
+            List<AreaId> removedOverrides,
+            PluginRollout rollout) {
+        public Update withRollout(PluginRollout newRollout) {
+            return new Update(
+                    version,
+                    isComplete,
+                    lastSessionId,
+                    sessions,
+                    workerRegions,
+                    gatewayPlan,
+                    overrides,
+                    removedOverrides,
+                    newRollout);
+        }
+
         /** The plan changes often and grows with the gateways, which alone use it. */
         public Update withoutGatewayPlan() {
             return new Update(
@@ -79,7 +102,8 @@ public final class PlacementProtocol {
                     workerRegions,
                     Optional.empty(),
                     overrides,
-                    removedOverrides);
+                    removedOverrides,
+                    rollout);
         }
     }
 }

@@ -28,6 +28,18 @@ public interface PlacementView {
         return List.of(SlotRange.ALL);
     }
 
+    default PluginRollout getRollout() {
+        return PluginRollout.NONE;
+    }
+
+    /** Returns whether this view is from before {@code sessionId} was opened. */
+    default boolean isOlderThan(SessionId sessionId) {
+        return false;
+    }
+
+    /** Sends {@code request} if there is a leader. The caller repeats it until this view shows its effect. */
+    default void sendRequest(PlacementProtocol.Request request) {}
+
     /** Registers {@code listener} to run after each change. */
     void addListener(Runnable listener);
 }

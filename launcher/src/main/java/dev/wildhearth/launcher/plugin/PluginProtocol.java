@@ -3,12 +3,18 @@ package dev.wildhearth.launcher.plugin;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
+import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.UUID;
+import java.util.stream.Collectors;
 
-/** Lets the administrator list and read the jars that a worker runs. Each request has one response. */
+/** Lets the administrator and workers list, read and upload plug-in jars. Each request has one response. */
 public final class PluginProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("plugins", 1, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("plugins", 2, Request.class, Response.class, Role.ADMIN, Role.WORKER);
+
+    static final int PAGE_BYTES = 1 << 20;
 
     private PluginProtocol() {}
 
@@ -17,11 +23,21 @@ public final class PluginProtocol {
 
     public sealed interface Request {}
 
+    /** Lists the jars of {@code version} or, if that is empty, those that the worker runs. */
     @Tag(1)
-    public record ListJars() implements Request {}
+    public record ListJars(String version) implements Request {}
 
     @Tag(2)
-    public record ReadPage(String name, long offset) implements Request {}
+    public record ReadPage(String version, String name, long offset) implements Request {}
+
+    /** Part of a jar. A jar's pages are sent in order. */
+    @SuppressWarnings("ArrayRecordComponent")
+    @Tag(3)
+    public record WritePage(String version, String name, long offset, byte[] bytes) implements Request {}
+
+    /** Stores and loads a version that was uploaded, or that another worker has. It does not activate it. */
+    @Tag(4)
+    public record StageVersion(String version) implements Request {}
 
     public sealed interface Response {}
 
@@ -32,6 +48,23 @@ public final class PluginProtocol {
     @SuppressWarnings("ArrayRecordComponent")
     @Tag(2)
     public record Page(byte[] bytes) implements Response {}
+
+    /** A write or a staging has succeeded. */
+    @Tag(3)
+    public record Completed() implements Response {}
+
+    /** A request has failed. */
+    @Tag(4)
+    public record Failed(String reason) implements Response {}
+
+    /** Returns the version of a set of jars: 16 hexadecimal digits that depend on their names and contents. */
+    public static String computeVersion(List<Jar> jars) {
+        String listing =
+                jars.stream().map(jar -> jar.digest() + " " + jar.name() + "\n").collect(Collectors.joining());
+        return HexFormat.of()
+                .toHexDigits(UUID.nameUUIDFromBytes(listing.getBytes(StandardCharsets.UTF_8))
+                        .getLeastSignificantBits());
+    }
 
     static boolean isJarName(String name) {
         return name.matches("[^./][^/\\r\\n]*\\.jar");

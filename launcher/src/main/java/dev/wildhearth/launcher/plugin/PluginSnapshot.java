@@ -1,8 +1,5 @@
 package dev.wildhearth.launcher.plugin;
 
-import dev.wildhearth.runtime.BlockingExecutor;
-import dev.wildhearth.runtime.ConnectionHandler;
-import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.FileDigests;
@@ -10,7 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -19,8 +15,6 @@ import java.util.List;
  * would mix versions once the operator replaces one.
  */
 public final class PluginSnapshot {
-    private static final int PAGE_BYTES = 1 << 20;
-
     private final Path copyDirectory;
     private final List<PluginProtocol.Jar> jars;
 
@@ -34,8 +28,17 @@ public final class PluginSnapshot {
         installInitialJars(directory);
         DurableFiles.deleteRecursively(copyDirectory);
         directory.listPluginJars().forEach(jar -> DurableFiles.copyFile(jar, copyDirectory.resolve(jar.getFileName())));
+        return openDirectory(copyDirectory, directory.getPluginDirectory());
+    }
+
+    /** Validates and describes the jars in {@code jarDirectory}, without copying them. */
+    public static PluginSnapshot openDirectory(Path jarDirectory) {
+        return openDirectory(jarDirectory, jarDirectory.toAbsolutePath().normalize());
+    }
+
+    private static PluginSnapshot openDirectory(Path copyDirectory, Path installationDirectory) {
         List<Path> copies = ClusterDirectory.listJars(copyDirectory);
-        PluginValidator.validateJars(directory.getPluginDirectory(), copies);
+        PluginValidator.validateJars(installationDirectory, copies);
         return new PluginSnapshot(
                 copyDirectory, copies.stream().map(PluginSnapshot::describeJar).toList());
     }
@@ -45,22 +48,12 @@ public final class PluginSnapshot {
         return jars.stream().map(jar -> copyDirectory.resolve(jar.name())).toList();
     }
 
-    public List<PluginProtocol.Jar> getJars() {
-        return jars;
+    public String getVersion() {
+        return PluginProtocol.computeVersion(jars);
     }
 
-    /** Answers {@link PluginProtocol}. Call it on the node's event loop. */
-    public void startServing(NodeContext context) {
-        BlockingExecutor executor = context.loop().createBackgroundExecutor("plugins");
-        context.network().listen(PluginProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
-            @Override
-            public void onMessage(PluginProtocol.Request request) {
-                executor.submit(() -> answerRequest(request), connection::send, _ -> connection.close());
-            }
-
-            @Override
-            public void onClose() {}
-        });
+    public List<PluginProtocol.Jar> getJars() {
+        return jars;
     }
 
     static PluginProtocol.Jar describeJar(Path file) {
@@ -72,20 +65,14 @@ public final class PluginSnapshot {
         }
     }
 
-    private PluginProtocol.Response answerRequest(PluginProtocol.Request request) throws IOException {
-        return switch (request) {
-            case PluginProtocol.ListJars _ -> new PluginProtocol.JarList(jars);
-            case PluginProtocol.ReadPage(String name, long offset) -> readPage(name, offset);
-        };
+    Path getDirectory() {
+        return copyDirectory;
     }
 
-    private PluginProtocol.Page readPage(String name, long offset) throws IOException {
-        if (jars.stream().noneMatch(jar -> jar.name().equals(name))) {
-            throw new NoSuchFileException(name);
-        }
-        try (InputStream input = Files.newInputStream(copyDirectory.resolve(name))) {
+    static PluginProtocol.Page readPage(Path jar, long offset) throws IOException {
+        try (InputStream input = Files.newInputStream(jar)) {
             input.skipNBytes(offset);
-            return new PluginProtocol.Page(input.readNBytes(PAGE_BYTES));
+            return new PluginProtocol.Page(input.readNBytes(PluginProtocol.PAGE_BYTES));
         }
     }
 

@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,7 @@ import java.util.stream.Collectors;
 
 /** The plug-ins that a cluster's workers run, which may differ from those in any directory. Blocking. */
 public final class RunningPlugins {
+    private static final Duration PEER_TIMEOUT = Duration.ofSeconds(3);
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(15);
 
     private final NodeContext context;
@@ -35,19 +37,27 @@ public final class RunningPlugins {
         this.jars = jars;
     }
 
-    /** Asks all workers. The result is empty if none answers, and it throws if two run different jars. */
-    public static Optional<RunningPlugins> findPlugins(Cluster cluster) {
+    /** Returns the workers that answer, by the jars that they run. */
+    public static Map<List<PluginProtocol.Jar>, List<NodeId>> groupWorkers(Cluster cluster, Duration timeout) {
         NodeContext context = cluster.getAdminContext();
         var responses = new TreeMap<NodeId, CompletableFuture<Optional<PluginProtocol.Response>>>();
         cluster.getConfig()
                 .getNodes(Role.WORKER)
-                .forEach(worker -> responses.put(worker, sendRequest(context, worker, new PluginProtocol.ListJars())));
+                .forEach(worker ->
+                        responses.put(worker, sendRequest(context, worker, new PluginProtocol.ListJars(""), timeout)));
         var workersByJars = new LinkedHashMap<List<PluginProtocol.Jar>, List<NodeId>>();
         responses.forEach((worker, response) -> {
             if (response.join().orElse(null) instanceof PluginProtocol.JarList(List<PluginProtocol.Jar> jars)) {
                 workersByJars.computeIfAbsent(jars, _ -> new ArrayList<>()).add(worker);
             }
         });
+        return workersByJars;
+    }
+
+    /** Asks all workers. The result is empty if none answers, and it throws if two run different jars. */
+    public static Optional<RunningPlugins> findPlugins(Cluster cluster) {
+        NodeContext context = cluster.getAdminContext();
+        Map<List<PluginProtocol.Jar>, List<NodeId>> workersByJars = groupWorkers(cluster, REQUEST_TIMEOUT);
         if (workersByJars.size() > 1) {
             throw new ClusterException(
                     "workers run different plug-ins; install the same jars on every host, and restart the workers: "
@@ -58,6 +68,19 @@ public final class RunningPlugins {
         return workersByJars.entrySet().stream()
                 .findFirst()
                 .map(entry -> new RunningPlugins(context, entry.getValue(), entry.getKey()));
+    }
+
+    /** Finds another worker that has {@code version}, whether or not it runs it. */
+    static Optional<RunningPlugins> findVersion(NodeContext context, List<NodeId> workers, String version) {
+        for (NodeId worker : workers) {
+            if (sendRequest(context, worker, new PluginProtocol.ListJars(version), PEER_TIMEOUT)
+                            .join()
+                            .orElse(null)
+                    instanceof PluginProtocol.JarList(List<PluginProtocol.Jar> jars)) {
+                return Optional.of(new RunningPlugins(context, List.of(worker), jars));
+            }
+        }
+        return Optional.empty();
     }
 
     /** Writes each jar into {@code outputDirectory}, from the first worker that sends it whole. */
@@ -75,8 +98,8 @@ public final class RunningPlugins {
     private boolean tryDownload(NodeId worker, PluginProtocol.Jar jar, Path file) {
         var contents = new ByteArrayOutputStream();
         while (contents.size() < jar.sizeBytes()) {
-            var request = new PluginProtocol.ReadPage(jar.name(), contents.size());
-            if (!(sendRequest(context, worker, request).join().orElse(null)
+            var request = new PluginProtocol.ReadPage(PluginProtocol.computeVersion(jars), jar.name(), contents.size());
+            if (!(sendRequest(context, worker, request, REQUEST_TIMEOUT).join().orElse(null)
                             instanceof PluginProtocol.Page(byte[] bytes))
                     || bytes.length == 0) {
                 return false;
@@ -87,9 +110,9 @@ public final class RunningPlugins {
         return PluginSnapshot.describeJar(file).equals(jar);
     }
 
-    /** The result is empty if the connection closes, or after {@link #REQUEST_TIMEOUT}. */
-    private static CompletableFuture<Optional<PluginProtocol.Response>> sendRequest(
-            NodeContext context, NodeId worker, PluginProtocol.Request request) {
+    /** The result is empty if the connection closes, or after {@code timeout}. */
+    static CompletableFuture<Optional<PluginProtocol.Response>> sendRequest(
+            NodeContext context, NodeId worker, PluginProtocol.Request request, Duration timeout) {
         var result = new CompletableFuture<Optional<PluginProtocol.Response>>();
         context.loop().execute(() -> {
             Connection<PluginProtocol.Request> connection = context.network()
@@ -107,6 +130,6 @@ public final class RunningPlugins {
             connection.send(request);
             var _ = result.thenRunAsync(connection::close, context.loop()::execute);
         });
-        return result.completeOnTimeout(Optional.empty(), REQUEST_TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+        return result.completeOnTimeout(Optional.empty(), timeout.toSeconds(), TimeUnit.SECONDS);
     }
 }

@@ -11,6 +11,7 @@ import dev.wildhearth.worker.context.WorkerContext;
 import java.util.EnumMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** Answers queries from the chunk stores' copies. It takes no lease and writes nothing to the log. */
@@ -42,11 +43,15 @@ public final class QueryService {
         }
     }
 
-    public static void startServing(NodeContext context, WorkerContext worker) {
+    /** While {@code hasOutdatedRules}, queries get no response, so gateways send them to another worker. */
+    public static void startServing(NodeContext context, WorkerContext worker, BooleanSupplier hasOutdatedRules) {
         var service = new QueryService(context, worker);
         context.network().listen(QueryProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
             @Override
             public void onMessage(QueryProtocol.Request request) {
+                if (hasOutdatedRules.getAsBoolean()) {
+                    return;
+                }
                 new QueryTask(service, request, response -> {
                             requireNonNull(service.counters.get(response.status()))
                                     .increment();

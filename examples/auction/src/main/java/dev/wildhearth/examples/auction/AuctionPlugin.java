@@ -6,11 +6,11 @@ import dev.wildhearth.world.NaturalBlocks;
 
 /** Auctions, paid in gold ore. Every integer in a payload, reply or message is big-endian. */
 public final class AuctionPlugin implements GamePlugin {
-    public static final int OPEN_ACTION_ID = 1500;
-    public static final int BID_ACTION_ID = 1501;
-    public static final int COLLECT_ACTION_ID = 1502;
-    public static final int SETTLEMENT_RULE_ID = 1503;
-    public static final int LIST_QUERY_ID = 1504;
+    public static final int OPEN_ACTION_ID = 1700;
+    public static final int BID_ACTION_ID = 1701;
+    public static final int COLLECT_ACTION_ID = 1702;
+    public static final int SETTLEMENT_RULE_ID = 1703;
+    public static final int LIST_QUERY_ID = 1704;
 
     /** To a player who was outbid. The payload is the {@link Auction}. */
     public static final String OUTBID_TOPIC = "auction/outbid";

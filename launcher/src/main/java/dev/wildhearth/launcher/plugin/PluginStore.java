@@ -1,0 +1,180 @@
+package dev.wildhearth.launcher.plugin;
+
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.runtime.BlockingExecutor;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+
+/** The versions of the plug-ins on a worker's disk, each a directory of jars. A missing one comes from another worker. */
+public final class PluginStore {
+    private static final int RETAINED_VERSION_COUNT = 16;
+
+    private final NodeContext context;
+    private final Path versionRoot;
+    private final Path uploadRoot;
+    private volatile PluginSnapshot running;
+
+    public PluginStore(NodeContext context, ClusterDirectory directory, PluginSnapshot installed) {
+        this.context = context;
+        versionRoot = directory.getDataDirectory(context.nodeId()).resolve("plugin-versions");
+        uploadRoot = directory.getDataDirectory(context.nodeId()).resolve("plugin-uploads");
+        running = installed;
+    }
+
+    public PluginSnapshot getRunningPlugins() {
+        return running;
+    }
+
+    public void setRunningPlugins(PluginSnapshot plugins) {
+        running = plugins;
+    }
+
+    /** Answers {@link PluginProtocol}. {@code stager} gets a version and the receiver of the response. */
+    public void startServing(BiConsumer<String, Consumer<PluginProtocol.Response>> stager) {
+        BlockingExecutor executor = context.loop().createBackgroundExecutor("plugins");
+        context.network().listen(PluginProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
+            @Override
+            public void onMessage(PluginProtocol.Request request) {
+                boolean isAdmin = connection.getPeer().role() == Role.ADMIN;
+                if (request instanceof PluginProtocol.StageVersion stage && isAdmin) {
+                    stager.accept(stage.version(), connection::send);
+                } else {
+                    executor.submit(
+                            () -> answerRequest(request, isAdmin),
+                            connection::send,
+                            failure -> connection.send(new PluginProtocol.Failed(failure.toString())));
+                }
+            }
+
+            @Override
+            public void onClose() {}
+        });
+    }
+
+    /** Returns {@code version} from this disk, an upload or one of {@code peers}. Blocking, and for one thread. */
+    public PluginSnapshot obtainVersion(String version, List<NodeId> peers) {
+        // A rollback needs the running jars, which may be only in this host's plug-in directory.
+        PluginSnapshot current = running;
+        storeVersion(
+                current.getVersion(),
+                upload -> current.getFiles()
+                        .forEach(jar -> DurableFiles.copyFile(jar, upload.resolve(jar.getFileName()))));
+        storeVersion(
+                version,
+                upload -> RunningPlugins.findVersion(context, peers, version)
+                        .orElseThrow(() -> new ClusterException(
+                                "no worker has the plug-ins; deploy them again: version=" + version))
+                        .downloadJars(upload));
+        return PluginSnapshot.openDirectory(resolveVersion(versionRoot, version));
+    }
+
+    /** Marks {@code versions} as used, and deletes those that were used longest ago. For the thread of {@link #obtainVersion}. */
+    public void retainVersions(List<String> versions) throws IOException {
+        for (String version : versions) {
+            Files.setLastModifiedTime(resolveVersion(versionRoot, version), FileTime.from(Instant.now()));
+        }
+        DurableFiles.listDirectory(versionRoot).stream()
+                .sorted(Comparator.comparingLong(
+                        directory -> -directory.toFile().lastModified()))
+                .skip(RETAINED_VERSION_COUNT)
+                .forEach(DurableFiles::deleteRecursively);
+    }
+
+    /** Calls {@code downloader} with an empty directory, unless an intact copy is stored or uploaded. */
+    private void storeVersion(String version, Consumer<Path> downloader) {
+        Path stored = resolveVersion(versionRoot, version);
+        Path upload = resolveVersion(uploadRoot, version);
+        if (!hasVersion(stored, version)) {
+            DurableFiles.createDirectories(upload);
+            if (!hasVersion(upload, version)) {
+                DurableFiles.listDirectory(upload).forEach(DurableFiles::deleteRecursively);
+                downloader.accept(upload);
+            }
+            if (!hasVersion(upload, version)) {
+                throw new ClusterException("the jars do not match their version: version=" + version);
+            }
+            DurableFiles.syncRecursively(upload);
+            DurableFiles.deleteRecursively(stored);
+            DurableFiles.createDirectories(versionRoot);
+            DurableFiles.renameDirectory(upload, stored);
+        }
+        DurableFiles.deleteRecursively(upload);
+    }
+
+    private PluginProtocol.Response answerRequest(PluginProtocol.Request request, boolean isAdmin) throws IOException {
+        return switch (request) {
+            case PluginProtocol.ListJars list ->
+                new PluginProtocol.JarList(openVersion(list.version()).getJars());
+            case PluginProtocol.ReadPage read ->
+                PluginSnapshot.readPage(
+                        resolveJar(
+                                isRunning(read.version())
+                                        ? running.getDirectory()
+                                        : resolveVersion(versionRoot, read.version()),
+                                read.name()),
+                        read.offset());
+            case PluginProtocol.WritePage page when isAdmin -> writePage(page);
+            default -> new PluginProtocol.Failed("only an administrator may change plug-ins");
+        };
+    }
+
+    private PluginProtocol.Response writePage(PluginProtocol.WritePage page) throws IOException {
+        Path jar = resolveJar(Files.createDirectories(resolveVersion(uploadRoot, page.version())), page.name());
+        Files.write(
+                jar,
+                page.bytes(),
+                StandardOpenOption.CREATE,
+                page.offset() == 0 ? StandardOpenOption.TRUNCATE_EXISTING : StandardOpenOption.APPEND);
+        return new PluginProtocol.Completed();
+    }
+
+    private PluginSnapshot openVersion(String version) {
+        if (isRunning(version)) {
+            return running;
+        }
+        Path stored = resolveVersion(versionRoot, version);
+        if (!hasVersion(stored, version)) {
+            throw new ClusterException("unknown version: version=" + version);
+        }
+        return PluginSnapshot.openDirectory(stored);
+    }
+
+    private boolean isRunning(String version) {
+        return version.isEmpty() || version.equals(running.getVersion());
+    }
+
+    private static boolean hasVersion(Path directory, String version) {
+        return Files.isDirectory(directory)
+                && version.equals(PluginProtocol.computeVersion(ClusterDirectory.listJars(directory).stream()
+                        .map(PluginSnapshot::describeJar)
+                        .toList()));
+    }
+
+    private static Path resolveVersion(Path root, String version) {
+        if (!version.matches("[0-9a-f]{16}")) {
+            throw new ClusterException("version must be 16 hexadecimal digits: version=" + version);
+        }
+        return root.resolve(version);
+    }
+
+    private static Path resolveJar(Path directory, String name) {
+        if (!PluginProtocol.isJarName(name)) {
+            throw new ClusterException("invalid name of a jar: name=" + name);
+        }
+        return directory.resolve(name);
+    }
+}

@@ -1,0 +1,133 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.api.RejectionException;
+import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.placement.PlacementClient;
+import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.worker.context.WorkerSettings;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each version's rule stores its number in one record, and rejects the edit if a later version has run before it. */
+class PluginRolloutTest {
+    private static final int ACTION_ID = 2000;
+
+    private final Set<NodeId> workersWithoutJars = new HashSet<>();
+    private final TestCluster cluster = new TestCluster(
+            SimulationSettings.DEFAULTS.withWorkerCount(3), (context, world) -> new ServerAssembly(context, world) {
+                @Override
+                public Server createWorker(WorkerSettings settings, RuleRegistry rules) {
+                    return createWorker(
+                            settings,
+                            createRules("0"),
+                            version -> workersWithoutJars.contains(getContext().nodeId())
+                                    ? Optional.empty()
+                                    : Optional.of(createRules(version)));
+                }
+            });
+    private final PlacementClient placement = new PlacementClient(cluster.servers.getAdminContext());
+    private final List<EditResult> results = new ArrayList<>();
+    private boolean isStopped;
+
+    @BeforeEach
+    void startPlayers() {
+        for (int index = 0; index < 3; index++) {
+            submitRepeatedly(
+                    cluster.logIn(index + 1), cluster.routeToWorker(index, PluginAssembly.createAction(ACTION_ID, 0)));
+        }
+        cluster.runMillis(500);
+    }
+
+    @AfterEach
+    void assertVersionsNeverMixed() {
+        try (cluster) {
+            isStopped = true;
+            cluster.assertInvariantsHold();
+            assertThat(results).allMatch(EditResult::isSaved);
+        }
+    }
+
+    @Test
+    void switchesAllWorkersTogether() {
+        for (int number = 1; number <= 5; number++) {
+            int version = number;
+            assertThat(cluster.measureDuration(() -> activateVersion(version))).isLessThan(Duration.ofMillis(300));
+            cluster.runMillis(500);
+        }
+    }
+
+    @Test
+    void switchesDespiteLostWorkerAndKeepsVersionAfterPowerLoss() {
+        cluster.getWorker(1).losePower();
+        activateVersion(1);
+        cluster.restartAfterPowerLoss();
+
+        waitForEdits();
+    }
+
+    @Test
+    void movesWorkAwayFromWorkerThatLacksJars() {
+        NodeId workerId = TestCluster.getWorkerId(1);
+        workersWithoutJars.add(workerId);
+        activateVersion(1);
+        cluster.waitUntil(() -> !placement.getLiveWorkers().contains(workerId));
+        activateVersion(2);
+
+        workersWithoutJars.clear();
+        cluster.waitUntilOwningAreas(workerId);
+        waitForEdits();
+    }
+
+    private void waitForEdits() {
+        int expectedCount = results.size() + 100;
+        cluster.waitUntil(() -> results.size() >= expectedCount);
+    }
+
+    private void activateVersion(int number) {
+        placement.sendRequest(new PlacementProtocol.ActivatePlugins(number, Integer.toString(number), ""));
+        cluster.waitUntil(() -> results.getLast().payload().toStringUtf8().equals(Integer.toString(number)));
+    }
+
+    private void submitRepeatedly(PlayerClient client, Action action) {
+        client.getSdk().submit(action, result -> {
+            results.add(result);
+            if (!isStopped) {
+                submitRepeatedly(client, action);
+            }
+        });
+    }
+
+    private static RuleRegistry createRules(String version) {
+        byte[] encoding = version.getBytes(StandardCharsets.UTF_8);
+        GamePlugin plugin = registry -> registry.addAction(
+                ACTION_ID, PluginAssembly.createRule((payload, resources) -> {}, (payload, transaction) -> {
+                    CustomData data = transaction.getOrCreateRecord("versions").getData();
+                    if (Arrays.compare(data.getValue("last"), encoding) > 0) {
+                        throw new RejectionException("a later version has run: version=" + version);
+                    }
+                    data.setValue("last", encoding);
+                    transaction.setReply(encoding);
+                }));
+        return new RuleRegistry(List.of(plugin));
+    }
+}
