@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 
 /** Changes the plug-ins of a running cluster. Only its last step, one command of the lock service, has an effect on edits. */
 public final class PluginDeployer implements AutoCloseable {
-    private static final Duration TIMEOUT = Duration.ofSeconds(120);
+    private static final Duration TIMEOUT = Duration.ofMinutes(2);
     private static final Duration LIST_TIMEOUT = Duration.ofSeconds(15);
 
     private final Cluster cluster;

@@ -7,7 +7,6 @@ import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
-import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.BlockPosition;
@@ -36,7 +35,6 @@ final class ActionTask extends PlayerTask {
     private int extraCost;
     private final List<CommittedDelta> deltas = new ArrayList<>();
     private int deltaBytes;
-    private RuleOutput output = RuleOutput.NONE;
 
     ActionTask(
             Context context,
@@ -111,9 +109,6 @@ final class ActionTask extends PlayerTask {
     public void onCommitted(Commit commit) {
         accounting.onFinished(action);
         super.onCommitted(commit);
-        if (!output.messages().isEmpty()) {
-            getWorker().messages().publishMessages(ResourceId.ofPlayer(getPlayerId()), output.messages());
-        }
     }
 
     @Override

@@ -160,8 +160,10 @@ final class ConnectionTask extends PlayerTask {
     private boolean tryRunSpawnRule(PlayerRequest.Login login, PlayerRecord player, PlayerSpawn prepared) {
         switch (rules.executeEdit(
                 prepared.getEdit(), login.travelOrigin().position().getChunkId())) {
-            case ExecutionResult.Applied applied ->
+            case ExecutionResult.Applied applied -> {
+                output = applied.output();
                 commitLogin(login, player, applied.changes(), prepared.getPosition(), prepared.getRuleId());
+            }
             case ExecutionResult.Deferred() -> onAborted();
             case ExecutionResult.Rejected rejected -> {
                 skipSpawnRule(rejected.reason());

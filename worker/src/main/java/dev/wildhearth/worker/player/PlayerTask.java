@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.engine.ResourceChange;
+import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.worker.commit.BatchedEdit;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -41,6 +42,7 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     private final long probeNumber;
     private GatewayConnection gateway;
     private @Nullable Function<Commit, PlayerReply> replyFactory;
+    RuleOutput output = RuleOutput.NONE;
     boolean isPrefetchedInBacklog;
     boolean hasRequestedResources;
 
@@ -112,6 +114,9 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     @Override
     public void onCommitted(Commit commit) {
         sendReply(requireNonNull(replyFactory).apply(commit));
+        if (!output.messages().isEmpty()) {
+            getWorker().messages().publishMessages(ResourceId.ofPlayer(playerId), output.messages());
+        }
     }
 
     @Override
