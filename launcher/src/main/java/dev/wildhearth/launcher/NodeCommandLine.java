@@ -31,8 +31,6 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** The smallest heap, and what a loaded JVM was measured to need beside it. */
     private static final long MIN_MIB_PER_NODE = MIN_HEAP_MIB + 128;
 
-    private static final long MAX_HEAP_MIB_PER_WEIGHT = 512;
-
     /** Bounds a node's garbage, and so the part of its heap that is ever resident, by this much time of allocation. */
     private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofSeconds(20);
 
@@ -166,16 +164,30 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         double totalHeapMib = Math.max(
                 MIN_HEAP_FRACTION * budgetMib, HEAP_FRACTION * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
         int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();
-        int weight = getMemoryWeight(nodeId);
-        return Math.clamp((long) (totalHeapMib * weight / totalWeight), MIN_HEAP_MIB, MAX_HEAP_MIB_PER_WEIGHT * weight);
+        return Math.clamp(
+                (long) (totalHeapMib * getMemoryWeight(nodeId) / totalWeight), MIN_HEAP_MIB, getMaxHeapMib(nodeId));
     }
 
+    /** Beside many workers memory is scarce, so the weights follow the live data. See journal/steady-cost.md. */
     private int getMemoryWeight(NodeId nodeId) {
+        if (!hasManyWorkers()) {
+            return getMaxHeapMib(nodeId);
+        }
         return switch (nodeId.role()) {
-            case LOCK, ADMIN -> 2;
-            case WORKER -> hasManyWorkers() ? 2 : 4;
-            case COMMITLOG -> 4;
-            case CHUNKSTORE, GATEWAY -> 8;
+            case LOCK, ADMIN -> 4;
+            case COMMITLOG -> 6;
+            case WORKER -> 7;
+            case GATEWAY -> 18;
+            case CHUNKSTORE -> 23;
+        };
+    }
+
+    private int getMaxHeapMib(NodeId nodeId) {
+        return switch (nodeId.role()) {
+            case LOCK, ADMIN -> 1024;
+            case WORKER -> hasManyWorkers() ? 1024 : 2048;
+            case COMMITLOG -> 2048;
+            case CHUNKSTORE, GATEWAY -> 4096;
         };
     }
 

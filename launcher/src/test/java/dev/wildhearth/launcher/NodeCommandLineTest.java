@@ -49,6 +49,16 @@ class NodeCommandLineTest {
     }
 
     @Test
+    void dividesMemoryByLiveDataAboveFourWorkers() {
+        List<NodeId> nodeIds = Stream.concat(ONE_NODE_PER_ROLE.stream(), createNodeIds(Role.WORKER, 7).stream())
+                .distinct()
+                .toList();
+
+        // 80% of (6,760 - 11 * 160) is 4,000, and the weights add up to 100.
+        assertThat(computeHeapsMib(6760, nodeIds)).startsWith(160, 240, 920, 720, 280);
+    }
+
+    @Test
     void limitsHeapTo512MibPerUnitOfWeight() {
         assertThat(computeHeapsMib(100_000, ONE_NODE_PER_ROLE)).containsExactly(1024, 2048, 4096, 4096, 2048);
     }
