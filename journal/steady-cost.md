@@ -3,7 +3,7 @@
 ## Problem
 
 The standard load used about 10.5 cores and 56 GiB on one machine. The aim was 8 cores and 16 GiB. **It is missed, and this
-work did not lower the cores.** It found one fault in the use of memory, and settled which tuning mechanisms stay.
+work did not lower the cores.** It made the load fit in 16 GiB, and found a fault in the heap reservation.
 
 All runs are of `standard.yaml` or `lean.yaml` at the one-machine size. The servers had 16 cores to themselves, and the bots shared theirs
 with builds. Unless stated, the build is 3555b101 and a figure is from one run.
@@ -70,6 +70,7 @@ The first fix assumed the high end. Its test, in a new JVM, found the allocation
 `HeapEnd` now follows each end by reading the pages that it has committed, since an unused page has only zeros.
 
 A program with a peak usage of 285 MB in a 1 GiB heap had 50 of 64 sampled pages resident before, and 33 and 34 afterwards, in two runs each.
+With the fix, `tenfold.yaml` still held 54 GiB, so it does not make a large heap small. Its effect on latency was not isolated.
 
 ## 16 GiB
 
@@ -77,3 +78,7 @@ The default weights give workers heaps of 202 MiB, and gateways and stores 808. 
 15.2 GiB, but never recovered from its cold start: 84% of the edits failed, and collectors took 2.8 cores in workers, 1.6 in stores and 0.8 in gateways.
 With a quarter of the load and of the world on a quarter of the gateways and workers, on busy cores, heaps after a cycle held mostly 80 to 150 MB in workers,
 330 to 490 in the gateway, 190 to 370 in stores, 60 to 130 in log replicas and 30 in lock replicas.
+
+Heaps of 290 MiB for workers, 760 for gateways, 870 for stores, 260 for log replicas and 160 for lock replicas then met every limit on 16 cores: a worst p99 of
+23 ms, on 7.7 cores and in 15.0 GiB. That run also had a later build with the corrected reservation, and a quieter host, so the weights' own gain is
+not isolated. The stores' collectors still took 0.6 cores. The launcher's weights for a machine with more than four workers now give about those heaps.
