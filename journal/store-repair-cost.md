@@ -42,18 +42,20 @@ Rejected without a trial:
 
 ## Runs on one machine
 
-Each column is one run of `repair.yaml` at `one_machine` size. **None passes.** The run at 3555b101 had shorter phases and no outage. It shared the
-machine with builds, and was invalid for generator lag.
+Each column is one run of `repair.yaml` at `one_machine` size. **None passes.** The run at 3555b101 had shorter phases and no outage. It and the last run shared the
+machine with builds, and were invalid for generator lag. The last met every other limit. Its host took no steal time, against 0.84 cores in the second,
+and many commits lie between them, so the gain cannot be attributed.
 
-| | 8c04aaaf | 3555b101 | Limit |
-|---|---|---|---|
-| Failed edits | 0 | 0 | 0 |
-| Wiped store | **49.8 s** | **62.1 s** | 45 |
-| `ack` p99 during its rebuild | **127-132 ms** | **573-667 ms** | 100 |
-| Truncated file | 11.7 s | 17.2 s | 45 |
-| Return after 240 s | 27 s | Not run | 30 |
+| | 8c04aaaf | 3555b101 | a70f5ce5 | Limit |
+|---|---|---|---|---|
+| Failed edits | 0 | 0 | 0 | 0 |
+| Wiped store | **49.8 s** | **62.1 s** | 17.9 s | 45 |
+| `ack` p99 during its rebuild | **127-132 ms** | **573-667 ms** | 34 ms | 100 |
+| Truncated file | 11.7 s | 17.2 s | 5.8 s | 45 |
+| Return after 240 s | 27 s | Not run | 13.2 s | 30 |
+| Generator lag p99 | Not recorded | **12.1 ms** | **8.1 ms** | 5 |
 
-In both, the [cold start's backlog](warm-up.md) lasted into the steady phase. The second had each thread's CPU time sampled:
+In the first two, the [cold start's backlog](warm-up.md) lasted into the steady phase. The second had each thread's CPU time sampled:
 
 - In the warm-up, the stores' reads for workers took 1.4 cores, against 0.1 to 0.3 on a generated world. The likely cause is the read of custom data for its size.
 - The wiped store's first copy was complete about 16 s after the fault, and the others took 45 s. The servers used 15 of their 16 cores.

@@ -102,6 +102,9 @@ A refused batch discards all of its worker's uncommitted edits. In a run of `rep
 which suggests the [early release](early-release.md) that 26de3f12 removed. The planner also moved regions about every second during that run's backlog,
 and five nodes were judged slow within 40 s.
 
+At a70f5ce5, with the compiler options and without the early release, the warm-up of `repair.yaml` had a p99 of 1,045 and 746 ms in its first two seconds,
+and at most 92 ms in each later one. The host took no steal time in that run, and about one core in those at 3555b101, so they are not comparable.
+
 ## Too few cores
 
 The standard load on 6 cores, from a cold start, for 70 s, collapsed: 77% of the edits failed, and 10,300 a second were saved. No session expired
@@ -116,3 +119,6 @@ backlog has gone, instead of all being slowed equally. Logins that time out behi
 One run had real power losses on 19 small server machines, of one zone and then of all. All 14 invariants held. Its times are invalid, because the bots'
 machines were saturated, with a read lag of 3.2 s at p99. The first edits were saved about 15 s after the restart, and the p99 had not
 reached 200 ms when the run ended, about a minute after it.
+
+A later total power loss, at 4fac02ec, had leaders after 5 s, a normal median after 25 s and a normal p99 after 41 s. Reconnects took 17 s at the median and
+39 s at p99. The suspected cause of that tail is the Java SDK's backoff, which reaches 16 s after repeated handshake timeouts. It is unchanged.
