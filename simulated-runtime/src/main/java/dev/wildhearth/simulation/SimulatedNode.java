@@ -17,6 +17,7 @@ public final class SimulatedNode {
     private final SimulatedDisk disk;
     private final SimulatedMetrics metrics = new SimulatedMetrics();
     private @Nullable SimulatedProcess process;
+    private long pauseCount;
     private @Nullable NodeContext context;
     private boolean hasPower = true;
 
@@ -60,6 +61,7 @@ public final class SimulatedNode {
 
     /** Suspends the process, if any, like SIGSTOP. Its clocks keep running. */
     public void pause() {
+        pauseCount++;
         if (process != null) {
             process.getLoop().pause();
         }
@@ -74,6 +76,10 @@ public final class SimulatedNode {
     /** Alternately runs and pauses the process, as a starved machine does, until the returned action runs. */
     public Runnable startThrottling(Duration runningTime, Duration stoppedTime) {
         return new Throttle(simulation, this, runningTime, stoppedTime)::end;
+    }
+
+    long getPauseCount() {
+        return pauseCount;
     }
 
     public boolean isRunning() {
