@@ -84,7 +84,8 @@ the slower run may have had a longer flush delay.
 
 `slow-links.yaml` ran once there, with a load generator that was too slow. All invariants held and no edit failed. `slow_town` had a p99 of
 265 ms and `slow_travellers` 309, while players on fast links had 135-145 ms. The travellers and the fast groups missed their
-limits; the stalling groups met theirs.
+limits; the stalling groups' two limits match no edit, because limits omit slow readers. In a [later run](needless-moves.md#results),
+those groups had a p99 of 2.9 and 3.0 s with their stalls of 3 s.
 
 ## Limits
 

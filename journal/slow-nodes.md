@@ -43,6 +43,8 @@ whenever it is next used. Draining and replacing the session frees all leases at
 | During a cold start, nodes were judged while their roles' medians were 16 to 41 ms. | No verdict while the role is congested. |
 | After four brief verdicts in a cold start, a worker machine with 100 ms got none for 20 s. The cooldown had probably reached 4 minutes; a second, mildly slow machine would explain it too. | The cooldown applies only to slowness that began within 15 s of a verdict, and a much slower node replaces a mild outlier. |
 
+[Later runs](needless-moves.md) added the rules for noise and for starting nodes.
+
 The design asked for a sole outlier. That is the rule for up to nine machines. With more, one in five may be slow, because two
 starved machines of 15 would otherwise hold the p99 for good. Replicas may be any minority, since avoiding them moves no load.
 
