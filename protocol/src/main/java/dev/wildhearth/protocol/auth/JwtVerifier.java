@@ -61,7 +61,7 @@ public final class JwtVerifier implements TokenVerifier {
             var identity = new PlayerIdentity(
                     parsePlayerId(claims.getSubject()),
                     permissions == null ? List.of() : permissions,
-                    claims.getExpirationTime().getTime());
+                    claims.getExpirationTime().toInstant().toEpochMilli());
             verifier.scope().validateIdentity(identity);
             return identity;
         } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {
