@@ -51,7 +51,7 @@ const FEATURES: Feature[] = [
   Feature.QUERIES,
   Feature.MESSAGES,
   Feature.APPEARANCE,
-  Feature.PACKED_DELTAS,
+  Feature.CONTENT, Feature.PACKED_DELTAS,
   Feature.VIEW_RADIUS,
   Feature.PRECONDITIONS,
   Feature.PREDICTION,

@@ -1,4 +1,5 @@
-import type { ContainerUpdate, Items, PlayerUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
+import type { ContainerUpdate, Content, Items, PlayerUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
+import { BlockDataView } from "./block-data-view.js";
 import { applyBlockChanges, decodeTerrain } from "./terrain.js";
 
 export interface Position {
@@ -31,6 +32,9 @@ export interface Container {
 /** The part of the world that the gateway has sent to one player. */
 export class WorldView {
   inventory: Slots = [];
+  /** The game's blocks and items, which arrive with the login. */
+  content: Content | undefined;
+  readonly blockData = new BlockDataView();
   private readonly chunks = new Map<string, Chunk>();
   private readonly containers = new Map<string, Container>();
 
@@ -70,6 +74,8 @@ export class WorldView {
       if (!chunk) throw new Error(`delta for a chunk that is not loaded: chunk=${toChunkKey(delta)}`);
       this.updateChunk(delta, chunk.blocks);
     }
+    this.blockData.applyFrame(frame);
+    this.content = frame.content ?? this.content;
     for (const update of frame.containerUpdates) {
       const container = update.position && this.containers.get(toPositionKey(update.position));
       if (container) {

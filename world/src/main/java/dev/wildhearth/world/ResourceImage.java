@@ -214,25 +214,29 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     private static void restoreState(Resource resource, State state) {
         resource.version = state.version();
         state.containers().forEach(container -> restoreContainer(resource, container));
-        if (resource instanceof Chunk chunk && state.details() instanceof ChunkDetails details) {
-            restoreChunk(chunk, details);
-        } else if (resource instanceof Chunk chunk && state.details() instanceof ExtendedChunkDetails extended) {
-            restoreChunk(chunk, extended.details());
-            extended.blockData().forEach(chunk::apply);
-            extended.blockUpdates().forEach(chunk::apply);
-        } else if (resource instanceof PlayerRecord player && state.details() instanceof PlayerDetails details) {
-            restorePlayer(player, details);
-        } else if (resource instanceof PlayerRecord player
-                && state.details() instanceof PlayerDetailsWithTravelOrigin(var details, var travelOrigin)) {
-            restorePlayer(player, details);
-            player.apply(travelOrigin);
-        } else if (resource instanceof PlayerRecord player
-                && state.details() instanceof PlayerDetailsWithReplies(var details, var travelOrigin, var replies)) {
-            restorePlayer(player, details);
-            travelOrigin.ifPresent(player::apply);
-            replies.forEach(player::apply);
-        } else if (!(resource instanceof NamedResource && state.details() instanceof NamedRecordDetails)) {
-            throw new DecodingException("state is for another kind of resource: resourceId=" + resource.getId());
+        switch (state.details()) {
+            case ChunkDetails details when resource instanceof Chunk chunk -> restoreChunk(chunk, details);
+            case ExtendedChunkDetails extended
+            when resource instanceof Chunk chunk -> {
+                restoreChunk(chunk, extended.details());
+                extended.blockData().forEach(chunk::apply);
+                extended.blockUpdates().forEach(chunk::apply);
+            }
+            case PlayerDetails details when resource instanceof PlayerRecord player -> restorePlayer(player, details);
+            case PlayerDetailsWithTravelOrigin(var details, var travelOrigin)
+            when resource instanceof PlayerRecord player -> {
+                restorePlayer(player, details);
+                player.apply(travelOrigin);
+            }
+            case PlayerDetailsWithReplies(var details, var travelOrigin, var replies)
+            when resource instanceof PlayerRecord player -> {
+                restorePlayer(player, details);
+                travelOrigin.ifPresent(player::apply);
+                replies.forEach(player::apply);
+            }
+            case NamedRecordDetails _ when resource instanceof NamedResource -> {}
+            default ->
+                throw new DecodingException("state is for another kind of resource: resourceId=" + resource.getId());
         }
     }
 
