@@ -58,6 +58,29 @@ The other scenarios ran on a machine that also ran builds. Every run is listed.
 | `operations` | 14427e87 | Invalid (lag 11 ms), and **missed**: 888 ms as a zone returned, and 4.7 s in the rolling restart, in which 0.008% of the edits failed. Slow disks, the clock step, the lost disk and the partition met their limits. |
 | `degraded`, without the gateway crash and power losses | 45796c6f | Invalid (lag 90 ms); it missed in every phase. |
 
+## The rolling restart
+
+One valid run at 22b1594b had only the warm-up, the zone's power loss and the rolling restart of `operations.yaml`, with
+`jvm.memory_limit_bytes=16GiB`. The generator lag was 1.6 ms, the steal time 0.6 cores, and all 14 invariants held.
+
+| Metric | Limit | Value |
+|---|--:|--:|
+| p99 from 5 s after the zone's power loss, ms | 200 | **3,621** |
+| Redundancy restored, s | 30 | **33.5** |
+| Rolling restart: p99, ms | 500 | **Infinite** |
+| Rolling restart: failed edits | 0 | **4.7%** |
+| Rolling restart: expired sessions | 0 | **2** |
+
+Times count from the first worker's stop. No cause was isolated, and no fix was tried.
+
+| Observation | Hypothesis |
+|---|---|
+| The three batches of workers stopped at 0, 9 and 19 s. The 5 s samples of saved player edits fell to 14,000 a second, of 26,500, and the backlog lasted until about 60 s. The later restarts of log replicas, stores and gateways kept them above 25,000. | A batch should wait for the previous one's full shares. |
+| The rate fell in the first batch, before any region moved. The servers were using 15 of 16 cores before it, while the zone's store was still repaired. | Waiting between batches is not enough. |
+| Workers' regions moved in most seconds from 7 s to at least 48 s, and gateways' regions followed. | The balancer takes stalls and backlogs for lasting load, and should wait while shares rise. |
+| Workers 1 to 4 were judged slow from 30 s on, with round trips of 194 to 1,734 ms against medians of 7 to 12. | Substitutes are chosen by share, so the earliest batch gets most of the later batches' load. |
+| The mean garbage collection of two gateways took 0.7 and 1.0 s. | 16 GiB may be too little for this scenario, so the run is not comparable with the earlier ones. |
+
 ## Open
 
 - The rolling restart replaces all 12 workers in 20 s, but a worker's share takes 33 s to rise, so uncompiled workers carry all
