@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Keeps a {@link BackupSeries} current. Full backups run on another thread, so that changes are saved meanwhile. */
 public final class ContinuousBackup implements AutoCloseable {
     /** Limits the work that a failure repeats while the series catches up. */
-    private static final long MAX_POSITIONS_PER_FILE = 1 << 20;
+    static final int MAX_POSITIONS_PER_FILE = 1 << 20;
 
     /**
      * When full backups are taken and deleted.
@@ -92,8 +92,10 @@ public final class ContinuousBackup implements AutoCloseable {
 
     private long saveChanges(Manifest lastFull, Instant now) throws IOException {
         long targetPosition = source.fetchPosition();
-        long position = series.listFullBackups().getFirst().getManifest().getPosition();
-        endMillis = Math.max(endMillis, lastFull.getCreationTime().toEpochMilli());
+        Manifest firstFull = series.listFullBackups().getFirst().getManifest();
+        long position = firstFull.getPosition();
+        // Not lastFull's time: a file that ends before lastFull's position lacks edits from before that time.
+        endMillis = Math.max(endMillis, firstFull.getCreationTime().toEpochMilli());
         List<Path> files = series.listChangeFiles();
         if (!files.isEmpty()) {
             ChangeFile.Range lastRange = ChangeFile.open(files.getLast()).getRange();

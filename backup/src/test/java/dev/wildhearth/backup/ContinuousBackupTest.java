@@ -35,7 +35,7 @@ class ContinuousBackupTest {
     void writeSeries() throws Exception {
         var source = new ClusterDirectory(root.resolve("source"));
         DurableFiles.replaceFile(source.getConfigFile(), "hosts: []");
-        world = new InMemoryWorld(source);
+        world = new InMemoryWorld(source, Duration.ofHours(1));
         series = new BackupSeries(root.resolve("series"));
         for (int batchCount : List.of(5, 10, 10)) {
             world.appendBatches(batchCount);
@@ -107,6 +107,25 @@ class ContinuousBackupTest {
         assertRestores(series.findPoint(20), 20);
         assertRestores(series.findPoint(38), 38);
         assertThatThrownBy(() -> series.findPoint(30)).hasMessageContaining("gap");
+    }
+
+    @Test
+    void restoresTimeOfOutageThatEndsWithFullBackup() throws Exception {
+        world = new InMemoryWorld(new ClusterDirectory(root.resolve("source")), Duration.ZERO);
+        series = new BackupSeries(root.resolve("interrupted-series"));
+        world.appendBatches(5);
+        updateSeries();
+        world.appendEmptyBatches(ContinuousBackup.MAX_POSITIONS_PER_FILE);
+        world.appendBatches(5);
+        Instant outageTime = Instant.now();
+
+        try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
+            backup.writeFullBackup();
+            backup.updateSeries(Instant.now());
+        }
+
+        assertThat(series.listChangeFiles()).hasSize(2);
+        assertRestores(series.findPoint(outageTime), world.fetchPosition());
     }
 
     @Test

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedMap;
@@ -29,17 +30,23 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A world whose batch at each position gives two players that many items, and is stamped that many hours after the start. */
+/** A world whose batch at each position gives two players that many items, and is stamped that many intervals after the start. */
 final class InMemoryWorld implements ChangeSource {
     static final WorldSettings WORLD = new WorldSettings(7, 1, 64, 4, 0, 99);
 
     private final Instant startTime = Instant.now();
     private final List<List<ResourceDelta>> batches = new CopyOnWriteArrayList<>();
     private final ClusterDirectory directory;
+    private final Duration batchInterval;
     volatile long trimmedPosition;
 
-    InMemoryWorld(ClusterDirectory directory) {
+    InMemoryWorld(ClusterDirectory directory, Duration batchInterval) {
         this.directory = directory;
+        this.batchInterval = batchInterval;
+    }
+
+    void appendEmptyBatches(int count) {
+        batches.addAll(Collections.nCopies(count, List.of()));
     }
 
     void appendBatches(int count) {
@@ -62,7 +69,7 @@ final class InMemoryWorld implements ChangeSource {
     }
 
     Instant getTime(long position) {
-        return startTime.plus(Duration.ofHours(position));
+        return startTime.plus(batchInterval.multipliedBy(position));
     }
 
     SortedMap<Long, Resource> replayBatches(long position) {
