@@ -1,5 +1,7 @@
 # Independent promise check
 
+The latest check is [that of regions, slow nodes and continuous backups](promise-check-continuous-backup.md).
+
 The `checker` module reads the servers' own audit trails and was written with them, so both could share a wrong
 assumption. This check shares no code with it, and judges only what clients send and receive. **On `5a82b0c` it found no
 lost edit and no wrong answer in nine runs with 810,779 saved edits. On overloaded cores, five runs exceeded the 200 ms of P4,
