@@ -54,6 +54,15 @@ public record Auction(long id, long sellerId, ItemStack lot, long endUnixMillis,
         return getFirstIndexKey(endUnixMillis) + id;
     }
 
+    /** Returns the prefix of the index keys that count the seller's open auctions. */
+    String getSellerKeyPrefix() {
+        return "seller/" + sellerId + "/";
+    }
+
+    String getSellerKey() {
+        return getSellerKeyPrefix() + id;
+    }
+
     ItemStack getPayment() {
         return ItemStack.of(AuctionPlugin.CURRENCY, price);
     }

@@ -14,6 +14,9 @@ import java.nio.ByteBuffer;
 
 /** Puts a slot of the inventory in escrow. The payload is three 32-bit integers, and the reply the {@link Auction}. */
 final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
+    /** Per seller, so that one player cannot fill the index record. */
+    static final int MAX_OPEN_AUCTION_COUNT = 8;
+
     private static final int MAX_DURATION_SECONDS = 7 * 86_400;
     private static final String LAST_ID_KEY = "last_id";
     private static final ContainerSpec ESCROW_SPEC = new ContainerSpec(2, Integer.MAX_VALUE, ContainerSpec.NO_OWNER);
@@ -52,6 +55,10 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
                 transaction.getWallClockMillis() + 1000L * offer.durationSeconds(),
                 0,
                 offer.minPrice());
+        if (index.listKeys(auction.getSellerKeyPrefix()).size() >= MAX_OPEN_AUCTION_COUNT) {
+            throw new RejectionException("too many open auctions: maxOpenAuctionCount=" + MAX_OPEN_AUCTION_COUNT);
+        }
+        index.setValue(auction.getSellerKey(), new byte[1]);
         index.setValue(
                 LAST_ID_KEY,
                 ByteBuffer.allocate(Long.BYTES).putLong(auction.id()).array());

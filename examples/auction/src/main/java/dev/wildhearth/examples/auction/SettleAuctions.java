@@ -42,13 +42,14 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
                 .toList();
         for (String key : dueKeys) {
             index.removeValue(key);
-            settleAuction(Auction.getRecordName(Auction.parseId(key)), transaction);
+            settleAuction(Auction.getRecordName(Auction.parseId(key)), index, transaction);
         }
     }
 
     /** The engine checks that the deliveries equal what the removed record held. */
-    private static void settleAuction(String recordName, Transaction transaction) {
+    private static void settleAuction(String recordName, CustomData index, Transaction transaction) {
         Auction auction = Auction.loadFrom(transaction.getRecord(recordName));
+        index.removeValue(auction.getSellerKey());
         transaction.removeRecord(recordName);
         if (auction.bidderId() == 0) {
             Mailbox.deliverItems(transaction, auction.sellerId(), auction.lot());

@@ -27,9 +27,7 @@ class AuctionPluginTest {
         world.update(transaction -> transaction.getInventory(SELLER_ID).addItems(transaction.createUniqueItem(20_001)));
         world.giveItems(2, ItemStack.of(GOLD, 20));
         world.giveItems(3, ItemStack.of(GOLD, 20));
-        byte[] offer = ByteBuffer.allocate(12).putInt(0).putInt(5).putInt(10).array();
-        assertThat(world.runAction(createActor(SELLER_ID), AuctionPlugin.OPEN_ACTION_ID, offer))
-                .isEqualTo(Outcome.SAVED);
+        assertThat(offerFirstSlot(SELLER_ID)).isEqualTo(Outcome.SAVED);
         auction = Auction.readFrom(ByteBuffer.wrap(world.getLastReply()));
     }
 
@@ -75,6 +73,26 @@ class AuctionPluginTest {
         world.runAction(createActor(SELLER_ID), AuctionPlugin.COLLECT_ACTION_ID, new byte[0]);
 
         assertThat(world.countPlayerItems(SELLER_ID, GOLD)).isEqualTo(7);
+    }
+
+    @Test
+    void limitsOpenAuctionsOfEachSeller() {
+        ItemStack stone = ItemStack.of(NaturalBlocks.STONE, 1);
+        for (int openCount = 1; openCount < OpenAuction.MAX_OPEN_AUCTION_COUNT; openCount++) {
+            world.giveItems(SELLER_ID, stone);
+            assertThat(offerFirstSlot(SELLER_ID)).isEqualTo(Outcome.SAVED);
+        }
+        world.giveItems(SELLER_ID, stone);
+
+        assertThat(offerFirstSlot(SELLER_ID).reason()).startsWith("too many open auctions");
+        assertThat(offerFirstSlot(2)).isEqualTo(Outcome.SAVED);
+        world.advanceTicks(200);
+        assertThat(offerFirstSlot(SELLER_ID)).isEqualTo(Outcome.SAVED);
+    }
+
+    private Outcome offerFirstSlot(long playerId) {
+        byte[] offer = ByteBuffer.allocate(12).putInt(0).putInt(5).putInt(10).array();
+        return world.runAction(createActor(playerId), AuctionPlugin.OPEN_ACTION_ID, offer);
     }
 
     private long countLots(long playerId) {
