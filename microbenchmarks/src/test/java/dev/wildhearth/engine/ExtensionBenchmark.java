@@ -1,29 +1,29 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.Microbenchmark;
 import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.api.GameRegistry;
+import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.Transaction;
 import dev.wildhearth.world.Actor;
-import java.util.Arrays;
-import org.openjdk.jmh.annotations.Benchmark;
 import dev.wildhearth.world.BlockDefinition;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.GameContent;
-import dev.wildhearth.api.GamePlugin;
-import dev.wildhearth.api.GameRegistry;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.wildhearth.Microbenchmark;
 import dev.wildhearth.world.NaturalBlocks;
-import org.openjdk.jmh.annotations.Param;
+import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceId;
-import dev.wildhearth.api.Rule;
-import java.util.Set;
-import org.openjdk.jmh.annotations.Setup;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.TerrainPlugin;
 import dev.wildhearth.world.TerrainPlugins;
 import dev.wildhearth.world.WorldSettings;
-import dev.wildhearth.api.Transaction;
-import dev.wildhearth.world.Outcome;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Setup;
 
 /** One transaction with each interface for plug-ins, on {@link #blockCount} blocks of one chunk, without the worker. */
 public class ExtensionBenchmark extends Microbenchmark {
@@ -35,14 +35,18 @@ public class ExtensionBenchmark extends Microbenchmark {
 
     private final TestWorld plainWorld = createWorld(GameRegistry::enableMovementCheck);
     private final TestWorld interceptedWorld = createWorld(registry -> registry.addInterceptor(
-            1001, (changes, transaction) -> changes.forEach(change -> transaction.getBlockData(change.position()).getValue("claim"))));
-    private final TestWorld eventWorld = createWorld(registry -> registry.addBlockRule(1001, Set.of(500, 501), (position, transaction) -> transaction.getBlock(position)));
+            1001,
+            (changes, transaction) -> changes.forEach(
+                    change -> transaction.getBlockData(change.position()).getValue("claim"))));
+    private final TestWorld eventWorld = createWorld(registry ->
+            registry.addBlockRule(1001, Set.of(500, 501), (position, transaction) -> transaction.getBlock(position)));
     private final TestWorld spawnWorld = createWorld(registry -> registry.setSpawnRule(1001, transaction -> {
         toggleBlocks(transaction);
         transaction.teleportPlayer(ACTOR.playerId(), ACTOR.position());
         return ACTOR.position();
     }));
-    private final TerrainGenerator generator = new TerrainGenerator(WorldSettings.DEFAULTS.withGeneratorVersion(TerrainPlugins.registerPlugin(new Hills())));
+    private final TerrainGenerator generator = new TerrainGenerator(
+            WorldSettings.DEFAULTS.withGeneratorVersion(TerrainPlugins.registerPlugin(new Hills())));
     private List<BlockPosition> positions = List.of();
     private List<BlockDefinition> definitions = List.of();
     private byte dataValue;
@@ -62,9 +66,12 @@ public class ExtensionBenchmark extends Microbenchmark {
     @Setup
     public void createInputs() {
         positions = IntStream.range(0, blockCount)
-                .mapToObj(index -> BlockPosition.ofBlockIndex(ACTOR.position().getChunkId(), ACTOR.position().getBlockIndex() + index))
+                .mapToObj(index -> BlockPosition.ofBlockIndex(
+                        ACTOR.position().getChunkId(), ACTOR.position().getBlockIndex() + index))
                 .toList();
-        definitions = IntStream.rangeClosed(1, blockCount).mapToObj(type -> BlockDefinition.of(type, "block_" + type)).toList();
+        definitions = IntStream.rangeClosed(1, blockCount)
+                .mapToObj(type -> BlockDefinition.of(type, "block_" + type))
+                .toList();
     }
 
     @Benchmark
@@ -86,7 +93,8 @@ public class ExtensionBenchmark extends Microbenchmark {
     @Benchmark
     public void setPublicBlockData() {
         byte[] value = {++dataValue};
-        plainWorld.update(transaction -> positions.forEach(position -> transaction.getBlockData(position).setValue("client/level", value)));
+        plainWorld.update(transaction ->
+                positions.forEach(position -> transaction.getBlockData(position).setValue("client/level", value)));
     }
 
     @Benchmark
@@ -108,7 +116,10 @@ public class ExtensionBenchmark extends Microbenchmark {
     /** Generates {@link #blockCount} chunks. */
     @Benchmark
     public int generateChunks() {
-        return IntStream.range(0, blockCount).map(chunkX -> generator.generateTerrain(ResourceId.ofChunk(chunkX, 0)).getEncoding().length).sum();
+        return IntStream.range(0, blockCount)
+                .map(chunkX ->
+                        generator.generateTerrain(ResourceId.ofChunk(chunkX, 0)).getEncoding().length)
+                .sum();
     }
 
     private static void runAction(TestWorld world) {
@@ -119,20 +130,23 @@ public class ExtensionBenchmark extends Microbenchmark {
     }
 
     private void toggleBlocks(Transaction transaction) {
-        positions.forEach(position -> transaction.setBlock(position, transaction.getBlock(position) == 500 ? 501 : 500));
+        positions.forEach(
+                position -> transaction.setBlock(position, transaction.getBlock(position) == 500 ? 501 : 500));
     }
 
     private TestWorld createWorld(GamePlugin plugin) {
-        return new TestWorld(plugin, registry -> registry.addAction(ACTION_ID, new Rule<byte[], ActionTransaction>() {
-            @Override
-            public byte[] decodePayload(byte[] payload) {
-                return payload;
-            }
+        return new TestWorld(
+                plugin,
+                registry -> registry.addAction(ACTION_ID, new Rule<byte[], ActionTransaction>() {
+                    @Override
+                    public byte[] decodePayload(byte[] payload) {
+                        return payload;
+                    }
 
-            @Override
-            public void apply(byte[] payload, ActionTransaction transaction) {
-                toggleBlocks(transaction);
-            }
-        }));
+                    @Override
+                    public void apply(byte[] payload, ActionTransaction transaction) {
+                        toggleBlocks(transaction);
+                    }
+                }));
     }
 }
