@@ -1,5 +1,7 @@
 package dev.wildhearth.undo;
 
+import java.util.HashSet;
+import java.util.function.Predicate;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.undo.EditEffect;
@@ -17,40 +19,43 @@ final class LaterChanges {
     private final Map<Location, Long> writeVersions = new HashMap<>();
     private final Map<Location, Long> containerReplacementVersions = new HashMap<>();
 
-    private LaterChanges() {}
+    private final Set<Location> locations = new HashSet<>();
+    private final UndoSelection selection;
 
-    /** Returns the effects of {@code edits}, which are in execution order, without those that changed nothing. */
-    static List<EditEffect> computeEffects(History history, List<RecordedEdit> edits, UndoSelection selection) {
-        if (edits.isEmpty()) {
-            return List.of();
-        }
-        var changes = new LaterChanges();
-        Set<Location> locations =
-                edits.stream().flatMap(RecordedEdit::streamLocations).collect(Collectors.toSet());
-        history.readChanges(
-                locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
-                edits.getFirst().id().position(),
-                (_, delta) -> changes.addDelta(delta, locations, selection));
-        return edits.stream()
-                .map(edit -> changes.computeEffect(edit, selection))
-                .filter(effect ->
-                        !effect.locations().isEmpty() || !effect.items().isEmpty())
-                .toList();
+    /** The first position at which the changes of {@link #locations} are not read yet. */
+    private long unreadPosition = Long.MAX_VALUE;
+
+    LaterChanges(UndoSelection selection) {
+        this.selection = selection;
     }
 
-    private void addDelta(ResourceDelta delta, Set<Location> locations, UndoSelection selection) {
-        DeltaEffects.computeEffects(
-                        delta,
-                        mutation -> !(mutation instanceof Mutation.SetSlot) && selection.revertsMutation(mutation))
-                .locations()
-                .forEach((location, values) -> {
-                    if (locations.contains(location)) {
-                        writeVersions.put(location, delta.version());
-                        if (values.stream().anyMatch(LaterChanges::createsOrRemovesContainer)) {
-                            containerReplacementVersions.put(location, delta.version());
-                        }
-                    }
-                });
+    void addEdit(RecordedEdit edit) {
+        edit.streamLocations().forEach(locations::add);
+        unreadPosition = Math.min(unreadPosition, edit.id().position());
+    }
+
+    /** Returns the effects of {@code edits}, which have all been added, without those that changed nothing. */
+    List<EditEffect> computeEffects(History history, List<RecordedEdit> edits) {
+        if (!edits.isEmpty() && unreadPosition <= history.endPosition()) {
+            history.readChanges(locations.stream().map(Location::resourceId).collect(Collectors.toSet()), unreadPosition, (_, delta) -> addDelta(delta));
+            unreadPosition = history.endPosition() + 1;
+        }
+        return edits.stream().map(this::computeEffect).filter(effect -> !effect.locations().isEmpty() || !effect.items().isEmpty()).toList();
+    }
+
+    private void addDelta(ResourceDelta delta) {
+        Predicate<Mutation> isRelevant = mutation -> mutation instanceof Mutation.Reversible reversible
+                && !(mutation instanceof Mutation.SetSlot)
+                && selection.revertsMutation(mutation)
+                && locations.contains(Location.of(delta.resourceId(), reversible));
+        if (delta.mutations().stream().anyMatch(isRelevant)) {
+            DeltaEffects.computeEffects(delta, isRelevant).locations().forEach((location, values) -> {
+                writeVersions.put(location, delta.version());
+                if (values.stream().anyMatch(LaterChanges::createsOrRemovesContainer)) {
+                    containerReplacementVersions.put(location, delta.version());
+                }
+            });
+        }
     }
 
     private static boolean createsOrRemovesContainer(EditEffect.ValueChange value) {
@@ -59,7 +64,7 @@ final class LaterChanges {
                 && before.spec().isPresent() != after.spec().isPresent();
     }
 
-    private EditEffect computeEffect(RecordedEdit edit, UndoSelection selection) {
+    private EditEffect computeEffect(RecordedEdit edit) {
         var effect = new EditEffect(edit.id(), new ArrayList<>(0), new ArrayList<>(0));
         for (ResourceDelta delta : edit.deltas().values()) {
             DeltaEffects effects = DeltaEffects.computeEffects(delta, selection::revertsMutation);

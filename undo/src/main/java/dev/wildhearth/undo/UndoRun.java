@@ -32,6 +32,7 @@ final class UndoRun {
 
     private final UndoTarget target;
     private final StepSequence steps;
+private final LaterChanges laterChanges;
 
     /** The last result for each selected edit. */
     private final Map<EditId, Reversal> reversals = new LinkedHashMap<>();
@@ -54,6 +55,7 @@ final class UndoRun {
         this.selection = selection;
         this.isPreview = isPreview;
         this.onProgress = onProgress;
+laterChanges = new LaterChanges(selection);
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
         UndoClients.JournalState journal = clients.readJournalState();
         history = openHistory(journal.position());
@@ -110,13 +112,14 @@ final class UndoRun {
     private void addEdit(RecordedEdit edit) {
         findFinalResult(edit).ifPresentOrElse(reversal -> reversals.put(edit.id(), reversal), () -> {
             attemptedIds.add(edit.id());
+laterChanges.addEdit(edit);
             pendingEdits.put(edit.id(), edit);
         });
     }
 
     /** {@code edits} is in execution order. */
     private void runPass(List<RecordedEdit> edits, boolean allowsMissingItems) {
-        List<EditEffect> effects = LaterChanges.computeEffects(history, edits, selection);
+        List<EditEffect> effects = laterChanges.computeEffects(history, edits);
         ClaimTable claims = selection.followsItems()
                 ? ItemTracer.findClaims(history, target, effects, selection.getPlayerIds())
                 : new ClaimTable();
