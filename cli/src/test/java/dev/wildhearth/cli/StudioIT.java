@@ -144,16 +144,18 @@ class StudioIT {
 
         assertThat(result.findValuesAsText("player_id")).containsExactly("5", "6");
         // Each change has its new value, and then its old one.
-assertThat(result.findValuesAsText("block_type")).containsExactly("18", "0", "0", "18");
+        assertThat(result.findValuesAsText("block_type")).containsExactly("18", "0", "0", "18");
         String breakTime = result.at("/entries/1/time").asText();
         assertThat(listAuthors(search + " --player 5")).containsExactly("5");
         assertThat(listAuthors(search + " --until " + breakTime)).containsExactly("5");
         assertThat(listAuthors(search + " --since " + breakTime)).containsExactly("6");
         assertThat(listAuthors(search + " --limit 1")).containsExactly("6");
-String cursor = cluster.queryJson(search + " --limit 1").path("next_before").asText();
-assertThat(listAuthors(search + " --before " + cursor)).containsExactly("5");
-assertThat(listAuthors(search + " --rule " + result.at("/entries/1/rule_id"))).containsExactly("6");
-cluster.runCommand(search + " --before yesterday").assertFailure("expected a cursor");
+        String cursor =
+                cluster.queryJson(search + " --limit 1").path("next_before").asText();
+        assertThat(listAuthors(search + " --before " + cursor)).containsExactly("5");
+        assertThat(listAuthors(search + " --rule " + result.at("/entries/1/rule_id")))
+                .containsExactly("6");
+        cluster.runCommand(search + " --before yesterday").assertFailure("expected a cursor");
         assertThat(cluster.runCommand("audit --player 6 --since 1h").assertSuccess())
                 .contains("player 6 changed chunk(31,31)", "(500,220,500)")
                 .doesNotContain("player 5");

@@ -3,6 +3,7 @@ package dev.wildhearth.engine;
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
@@ -15,8 +16,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Restores the blocks, containers, machines and data that one edit changed, except where they have changed since. */
@@ -24,6 +27,7 @@ final class LocationReverter {
     private final WorkingSet workingSet;
     private final SequencedMap<Location, LocationChange> pendingChanges = new LinkedHashMap<>();
     private final List<Conflict> conflicts = new ArrayList<>();
+    private final Set<NamedResource> restoredRecords = new LinkedHashSet<>();
     private int blockCount;
     private int containerCount;
     private int machineCount;
@@ -60,6 +64,12 @@ final class LocationReverter {
         pendingChanges
                 .keySet()
                 .forEach(location -> conflicts.add(Conflict.ofLocation(Conflict.Kind.CONTAINER_NOT_EMPTY, location)));
+        for (NamedResource record : restoredRecords) {
+            // No rule could reach the contents of a record without a name.
+            if (record.findName().isEmpty() && record.getContentBytes() > 0) {
+                conflicts.add(Conflict.ofLocation(Conflict.Kind.CHANGED_SINCE, Location.ofBlock(record.getId(), 0)));
+            }
+        }
     }
 
     List<Conflict> getConflicts() {
@@ -113,6 +123,9 @@ final class LocationReverter {
             if (value.oldValue() instanceof Mutation.SetContainer set && !canHoldContents(set, resource)) {
                 return false;
             }
+        }
+        if (resource instanceof NamedResource record) {
+            restoredRecords.add(record);
         }
         for (ValueChange value : change.values()) {
             workingSet.applyMutation(resource, value.oldValue());

@@ -1,16 +1,16 @@
 package dev.wildhearth.undo;
 
-import java.util.HashSet;
-import java.util.function.Predicate;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.Location;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Finds which results of the selected edits other edits have overwritten, even if with an equal value. */
@@ -37,10 +37,17 @@ final class LaterChanges {
     /** Returns the effects of {@code edits}, which have all been added, without those that changed nothing. */
     List<EditEffect> computeEffects(History history, List<RecordedEdit> edits) {
         if (!edits.isEmpty() && unreadPosition <= history.endPosition()) {
-            history.readChanges(locations.stream().map(Location::resourceId).collect(Collectors.toSet()), unreadPosition, (_, delta) -> addDelta(delta));
+            history.readChanges(
+                    locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
+                    unreadPosition,
+                    (_, delta) -> addDelta(delta));
             unreadPosition = history.endPosition() + 1;
         }
-        return edits.stream().map(this::computeEffect).filter(effect -> !effect.locations().isEmpty() || !effect.items().isEmpty()).toList();
+        return edits.stream()
+                .map(this::computeEffect)
+                .filter(effect ->
+                        !effect.locations().isEmpty() || !effect.items().isEmpty())
+                .toList();
     }
 
     private void addDelta(ResourceDelta delta) {
@@ -64,7 +71,7 @@ final class LaterChanges {
                 && before.spec().isPresent() != after.spec().isPresent();
     }
 
-    private EditEffect computeEffect(RecordedEdit edit) {
+    EditEffect computeEffect(RecordedEdit edit) {
         var effect = new EditEffect(edit.id(), new ArrayList<>(0), new ArrayList<>(0));
         for (ResourceDelta delta : edit.deltas().values()) {
             DeltaEffects effects = DeltaEffects.computeEffects(delta, selection::revertsMutation);

@@ -32,7 +32,7 @@ final class UndoRun {
 
     private final UndoTarget target;
     private final StepSequence steps;
-private final LaterChanges laterChanges;
+    private final LaterChanges laterChanges;
 
     /** The last result for each selected edit. */
     private final Map<EditId, Reversal> reversals = new LinkedHashMap<>();
@@ -55,7 +55,7 @@ private final LaterChanges laterChanges;
         this.selection = selection;
         this.isPreview = isPreview;
         this.onProgress = onProgress;
-laterChanges = new LaterChanges(selection);
+        laterChanges = new LaterChanges(selection);
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
         UndoClients.JournalState journal = clients.readJournalState();
         history = openHistory(journal.position());
@@ -112,7 +112,7 @@ laterChanges = new LaterChanges(selection);
     private void addEdit(RecordedEdit edit) {
         findFinalResult(edit).ifPresentOrElse(reversal -> reversals.put(edit.id(), reversal), () -> {
             attemptedIds.add(edit.id());
-laterChanges.addEdit(edit);
+            laterChanges.addEdit(edit);
             pendingEdits.put(edit.id(), edit);
         });
     }

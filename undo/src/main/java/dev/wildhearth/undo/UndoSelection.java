@@ -4,6 +4,8 @@ import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.NamedResource;
+import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import java.time.Instant;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param keptDataPrefixes custom data under these key prefixes is neither compared nor restored
  */
 public record UndoSelection(AuditQuery query, boolean followsItems, List<String> keptDataPrefixes) {
-    /** The engine's own data, such as quota totals, which follows from other state. */
+    /** The engine's own data. Most of it, such as quota totals and teleports, is not a rule's state. */
     private static final String RESERVED_KEY_PREFIX = "wildhearth/";
 
     /** Selects the edits of {@code playerIds}, which must not be empty, and of their machines. */
@@ -92,10 +94,16 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
 
     boolean revertsMutation(Mutation mutation) {
         if (mutation instanceof Mutation.SetCustomData set) {
-            return !set.key().startsWith(RESERVED_KEY_PREFIX)
-                    && keptDataPrefixes.stream().noneMatch(set.key()::startsWith);
+            return revertsData(set.key());
         }
         return mutation instanceof Mutation.Reversible && !(mutation instanceof Mutation.SetBlockUpdate);
+    }
+
+    private boolean revertsData(String key) {
+        if (key.startsWith(RESERVED_KEY_PREFIX)) {
+            return key.startsWith(NamedResource.KEY_PREFIX) || key.equals(PlayerRecord.PUBLIC_STATE_KEY);
+        }
+        return keptDataPrefixes.stream().noneMatch(key::startsWith);
     }
 
     private UndoSelection withQuery(AuditQuery newQuery) {

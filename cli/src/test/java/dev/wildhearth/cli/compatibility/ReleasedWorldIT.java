@@ -48,9 +48,9 @@ class ReleasedWorldIT {
                             .at("/entries/0/time")
                             .asText())
                     .isEqualTo("2027-01-08T08:42:18.382Z");
-JsonNode undo = cluster.queryJson("undo --player 2 --since 2027-01-08T00:00:00Z --apply");
-assertThat(undo.path("reverted_edit_count").asInt()).isZero();
-assertThat(undo.findValuesAsText("kind")).containsOnly("NOT_RECORDED");
+            JsonNode undo = cluster.queryJson("undo --player 2 --since 2027-01-08T00:00:00Z --apply");
+            assertThat(undo.path("reverted_edit_count").asInt()).isZero();
+            assertThat(undo.findValuesAsText("kind")).containsOnly("NOT_RECORDED");
             assertReleasedContents(cluster);
             assertThat(readBlock(cluster, LOG_TAIL_COORDINATES)).isEqualTo(Materials.RUBBLE);
         }

@@ -1,5 +1,9 @@
 package dev.wildhearth.cli.undo;
 
+import static dev.wildhearth.cli.RunningCluster.awaitResult;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.wildhearth.cli.CommandResult;
@@ -10,6 +14,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.launcher.AdminSession;
+import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.undo.Undo;
@@ -21,16 +26,12 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static dev.wildhearth.cli.RunningCluster.awaitResult;
-import dev.wildhearth.launcher.Cluster;
-import java.util.concurrent.CancellationException;
 
 class UndoIT {
     private static final long GRIEFER_ID = 2;
@@ -47,14 +48,20 @@ class UndoIT {
     // The town spans four areas.
     private static final Position TOWN_CHEST = Actions.createPosition(127, 240, 127);
     private static final Position GRIEFER_CHEST = Actions.createPosition(128, 240, 128);
-    private static final List<Position> WALL = IntStream.range(0, 4).mapToObj(index -> Actions.createPosition(127 + index % 2, 220, 127 + index / 2)).toList();
+    private static final List<Position> WALL = IntStream.range(0, 4)
+            .mapToObj(index -> Actions.createPosition(127 + index % 2, 220, 127 + index / 2))
+            .toList();
 
     @TempDir
     private Path root;
 
     @Test
     void revertsGriefingThroughWorkerKillAndInterruption() throws IOException {
-        CommandResult.runCommand(root, "cluster init --workers 2 --gateways 1 --set world.side_chunks=64 --set world.partition_count=8 " + String.join(" ", TestClusters.OPTIONS)).assertSuccess();
+        CommandResult.runCommand(
+                        root,
+                        "cluster init --workers 2 --gateways 1 --set world.side_chunks=64 --set world.partition_count=8 "
+                                + String.join(" ", TestClusters.OPTIONS))
+                .assertSuccess();
         try (var cluster = new RunningCluster(root)) {
             WildhearthClient builder = cluster.connectPlayer(cluster.issueToken(1));
             buildTown(builder);
@@ -64,8 +71,11 @@ class UndoIT {
             saveEdits(builder, List.of(Actions.placeBlock(WALL.getFirst(), PLANKS)));
             expectedTotals.remove(String.valueOf(PLANKS));
 
-            cluster.waitForJson("audit --area 6,6,4,4 --rule 100", result -> result.findValuesAsText("machine_owner_id").contains(String.valueOf(GRIEFER_ID)));
-            assertThat(cluster.runCommand(UNDO_COMMAND).assertSuccess()).contains("CHANGED_SINCE block(127,220,127)", "nothing has changed");
+            cluster.waitForJson(
+                    "audit --area 6,6,4,4 --rule 100",
+                    result -> result.findValuesAsText("machine_owner_id").contains(String.valueOf(GRIEFER_ID)));
+            assertThat(cluster.runCommand(UNDO_COMMAND).assertSuccess())
+                    .contains("CHANGED_SINCE block(127,220,127)", "nothing has changed");
             assertThat(readWall(cluster)).containsExactly(PLANKS, 0, 0, 0);
             runInterruptedUndo(cluster);
             JsonNode report = cluster.queryJson(UNDO_COMMAND + " --apply");
@@ -73,13 +83,17 @@ class UndoIT {
             assertThat(report.path("previously_reverted_edit_count").asInt()).isBetween(1, THEFT_COUNT - 1);
             assertThat(report.findValuesAsText("location")).containsExactly("block(127,220,127)");
             assertThat(readWall(cluster)).containsExactly(PLANKS, BRICKS, BRICKS, BRICKS);
-            assertThat(cluster.queryJson("inspect chunk 7,7").required("containers")).isEqualTo(expectedChunk.required("containers"));
-            assertThat(cluster.queryJson("inspect chunk 8,8").required("machines")).isEmpty();
+            assertThat(cluster.queryJson("inspect chunk 7,7").required("containers"))
+                    .isEqualTo(expectedChunk.required("containers"));
+            assertThat(cluster.queryJson("inspect chunk 8,8").required("machines"))
+                    .isEmpty();
             assertThat(cluster.queryJson("world census").path("totals_by_type")).isEqualTo(expectedTotals);
 
-            long position = cluster.queryJson("world census").required("position").asLong();
+            long position =
+                    cluster.queryJson("world census").required("position").asLong();
             saveEdits(builder, WALL.stream().map(Actions::breakBlock).toList());
-            cluster.runCommand("world restore --area 7,7,2,1 --apply --to-position " + position).assertSuccess();
+            cluster.runCommand("world restore --area 7,7,2,1 --apply --to-position " + position)
+                    .assertSuccess();
             assertThat(readWall(cluster)).containsExactly(PLANKS, BRICKS, 0, 0);
             cluster.runCommand("undo --since 1h").assertFailure("needs a player or a rule");
             cluster.runCommand("undo --player 0 --since 1h").assertFailure("playerId must be from 1");
@@ -88,12 +102,33 @@ class UndoIT {
     }
 
     private static void buildTown(WildhearthClient builder) {
-        saveEdits(builder, List.of(
-                Actions.grantItems(List.of(Actions.createItems(BRICKS, WALL.size()), Actions.createItems(PLANKS, 1)), 0, 0),
-                Actions.grantItemsToPlayer(GRIEFER_ID, Stream.of(EXPLOSIVE, SHARED_CHEST, CONVEYOR).map(type -> Actions.createItems(type, 1)).toList(), 0, 0),
-                Actions.installContainer(InstallContainer.newBuilder().setPosition(TOWN_CHEST).setSlotCount(27).setStackLimit(64)
-                        .addItems(Actions.createItems(STONE, 1000)).setUniqueItemType(AMULET).setUniqueItemCount(3).build())));
-        saveEdits(builder, WALL.stream().map(position -> Actions.placeBlock(position, BRICKS)).toList());
+        saveEdits(
+                builder,
+                List.of(
+                        Actions.grantItems(
+                                List.of(Actions.createItems(BRICKS, WALL.size()), Actions.createItems(PLANKS, 1)),
+                                0,
+                                0),
+                        Actions.grantItemsToPlayer(
+                                GRIEFER_ID,
+                                Stream.of(EXPLOSIVE, SHARED_CHEST, CONVEYOR)
+                                        .map(type -> Actions.createItems(type, 1))
+                                        .toList(),
+                                0,
+                                0),
+                        Actions.installContainer(InstallContainer.newBuilder()
+                                .setPosition(TOWN_CHEST)
+                                .setSlotCount(27)
+                                .setStackLimit(64)
+                                .addItems(Actions.createItems(STONE, 1000))
+                                .setUniqueItemType(AMULET)
+                                .setUniqueItemCount(3)
+                                .build())));
+        saveEdits(
+                builder,
+                WALL.stream()
+                        .map(position -> Actions.placeBlock(position, BRICKS))
+                        .toList());
     }
 
     private static void damageTown(WildhearthClient griefer) {
@@ -101,10 +136,16 @@ class UndoIT {
         Position conveyor = Actions.createPosition(129, 240, 129);
         saveEdits(griefer, List.of(Actions.placeBlock(explosive, EXPLOSIVE), Actions.igniteExplosive(explosive)));
         for (int count = 0; count < THEFT_COUNT; count += 50) {
-            saveEdits(griefer, Collections.nCopies(50, Actions.exchangeItems(TOWN_CHEST, null, Actions.createItems(STONE, 1))));
+            saveEdits(
+                    griefer,
+                    Collections.nCopies(50, Actions.exchangeItems(TOWN_CHEST, null, Actions.createItems(STONE, 1))));
         }
-        saveEdits(griefer, List.of(Actions.placeBlock(GRIEFER_CHEST, SHARED_CHEST), Actions.placeBlock(conveyor, CONVEYOR),
-                Actions.linkMachine(conveyor, List.of(TOWN_CHEST, GRIEFER_CHEST), false)));
+        saveEdits(
+                griefer,
+                List.of(
+                        Actions.placeBlock(GRIEFER_CHEST, SHARED_CHEST),
+                        Actions.placeBlock(conveyor, CONVEYOR),
+                        Actions.linkMachine(conveyor, List.of(TOWN_CHEST, GRIEFER_CHEST), false)));
     }
 
     /** Kills the worker that ran the first step, and ends the undo after its third. */
@@ -113,19 +154,33 @@ class UndoIT {
         var undo = new Undo(UndoClients.open(cluster.getAdminContext(), cluster.getWorldSettings()));
         var stepCount = new AtomicInteger();
         assertThatThrownBy(() -> undo.revertEdits(UndoSelection.ofPlayers(List.of(GRIEFER_ID)), progress -> {
-            if (progress.phase() == UndoProgress.Phase.REVERTING && stepCount.incrementAndGet() == 1) {
-                cluster.killNodes(List.of(AdminSession.open(cluster).inspectLease(JournalEntry.RESOURCE_ID).holder().orElseThrow().session().worker()));
-            } else if (stepCount.get() == 3) {
-                throw new CancellationException();
-            }
-        })).isInstanceOf(CancellationException.class);
+                    if (progress.phase() == UndoProgress.Phase.REVERTING && stepCount.incrementAndGet() == 1) {
+                        cluster.killNodes(List.of(AdminSession.open(cluster)
+                                .inspectLease(JournalEntry.RESOURCE_ID)
+                                .holder()
+                                .orElseThrow()
+                                .session()
+                                .worker()));
+                    } else if (stepCount.get() == 3) {
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
     }
 
     private static List<Integer> readWall(RunningCluster cluster) {
-        return WALL.stream().map(block -> cluster.queryJson("inspect block %d,%d,%d".formatted(block.getX(), block.getY(), block.getZ())).required("block_type").asInt()).toList();
+        return WALL.stream()
+                .map(block -> cluster.queryJson(
+                                "inspect block %d,%d,%d".formatted(block.getX(), block.getY(), block.getZ()))
+                        .required("block_type")
+                        .asInt())
+                .toList();
     }
 
     private static void saveEdits(WildhearthClient client, List<Action> actions) {
-        actions.stream().map(client::submitAsync).toList().forEach(result -> assertThat(awaitResult(result)).matches(EditResult::isSaved));
+        actions.stream()
+                .map(client::submitAsync)
+                .toList()
+                .forEach(result -> assertThat(awaitResult(result)).matches(EditResult::isSaved));
     }
 }
