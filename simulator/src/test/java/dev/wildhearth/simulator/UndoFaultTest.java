@@ -6,6 +6,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.simulator.cluster.Choices;
+import dev.wildhearth.simulator.cluster.EscrowPlugin;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.RunEvidence;
 import dev.wildhearth.simulator.cluster.SimulatedCluster;
@@ -25,8 +26,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class UndoFaultTest {
-    private static final List<Integer> ALL_RULE_IDS =
-            IntStream.rangeClosed(1, 101).boxed().toList();
+    private static final List<Integer> ALL_RULE_IDS = IntStream.concat(
+                    IntStream.rangeClosed(1, 101), IntStream.of(EscrowPlugin.ACTION_ID))
+            .boxed()
+            .toList();
     private static final int MAX_FAULTY_RUN_COUNT = 12;
 
     /** Ends an undo as the death of its process would. */
