@@ -29,6 +29,9 @@ export interface MetricPoint {
 }
 
 export interface Metrics {
+  timeMillis: number;
+  stages: { name: string; p50Millis: number | null; p99Millis: number | null }[];
+  slowNodes: string[];
   staleWriteCount: number;
   leaseCount: number;
   points: MetricPoint[];
@@ -41,6 +44,7 @@ export interface Point {
 
 export interface Players {
   onlineCount: number;
+  unansweredGatewayCount: number;
   players: (Point & { id: string })[];
 }
 
@@ -59,9 +63,12 @@ export interface Census {
   duplicateCount: number;
 }
 
-type Query = Record<string, number>;
+type Query = Record<string, number | string>;
 
 const POLL_INTERVAL_MILLIS = 1000;
+const STALE_AFTER_MILLIS = 3000;
+const UNREACHABLE_MESSAGE =
+  "the console is not running at this address. After a restart, open the new address that `wildhearth console --dir DIR` prints.";
 
 /** Moves the access key from the address bar, where a shared screen would show it, to this tab's storage. */
 function getAccessKey(): string {
@@ -78,11 +85,13 @@ export function getRelayUrl(attemptIndex: number): string {
 
 export async function fetchResponse(path: string, query: Query, method = "GET"): Promise<Response> {
   const queryText = Object.entries(query)
-    .map(([name, value]) => `${name}=${value}`)
+    .map(([name, value]) => `${name}=${encodeURIComponent(value)}`)
     .join("&");
   const response = await fetch(`/api/${path}?${queryText}`, {
     method,
     headers: { Authorization: `Bearer ${getAccessKey()}` },
+  }).catch((cause: unknown) => {
+    throw new Error(UNREACHABLE_MESSAGE, { cause });
   });
   if (!response.ok) throw new Error(await response.text());
   return response;
@@ -100,11 +109,17 @@ export function sleep(durationMillis: number): Promise<void> {
   return new Promise((resolve) => setTimeout(resolve, durationMillis));
 }
 
-/** Runs `task` once a second while the page is visible. `onResult` receives its error message, or "" on success. */
-export async function pollWhileVisible(task: () => Promise<void>, onResult: (error: string) => void): Promise<never> {
+/** Repeats `task` while the page is visible. `onResult` receives "" on success, or why the data is stale. */
+export async function pollWhileVisible(
+  task: () => Promise<void>,
+  onResult: (error: string) => void,
+  intervalMillis = POLL_INTERVAL_MILLIS,
+): Promise<never> {
   for (;;) {
-    const interval = sleep(POLL_INTERVAL_MILLIS);
-    if (!document.hidden) onResult(await task().then(() => "", describeError));
+    const interval = sleep(intervalMillis);
+    const staleTimer = setTimeout(() => onResult("the request has had no answer for 3 s"), STALE_AFTER_MILLIS);
+    onResult(document.hidden ? "updates pause while the page is hidden" : await task().then(() => "", describeError));
+    clearTimeout(staleTimer);
     await interval;
   }
 }

@@ -1,8 +1,10 @@
-import { describeError, fetchJson, pollWhileVisible, type WorldSummary } from "./api";
+import { describeError, fetchJson, pollWhileVisible, sleep, type WorldSummary } from "./api";
 import { formatCount, setText } from "./dom";
 import { startLiveMap } from "./map/live-map";
 import { startCensusPanel } from "./panels/census";
 import { reportResult } from "./panels/errors";
+import { showHistory } from "./panels/history";
+import { startPlayerPanel } from "./panels/player";
 import { refreshMetrics } from "./panels/metrics";
 import { refreshNodes } from "./panels/nodes";
 import { PlayController } from "./play/play-controller";
@@ -10,9 +12,13 @@ import { PlayController } from "./play/play-controller";
 function startConsole(world: WorldSummary): void {
   setText("world-name", world.name);
   setText("world-size", `${formatCount(world.sideChunks)} × ${formatCount(world.sideChunks)} chunks`);
-  const controller: PlayController = new PlayController(
-    startLiveMap(world, () => controller.client?.playerId?.toString()),
-  );
+  const map = startLiveMap(world, () => controller.client?.playerId?.toString());
+  const controller: PlayController = new PlayController(map);
+  map.onClick = (column, isSecondary) => {
+    if (controller.client) controller.handleMapClick(column, isSecondary);
+    else void showHistory(column);
+  };
+  startPlayerPanel(map, world);
   void pollWhileVisible(refreshNodes, (error) => reportResult("nodes", error));
   void pollWhileVisible(refreshMetrics, (error) => reportResult("metrics", error));
   startCensusPanel();
@@ -20,4 +26,14 @@ function startConsole(world: WorldSummary): void {
 
 // An address with a new access key differs only in its fragment, which by itself loads nothing.
 window.addEventListener("hashchange", () => location.reload());
-fetchJson<WorldSummary>("world").then(startConsole, (error: unknown) => reportResult("world", describeError(error)));
+let world: WorldSummary | undefined;
+while (!world) {
+  try {
+    world = await fetchJson<WorldSummary>("world");
+  } catch (error) {
+    reportResult("world", describeError(error));
+    await sleep(1000);
+  }
+}
+reportResult("world", "");
+startConsole(world);

@@ -3,6 +3,7 @@ import { fetchJson, pollWhileVisible, type Leases, type Players, type WorldSumma
 import { createElement, createSwatch, formatCount, getElement, getTypedElement, setText } from "../dom";
 import { reportResult } from "../panels/errors";
 import { Camera } from "./camera";
+import { parseLocation } from "./location";
 import { MapView, type Layer } from "./map-view";
 import {
   createContentionLayer,
@@ -15,6 +16,10 @@ import { TerrainLayer } from "./terrain-layer";
 
 /** A browser opens six connections to a host, and four other requests are polled. */
 const TILE_LOADER_COUNT = 2;
+const PLAYER_INTERVAL_MILLIS = 250;
+const BUSIEST_AREA_COUNT = 5;
+const AREA_SIDE_CHUNKS = 8;
+const NO_LEASES: Leases = { chunks: [], areas: [], edits: [], revocations: [] };
 const MAX_LEGEND_WORKERS = 12;
 const MAX_SCALE_BAR_PIXELS = 120;
 
@@ -24,7 +29,7 @@ export function startLiveMap(world: WorldSummary, findOwnPlayerId: () => string 
   const camera = new Camera(world.sideChunks * CHUNK_SIDE, canvas);
   const map = new MapView(canvas, camera);
   const terrain = new TerrainLayer(camera);
-  let leases: Leases = { chunks: [], areas: [], edits: [], revocations: [] };
+  let leases = NO_LEASES;
   let players: Players["players"] = [];
 
   map.layers.push(terrain, createGridLayer(camera), { draw: () => renderScale(camera, terrain.showsEdits()) });
@@ -45,21 +50,30 @@ export function startLiveMap(world: WorldSummary, findOwnPlayerId: () => string 
   );
   bindNavigation(map);
 
-  const createReporter = (source: string) => (error: string) => {
+  const createReporter = (source: string, discardData?: () => void) => (error: string) => {
+    if (error) discardData?.();
     reportResult(source, error);
     map.requestDraw();
   };
   for (let index = 0; index < TILE_LOADER_COUNT; index++) void terrain.runLoader(createReporter("terrain"));
-  void pollWhileVisible(async () => {
-    const result = await fetchJson<Players>("players", camera.getVisibleRange(CHUNK_SIDE));
-    const ownPlayerId = findOwnPlayerId();
-    players = result.players.filter((player) => player.id !== ownPlayerId);
-    setText("player-count", formatCount(result.onlineCount));
-  }, createReporter("players"));
-  void pollWhileVisible(async () => {
-    leases = await fetchJson<Leases>("leases", camera.getVisibleRange(CHUNK_SIDE));
-    renderLegend(leases);
-  }, createReporter("leases"));
+  void pollWhileVisible(
+    async () => {
+      const result = await fetchJson<Players>("players", camera.getVisibleRange(CHUNK_SIDE));
+      const ownPlayerId = findOwnPlayerId();
+      players = result.players.filter((player) => player.id !== ownPlayerId);
+      setText("player-count", (result.unansweredGatewayCount > 0 ? "≥ " : "") + formatCount(result.onlineCount));
+    },
+    createReporter("players", () => (players = [])),
+    PLAYER_INTERVAL_MILLIS,
+  );
+  void pollWhileVisible(
+    async () => {
+      leases = await fetchJson<Leases>("leases", camera.getVisibleRange(CHUNK_SIDE));
+      renderLegend(leases);
+      renderBusiestAreas(map, leases);
+    },
+    createReporter("leases", () => (leases = NO_LEASES)),
+  );
   return map;
 }
 
@@ -85,8 +99,12 @@ function bindNavigation(map: MapView): void {
   bindEvent("zoom-out", "click", () => map.camera.zoomBy(0.5));
   bindEvent("fit-world", "click", () => map.camera.fitWorld());
   bindEvent("location-form", "submit", () => {
-    const [x = 0, z = 0] = getTypedElement("location", HTMLInputElement).value.split(",").map(Number);
-    map.camera.moveTo({ x: x + 0.5, z: z + 0.5 });
+    const point = parseLocation(getTypedElement("location", HTMLInputElement).value, map.camera.worldSideBlocks);
+    setText(
+      "location-error",
+      point ? "" : `Enter "x, z" from 0 to ${map.camera.worldSideBlocks - 1}, or "chunk x, z".`,
+    );
+    if (point) map.showPoint(point);
   });
 }
 
@@ -106,4 +124,20 @@ function renderScale(camera: Camera, showsEdits: boolean): void {
     "scale-text",
     `${formatCount(blockCount)} ${blockCount === 1 ? "block" : "blocks"}${showsEdits ? "" : " · zoom in to see edits"}`,
   );
+}
+
+/** Buttons are reused, so that an update keeps the focus. */
+function renderBusiestAreas(map: MapView, { edits }: Leases): void {
+  const list = getElement("busiest");
+  const areas = edits
+    .filter((area) => area.countPerSecond > 0)
+    .sort((first, second) => second.countPerSecond - first.countPerSecond)
+    .slice(0, BUSIEST_AREA_COUNT);
+  while (list.childElementCount > areas.length) list.lastElementChild?.remove();
+  areas.forEach((area, index) => {
+    const center = { x: (area.x + AREA_SIDE_CHUNKS / 2) * CHUNK_SIDE, z: (area.z + AREA_SIDE_CHUNKS / 2) * CHUNK_SIDE };
+    const button = list.querySelectorAll("button")[index] ?? list.appendChild(createElement("button", ""));
+    button.textContent = `${center.x}, ${center.z}: ${formatCount(area.countPerSecond)} edits/s`;
+    button.onclick = () => map.showPoint(center);
+  });
 }

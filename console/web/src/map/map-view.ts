@@ -1,6 +1,6 @@
 import type { Point } from "../api";
 import { resetCanvas, setText } from "../dom";
-import type { Camera } from "./camera";
+import { clamp, type Camera } from "./camera";
 
 export interface Layer {
   draw(context: CanvasRenderingContext2D): void;
@@ -8,6 +8,14 @@ export interface Layer {
   describePoint?(point: Point): string[];
 }
 
+const KEY_STEP_PIXELS = 24;
+const KEY_PAN_PIXELS = 120;
+const KEY_DIRECTIONS: Partial<Record<string, [number, number]>> = {
+  ArrowLeft: [-1, 0],
+  ArrowRight: [1, 0],
+  ArrowUp: [0, -1],
+  ArrowDown: [0, 1],
+};
 const DRAG_THRESHOLD_PIXELS = 4;
 const PIXELS_PER_WHEEL_LINE = 30;
 const WHEEL_PIXELS_PER_DOUBLING = 250;
@@ -21,6 +29,7 @@ export class MapView {
 
   private pointer?: [x: number, y: number];
   private press?: { screenX: number; screenY: number; anchor: Point; isDragging: boolean };
+  private readonly touches = new Map<number, [x: number, y: number]>();
   private isDrawRequested = false;
 
   constructor(
@@ -31,12 +40,21 @@ export class MapView {
     canvas.addEventListener("contextmenu", (event) => event.preventDefault());
     canvas.addEventListener("wheel", (event) => this.handleWheel(event), { passive: false });
     canvas.addEventListener("pointerdown", (event) => this.handlePress(event));
-    canvas.addEventListener("pointermove", (event) => this.handleMove(event));
+    canvas.addEventListener("pointermove", (event) => {
+      if (!this.tryPinch(event)) this.handleMove(event);
+    });
     canvas.addEventListener("pointerup", (event) => this.handleRelease(event));
-    canvas.addEventListener("pointerleave", () => {
+    canvas.addEventListener("keydown", (event) => this.handleKey(event));
+    canvas.addEventListener("pointerleave", (event) => {
+      this.touches.delete(event.pointerId);
       this.pointer = this.press = undefined;
       this.requestDraw();
     });
+  }
+
+  showPoint({ x, z }: Point): void {
+    this.camera.moveTo({ x: x + 0.5, z: z + 0.5 });
+    this.requestDraw();
   }
 
   requestDraw(): void {
@@ -72,6 +90,45 @@ export class MapView {
     setText("pointer-details", facts.join("\n"));
   }
 
+  private handleKey(event: KeyboardEvent): void {
+    if (event.ctrlKey || event.metaKey || event.altKey) return;
+    const { clientWidth, clientHeight } = this.canvas;
+    const [x, y] = (this.pointer ??= [clientWidth / 2, clientHeight / 2]);
+    const direction = KEY_DIRECTIONS[event.key];
+    const column = this.findHoveredColumn();
+    if (direction && event.shiftKey)
+      this.pointer = [
+        clamp(x + direction[0] * KEY_STEP_PIXELS, 0, clientWidth),
+        clamp(y + direction[1] * KEY_STEP_PIXELS, 0, clientHeight),
+      ];
+    else if (direction)
+      this.camera.moveTo(
+        this.camera.toWorld(
+          clientWidth / 2 + direction[0] * KEY_PAN_PIXELS,
+          clientHeight / 2 + direction[1] * KEY_PAN_PIXELS,
+        ),
+      );
+    else if (["+", "=", "-"].includes(event.key)) this.camera.zoomBy(event.key === "-" ? 0.5 : 2);
+    else if (event.key === "Enter" && column) this.onClick?.(column, event.shiftKey);
+    else return;
+    event.preventDefault();
+    this.requestDraw();
+  }
+
+  /** Returns whether `event` belongs to a gesture with two fingers. */
+  private tryPinch({ pointerId, offsetX, offsetY }: PointerEvent): boolean {
+    const previous = this.touches.get(pointerId);
+    if (!previous) return false;
+    this.touches.set(pointerId, [offsetX, offsetY]);
+    const other = [...this.touches].find(([id]) => id !== pointerId)?.[1];
+    if (!other) return false;
+    const computeSpan = (x: number, y: number) => Math.max(1, Math.hypot(x - other[0], y - other[1]));
+    this.camera.zoomBy(computeSpan(offsetX, offsetY) / computeSpan(...previous), this.camera.toWorld(...other));
+    this.press = undefined;
+    this.requestDraw();
+    return true;
+  }
+
   private handleWheel(event: WheelEvent): void {
     event.preventDefault();
     const pixels = event.deltaY * (event.deltaMode === WheelEvent.DOM_DELTA_PIXEL ? 1 : PIXELS_PER_WHEEL_LINE);
@@ -79,7 +136,8 @@ export class MapView {
     this.requestDraw();
   }
 
-  private handlePress({ pointerId, offsetX, offsetY }: PointerEvent): void {
+  private handlePress({ pointerId, pointerType, offsetX, offsetY }: PointerEvent): void {
+    if (pointerType === "touch") this.touches.set(pointerId, [offsetX, offsetY]);
     this.canvas.setPointerCapture(pointerId);
     this.pointer = [offsetX, offsetY];
     this.press = {

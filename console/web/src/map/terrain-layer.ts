@@ -23,10 +23,12 @@ const MIN_COLUMN_PIXELS = 1.5;
 const MAX_VISIBLE_CURRENT_TILES = 128;
 const MAX_CACHED_TILES = 1024;
 const REFRESH_INTERVAL_MILLIS = 1000;
+const ERROR_RETENTION_MILLIS = 15_000;
 const IDLE_INTERVAL_MILLIS = 100;
 
 /** Draws the generated ground at any scale, and the edited terrain over it when few enough chunks are visible. */
 export class TerrainLayer implements Layer {
+  private lastResultMillis = 0;
   /** In order of last use. */
   private readonly tiles = new Map<string, Tile>();
 
@@ -67,8 +69,14 @@ export class TerrainLayer implements Layer {
   async runLoader(onResult: (error: string) => void): Promise<never> {
     for (;;) {
       const id = document.hidden ? undefined : this.findMostOverdueTile();
-      if (id) onResult(await this.loadTile(id).then(() => "", describeError));
-      else await sleep(IDLE_INTERVAL_MILLIS);
+      if (id) {
+        onResult(await this.loadTile(id).then(() => "", describeError));
+        this.lastResultMillis = performance.now();
+      } else {
+        // The tile that failed may have left the view.
+        if (performance.now() - this.lastResultMillis > ERROR_RETENTION_MILLIS) onResult("");
+        await sleep(IDLE_INTERVAL_MILLIS);
+      }
     }
   }
 

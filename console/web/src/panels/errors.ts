@@ -6,8 +6,11 @@ const errorsBySource = new Map<string, string>();
 export function reportResult(source: string, error: string): void {
   if (error) errorsBySource.set(source, error);
   else errorsBySource.delete(source);
-  for (const element of document.querySelectorAll(`[data-source="${source}"]`))
-    element.classList.toggle("stale", error !== "");
+  for (const element of document.querySelectorAll<HTMLElement>("[data-source]"))
+    element.classList.toggle(
+      "stale",
+      (element.dataset.source ?? "").split(" ").some((name) => errorsBySource.has(name)),
+    );
   const [firstError] = errorsBySource.values();
   setText("errors", firstError ? `Cannot load ${[...errorsBySource.keys()].join(", ")}: ${firstError}` : "");
 }

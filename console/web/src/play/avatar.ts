@@ -15,9 +15,15 @@ export function isChunkInView(position: Point, chunkX: number, chunkZ: number): 
   return distance <= VIEW_RADIUS_CHUNKS;
 }
 
-/** Ignores height, so the server may still refuse a column that is far above or below the player. */
-export function isWithinReach(position: Point, target: Point): boolean {
-  return Math.hypot(target.x - position.x, target.z - position.z) < REACH_BLOCKS;
+/** Returns whether the player can reach both the top block of `target` and the free position above it. */
+export function isWithinReach(client: PlayerClient, target: Point): boolean {
+  const { position } = client;
+  if (!position) return false;
+  const column = findColumn(client, target);
+  const heights = column ? [column.y, getFreePosition(target, column).y] : [position.y];
+  return heights.every(
+    (y) => (target.x - position.x) ** 2 + (y - position.y) ** 2 + (target.z - position.z) ** 2 <= REACH_BLOCKS ** 2,
+  );
 }
 
 export function findColumn(client: PlayerClient, { x, z }: Point): Column | undefined {

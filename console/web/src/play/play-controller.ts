@@ -11,7 +11,7 @@ import {
   type ViewAction,
 } from "@wildhearth/client";
 import { fetchJson, getRelayUrl, type Point } from "../api";
-import { getElement, getTypedElement, setText } from "../dom";
+import { createElement, getElement, getTypedElement, setText } from "../dom";
 import type { MapView } from "../map/map-view";
 import { getMaterialName, isContainer, STARTER_ITEMS } from "../materials";
 import {
@@ -23,9 +23,13 @@ import {
   VIEW_RADIUS_CHUNKS,
 } from "./avatar";
 import { createAvatarLayer, createViewLayer } from "./play-layers";
+import { describeFailure } from "./results";
 import { SlotGrid } from "./slot-grid";
 
 const CHUNK_CACHE_BYTES = 32 << 20;
+const MAX_FAILURE_COUNT = 5;
+const STACK_SIZE = 64;
+const MAX_GUEST_NUMBER = 999;
 const PLAY_SCALE = 24;
 const MAX_EDIT_AGE_MILLIS = 60_000;
 const DIRECTIONS = [
@@ -54,21 +58,34 @@ export class PlayController {
       createViewLayer(map, () => this.client),
     );
     map.layers.push(createAvatarLayer(map, () => this.client));
-    map.onClick = (column, isSecondary) => this.handleMapClick(column, isSecondary);
     document.addEventListener("keydown", (event) => this.handleKey(event));
     getElement("join-form").addEventListener("submit", (event) => {
       event.preventDefault();
-      this.joinWorld(getTypedElement("guest-number", HTMLInputElement).valueAsNumber);
+      this.reserveGuest(getTypedElement("guest-number", HTMLInputElement).valueAsNumber);
     });
     getElement("leave").addEventListener("click", () => this.client?.close());
     getElement("close-container").addEventListener("click", () => this.closeContainer());
     getElement("grant-items").addEventListener("click", () =>
       this.submitEdit("Get starter items", grantItems({ items: STARTER_ITEMS })),
     );
+    const [guestNumber, x = 0, z = 0] = sessionStorage.getItem("guest")?.split(",").map(Number) ?? [];
+    if (guestNumber) {
+      map.showPoint({ x, z });
+      this.reserveGuest(guestNumber);
+    }
     this.render();
   }
 
-  private joinWorld(guestNumber: number): void {
+  /** Joins as the first guest from `guestNumber` that no other tab of this browser uses. */
+  private reserveGuest(guestNumber: number): void {
+    void navigator.locks.request(`guest-${guestNumber}`, { ifAvailable: true }, async (lock) => {
+      if (this.client) return;
+      if (lock) await new Promise<void>((resolve) => this.joinWorld(guestNumber, resolve));
+      else this.reserveGuest((guestNumber % MAX_GUEST_NUMBER) + 1);
+    });
+  }
+
+  private joinWorld(guestNumber: number, onClosed: () => void): void {
     const { camera } = this.map;
     let start: Point | undefined = { x: Math.floor(camera.center.x), z: Math.floor(camera.center.z) };
     const client = new PlayerClient({
@@ -80,6 +97,8 @@ export class PlayController {
       onChange: () => {
         if (client.state === "closed") {
           this.client = undefined;
+          sessionStorage.removeItem("guest");
+          onClosed();
           setText("play-message", client.closeReason);
         } else if (client.position && start) {
           camera.scale = PLAY_SCALE;
@@ -87,6 +106,7 @@ export class PlayController {
           start = undefined;
         } else if (client.position) {
           moveToSurface(client, client.position);
+          sessionStorage.setItem("guest", [guestNumber, client.position.x, client.position.z].join());
         }
         this.render();
       },
@@ -94,6 +114,7 @@ export class PlayController {
     this.client = client;
     setText("guest-name", `Guest ${guestNumber}`);
     setText("play-message", "");
+    getElement("failed-edits").replaceChildren();
     this.render();
   }
 
@@ -105,7 +126,7 @@ export class PlayController {
   }
 
   private handleKey(event: KeyboardEvent): void {
-    const isTyping = event.target instanceof HTMLInputElement && event.target.type === "text";
+    const isTyping = event.target instanceof HTMLInputElement && event.target.type !== "checkbox";
     const position = this.client?.position;
     if (!position || isTyping || event.ctrlKey || event.metaKey || event.altKey) return;
     if (event.code === "Escape") this.closeContainer();
@@ -116,15 +137,15 @@ export class PlayController {
     }
   }
 
-  private handleMapClick(target: Point, isSecondary: boolean): void {
+  handleMapClick(target: Point, isSecondary: boolean): void {
     const { client, selectedType } = this;
     if (!client?.position) return;
     const column = findColumn(client, target);
-    if (!isWithinReach(client.position, target)) {
+    if (!isWithinReach(client, target)) {
       this.walkTo(target);
     } else if (!column) {
       setText("play-message", "The chunk has not arrived yet.");
-    } else if (isSecondary) {
+    } else if (isSecondary || getTypedElement("break-mode", HTMLInputElement).checked) {
       this.submitEdit("Break block", breakBlock({ position: { ...target, y: column.y } }));
     } else if (isContainer(column.type)) {
       this.closeContainer();
@@ -146,7 +167,7 @@ export class PlayController {
   }
 
   private moveItems(direction: "deposit" | "withdrawal", stack: Items, event: MouseEvent): void {
-    const items = { ...stack, count: event.shiftKey ? 1 : stack.count };
+    const items = { ...stack, count: event.shiftKey ? 1 : Math.min(stack.count, STACK_SIZE) };
     const description = `${direction === "deposit" ? "Deposit" : "Withdraw"} ${items.count} ${getMaterialName(items.type)}`;
     this.submitEdit(description, exchangeItems({ container: this.findContainer()?.position, [direction]: items }));
   }
@@ -154,9 +175,18 @@ export class PlayController {
   private submitEdit(description: string, action: ViewAction): void {
     const startMillis = performance.now();
     setText("play-message", `${description}: pending`);
-    void this.client?.submitEdit(action).then(({ status, reason }) => {
-      const detail = status === "saved" ? `in ${Math.round(performance.now() - startMillis)} ms` : `(${reason})`;
-      setText("play-message", `${description}: ${status} ${detail}`);
+    void this.client?.submitEdit(action).then((result) => {
+      const isSaved = result.status === "saved";
+      setText(
+        "play-message",
+        isSaved ? `${description}: saved in ${Math.round(performance.now() - startMillis)} ms` : "",
+      );
+      if (isSaved) return;
+      const failures = getElement("failed-edits");
+      const failure = createElement("li", "", `${description}: ${describeFailure(result)}`);
+      failure.title = result.reason;
+      failures.prepend(failure);
+      failures.children[MAX_FAILURE_COUNT]?.remove();
     });
     this.render();
   }

@@ -27,13 +27,14 @@ export function createViewLayer({ camera }: MapView, findClient: () => PlayerCli
 export function createAvatarLayer(map: MapView, findClient: () => PlayerClient | undefined): Layer {
   return {
     draw(context) {
-      const position = findClient()?.position;
+      const client = findClient();
+      const position = client?.position;
       if (!position) return;
       const center = map.camera.toScreen({ x: position.x + 0.5, z: position.z + 0.5 });
       const target = map.findHoveredColumn();
       context.strokeStyle = "#ffffff";
       context.lineWidth = 2;
-      if (target && isWithinReach(position, target))
+      if (target && isWithinReach(client, target))
         context.strokeRect(...map.camera.toScreenSquare(target.x, target.z, 1));
 
       context.fillStyle = "#ff7a2f";
@@ -42,11 +43,12 @@ export function createAvatarLayer(map: MapView, findClient: () => PlayerClient |
       context.fill();
       context.stroke();
 
-      context.globalAlpha = 0.6;
-      context.setLineDash([4, 6]);
-      context.beginPath();
-      context.arc(...center, REACH_BLOCKS * map.camera.scale, 0, 2 * Math.PI);
-      context.stroke();
+      context.fillStyle = "rgb(255 255 255 / 0.18)";
+      for (let x = position.x - REACH_BLOCKS; x <= position.x + REACH_BLOCKS; x++) {
+        for (let z = position.z - REACH_BLOCKS; z <= position.z + REACH_BLOCKS; z++) {
+          if (isWithinReach(client, { x, z })) context.fillRect(...map.camera.toScreenSquare(x, z, 1));
+        }
+      }
     },
   };
 }

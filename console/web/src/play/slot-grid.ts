@@ -7,6 +7,7 @@ const COUNT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact" });
 /** Shows slots as buttons. Buttons are reused, so that an update loses neither the focus nor a click in progress. */
 export class SlotGrid {
   private readonly buttons: HTMLButtonElement[] = [];
+  private stacks: Slots = [];
   private slots: Slots = [];
   private selectedType?: number;
 
@@ -15,8 +16,10 @@ export class SlotGrid {
     private readonly onClick: (items: Items, event: MouseEvent) => void,
   ) {}
 
-  renderSlots(slots: Slots, selectedType?: number): void {
-    if (slots === this.slots && selectedType === this.selectedType) return;
+  renderSlots(stacks: Slots, selectedType?: number): void {
+    if (stacks === this.stacks && selectedType === this.selectedType) return;
+    const slots = mergeStacks(stacks);
+    this.stacks = stacks;
     this.slots = slots;
     this.selectedType = selectedType;
     for (const button of this.buttons.splice(slots.length)) button.remove();
@@ -38,4 +41,14 @@ export class SlotGrid {
     });
     return this.element.appendChild(button);
   }
+}
+
+/** Returns each item's total, and then the empty slots. An edit names an item and a count, and cannot select a stack. */
+export function mergeStacks(slots: Slots): Slots {
+  const totals = new Map<string, Items>();
+  for (const items of slots.filter((items) => items !== undefined)) {
+    const key = `${items.type}/${items.uniqueId}`;
+    totals.set(key, { ...items, count: items.count + (totals.get(key)?.count ?? 0) });
+  }
+  return [...totals.values(), ...slots.filter((items) => !items)];
 }

@@ -8,7 +8,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
-import { chromium, type Page } from "playwright-core";
+import { chromium, type Page, type Route } from "playwright-core";
 
 const COMMAND = fileURLToPath(new URL("../../../../wildhearth", import.meta.url));
 const WORLD_NAME = "<b>world";
@@ -63,8 +63,9 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   assert.ok(address, output);
 
   const pageErrors: string[] = [];
+  const profile = await browser.newContext({ viewport: { width: 1400, height: 1000 }, hasTouch: true });
   const createPage = async () => {
-    const page = await browser.newPage({ viewport: { width: 1400, height: 1000 } });
+    const page = await profile.newPage();
     page.setDefaultTimeout(TIMEOUT_MILLIS);
     page.on("pageerror", (error) => pageErrors.push(error.message));
     return page;
@@ -147,6 +148,76 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     assert.equal(await takeCensus(), "215 items");
   });
 
+  await context.test("keeps the guest after a reload, and gives a second tab another one", async () => {
+    const expectedPosition = await page.innerText("#guest-position");
+    await page.reload();
+    await waitForText(page, "#guest-position", expectedPosition);
+    const tab = await createPage();
+    await tab.goto(address);
+    await tab.getByRole("button", { name: "Join here" }).click();
+    await waitForText(tab, "#guest-name", "Guest 2");
+    await tab.close();
+  });
+
+  await context.test("lists a failed edit after a later success, and covers no control in small windows", async () => {
+    await page.click("#grant-items", { clickCount: 12 });
+    await waitForText(page, "#failed-edits", "Get starter items: refused");
+    await clickColumn(page, 2);
+    await waitForText(page, "#play-message", /Place.*saved/);
+    await waitForText(page, "#failed-edits", /^[^=]+$/);
+    for (const viewport of [
+      { width: 390, height: 800 },
+      { width: 1024, height: 600 },
+      { width: 1400, height: 1000 },
+    ]) {
+      await page.setViewportSize(viewport);
+      for (const selector of ["#zoom-in", "#fit-world", "#show-players", "summary", "#leave", "#map"])
+        await page.click(selector, { trial: true });
+    }
+  });
+
+  await context.test("survives a failed first request, marks unanswered data as stale, and recovers", async () => {
+    const tab = await createPage();
+    await tab.route("**/api/world*", (route) => route.abort(), { times: 1 });
+    await tab.goto(address);
+    await waitForText(tab, "#health", "nodes serving");
+    let isStalled = true;
+    const route = await new Promise<Route>(
+      (resolve) => void tab.route("**/api/health*", (route) => (isStalled ? resolve(route) : route.continue())),
+    );
+    await tab.locator("#health.stale").waitFor();
+    isStalled = false;
+    await route.continue();
+    await tab.locator("#errors").waitFor({ state: "hidden" });
+    await tab.close();
+  });
+
+  await context.test(
+    "finds an author by keyboard and touch, and bans and reverts only after a confirmation",
+    async () => {
+      const tab = await createPage();
+      await tab.goto(address);
+      await waitForText(tab, "#health", "nodes serving");
+      await tab.tap("#map", { position: { x: 300, y: 300 } });
+      await waitForText(tab, "#history-status", "the newest 0");
+      await tab.press("#map", "Enter");
+      await tab.locator("#history button").first().click();
+      await waitForText(tab, "#player-summary", "4000000000000000001 is online");
+      await tab.fill("#ban-reason", "<i>theft & more");
+      await tab.click("#ban");
+      await waitForText(tab, "#player-result", "Cancelled");
+      tab.on("dialog", (dialog) => void dialog.accept());
+      await tab.click("#ban");
+      await waitForText(page, "#play-message", "BANNED: <i>theft & more");
+      await waitForText(tab, "#player-summary", "Banned until further notice. <i>theft & more");
+      await tab.click("#undo");
+      await waitForText(tab, "#player-result", /Reverted [1-9]/);
+      assert.equal(await takeCensus(), "0 items");
+      assert.match(await runCommand("unban --player 4000000000000000001"), /no longer banned/);
+      await tab.close();
+    },
+  );
+
   await context.test("zooms out to the whole world with a bounded number of tiles", async () => {
     const tileUrls = new Set<string>();
     page.on("response", (response) => {
@@ -161,6 +232,6 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   await context.test("stops with the cluster", async () => {
     await runCommand("cluster down");
     await assert.rejects(fetch(address));
-    await waitForText(page, "#errors", "Cannot load");
+    await waitForText(page, "#errors", "the console is not running at this address");
   });
 });

@@ -1,5 +1,7 @@
 package dev.wildhearth.console;
 
+import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.cluster.edit.BanClient;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.PartitionViewClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
@@ -43,6 +45,8 @@ final class ClusterObserver implements Closeable {
     final PlayerLayer players;
     final LeaseLayer leases;
     final CurrentTerrain terrain;
+final Moderation moderation;
+final ChunkHistory chunkHistory;
 
     private final Cluster cluster;
 
@@ -65,6 +69,8 @@ final class ClusterObserver implements Closeable {
             return stores.takeCensus(marker.get(15, TimeUnit.SECONDS)).get();
         });
         players = new PlayerLayer(context);
+moderation = new Moderation(new BanClient(context, placement), () -> UndoClients.open(context, world));
+chunkHistory = new ChunkHistory(stores);
         leases = new LeaseLayer(context, placement);
         terrain = new CurrentTerrain(world, context.loop()::execute, reader::readResource);
     }
@@ -91,7 +97,7 @@ final class ClusterObserver implements Closeable {
     /** Omits the nodes that do not answer promptly, so that a paused one does not interrupt the charts. */
     private Map<NodeId, MetricSamples> scrapeMetrics() {
         var requests = new HashMap<NodeId, CompletableFuture<Optional<MetricSamples>>>();
-        for (Role role : List.of(Role.GATEWAY, Role.COMMITLOG, Role.LOCK)) {
+        for (Role role : List.of(Role.GATEWAY, Role.COMMITLOG, Role.LOCK, Role.WORKER, Role.CHUNKSTORE)) {
             for (NodeId nodeId : cluster.getConfig().getNodes(role)) {
                 var request =
                         CompletableFuture.supplyAsync(() -> cluster.scrapeMetrics(nodeId), Thread::startVirtualThread);

@@ -73,10 +73,11 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
         } catch (TimeoutException | InterruptedException _) {
             sendError.accept(HttpResponseStatus.GATEWAY_TIMEOUT, "the cluster did not answer");
         } catch (ExecutionException e) {
-            sendError.accept(HttpResponseStatus.BAD_GATEWAY, "the query failed: cause=" + e.getMessage());
+            LOGGER.debug("query failed", e);
+sendError.accept(HttpResponseStatus.BAD_GATEWAY, "a node that has this data is unavailable");
         } catch (IOException | RuntimeException e) {
-            LOGGER.debug("request failed", e);
-            sendError.accept(HttpResponseStatus.INTERNAL_SERVER_ERROR, e.toString());
+            LOGGER.warn("request failed", e);
+            sendError.accept(HttpResponseStatus.INTERNAL_SERVER_ERROR, "the console failed; its log has the cause");
         }
     }
 

@@ -20,11 +20,11 @@ public final class PlayerLayer {
     public record Player(String id, int x, int z) {}
 
     /** {@code onlineCount} includes players outside the view. */
-    public record Players(int onlineCount, List<Player> players) {}
+    public record Players(int onlineCount, int unansweredGatewayCount, List<Player> players) {}
 
     private static final int MAX_PLAYER_COUNT = 16_000;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
-    private static final PlayerListProtocol.Result NO_PLAYERS = new PlayerListProtocol.Result(0, 0, List.of());
+    private static final PlayerListProtocol.Result NO_PLAYERS = new PlayerListProtocol.Result(-1, 0, List.of());
 
     private final NodeContext context;
     private final Map<NodeId, StoreCaller<PlayerListProtocol.Query, PlayerListProtocol.Result>> callers =
@@ -45,8 +45,8 @@ public final class PlayerLayer {
                             view.minChunkZ() * side,
                             (view.minChunkX() + view.widthChunks()) * side - 1,
                             (view.minChunkZ() + view.depthChunks()) * side - 1,
-                            MAX_PLAYER_COUNT / gateways.size());
-                    var total = CompletableFuture.completedFuture(new Players(0, List.of()));
+                            MAX_PLAYER_COUNT);
+                    var total = CompletableFuture.completedFuture(new Players(0, 0, List.of()));
                     for (NodeId gateway : gateways) {
                         total = total.thenCombine(queryGateway(gateway, query), PlayerLayer::addPlayers);
                     }
@@ -71,7 +71,7 @@ public final class PlayerLayer {
                         player.position().x(),
                         player.position().z()));
         return new Players(
-                total.onlineCount() + result.onlineCount(),
+                total.onlineCount() + result.onlineCount(),total.unansweredGatewayCount() + (result.equals(NO_PLAYERS) ? 1 : 0),
                 Stream.concat(total.players().stream(), players).toList());
     }
 }

@@ -1,0 +1,109 @@
+import { describeError, fetchJson, type Players, type Point, type WorldSummary } from "../api";
+import { getElement, getTypedElement, setText } from "../dom";
+import type { MapView } from "../map/map-view";
+
+interface PlayerSummary {
+  hasRecord: boolean;
+  savedPosition: Point | null;
+  banEnd: string | null;
+  banReason: string;
+}
+
+interface UndoReport {
+  revertedEditCount: number;
+  previouslyRevertedEditCount: number;
+  skippedEditCount: number;
+  changes: { blockCount: number; movedItemCount: number };
+  conflicts: unknown[];
+  trimmedUntil: string | null;
+}
+
+const getInput = (id: string) => getTypedElement(id, HTMLInputElement);
+
+export function selectPlayer(playerId: string): void {
+  getInput("player-id").value = playerId;
+  getTypedElement("player-search", HTMLFormElement).requestSubmit();
+  getInput("player-id").focus();
+}
+
+/** Finds a player, and kicks, bans or reverts that player after a confirmation. */
+export function startPlayerPanel(map: MapView, world: WorldSummary): void {
+  let player = "";
+  const findPlayer = async () => {
+    setText("player-summary", "");
+    const [summary, online] = await Promise.all([
+      fetchJson<PlayerSummary>("player", { player }),
+      fetchJson<Players>("players", { x: 0, z: 0, width: world.sideChunks, depth: world.sideChunks }),
+    ]);
+    const current = online.players.find(({ id }) => id === player);
+    const position = current ?? summary.savedPosition;
+    const absence = online.unansweredGatewayCount > 0 ? "is on no gateway that answered" : "is offline";
+    const state = current ? "is online" : summary.hasRecord ? absence : "has never logged in";
+    const ban = summary.banEnd ? ` Banned until ${summary.banEnd}. ${summary.banReason}` : "";
+    setText(
+      "player-summary",
+      `${player} ${state}${position ? ` at ${position.x}, ${position.z}` : ""}, as of ${new Date().toLocaleTimeString()}.${ban}`,
+    );
+    getElement("player-actions").hidden = false;
+    if (position) map.showPoint(position);
+  };
+  bindForm("player-search", () => {
+    player = getInput("player-id").value.trim();
+    getElement("player-actions").hidden = true;
+    return findPlayer().then(() => "");
+  });
+  bindForm("player-actions", async (action) => {
+    const result = await (action === "undo" ? undoEdits(player) : changeBan(player, action));
+    await findPlayer().catch(() => undefined);
+    return result;
+  });
+}
+
+/** One request runs at a time, so that an action applies to the player who is shown. */
+function bindForm(id: string, runAction: (action: string) => Promise<string>): void {
+  const controls = getTypedElement("player-controls", HTMLFieldSetElement);
+  getTypedElement(id, HTMLFormElement).addEventListener("submit", (event) => {
+    event.preventDefault();
+    controls.disabled = true;
+    setText("player-result", "In progress…");
+    void runAction(event.submitter?.id ?? "")
+      .catch(describeError)
+      .then((result) => {
+        setText("player-result", result);
+        controls.disabled = false;
+      });
+  });
+}
+
+async function changeBan(player: string, action: string): Promise<string> {
+  const query = {
+    player,
+    reason: getInput("ban-reason").value,
+    minutes: Number(getInput("ban-minutes").value),
+    machines: Number(getInput("ban-machines").checked),
+  };
+  const terms = `${query.minutes ? ` for ${query.minutes} minutes` : " permanently"}${query.machines ? ", and suspend their machines" : ""}`;
+  if (!confirm(`${getElement(action).textContent} player ${player}${action === "ban" ? terms : ""}?`))
+    return "Cancelled.";
+  await fetchJson(action, query, "POST");
+  return `The ${action} is saved.`;
+}
+
+async function undoEdits(player: string): Promise<string> {
+  const query = { player, since: Math.floor(Date.now() / 60_000) - getInput("undo-minutes").valueAsNumber };
+  const preview = describeReport(await fetchJson<UndoReport>("undo", query));
+  if (
+    !confirm(
+      `Undo all that player ${player} has done since ${new Date(query.since * 60_000).toLocaleString()}?\n\nPreview: ${preview}`,
+    )
+  )
+    return "Cancelled.";
+  return `Reverted ${describeReport(await fetchJson<UndoReport>("undo", query, "POST"))}`;
+}
+
+function describeReport(report: UndoReport): string {
+  return (
+    `${report.revertedEditCount} edits (${report.previouslyRevertedEditCount} by earlier undos): ${report.changes.blockCount} blocks and ${report.changes.movedItemCount} moved items. ` +
+    `${report.skippedEditCount} edits skipped, ${report.conflicts.length} conflicts.${report.trimmedUntil ? ` The audit trail is incomplete until ${report.trimmedUntil}.` : ""}`
+  );
+}

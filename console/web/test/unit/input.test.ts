@@ -1,0 +1,39 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { getBlockIndex, type Items, type PlayerClient } from "@wildhearth/client";
+import { parseLocation } from "../../src/map/location";
+import { isWithinReach } from "../../src/play/avatar";
+import { describeFailure } from "../../src/play/results";
+import { mergeStacks } from "../../src/play/slot-grid";
+
+test("parses block and chunk coordinates inside the world", () => {
+  for (const text of ["24,40", "24 40", "x=24, z=40", "(24, 70, 40)", "chunk(1,2)"])
+    assert.deepEqual(parseLocation(text, 100), { x: 24, z: 40 });
+  for (const text of ["", "5", "-1, 2", "100, 2", "chunk 7 1"]) assert.equal(parseLocation(text, 100), undefined);
+});
+
+test("describes failures without parameters", () => {
+  assert.equal(
+    describeFailure({ status: "rejected", reason: "out of reach: position=(1,2,3)" }),
+    "refused (out of reach)",
+  );
+  assert.match(describeFailure({ status: "unknown", reason: "" }), /may or may not be saved/);
+});
+
+test("shows the stacks of one item as their total", () => {
+  const stacks = [{ type: 1, count: 64 }, undefined, { type: 1, count: 3 }] as Items[];
+  assert.deepEqual(mergeStacks(stacks), [{ type: 1, count: 67 }, undefined]);
+});
+
+test("includes height in the reach", () => {
+  const blocks = new Uint16Array(65_536);
+  blocks[getBlockIndex(1, 99, 0)] = blocks[getBlockIndex(2, 120, 0)] = 1;
+  const client = {
+    position: { x: 0, y: 100, z: 0 },
+    predictedView: { findChunk: () => ({ blocks }) },
+  } as unknown as PlayerClient;
+  assert.deepEqual(
+    [1, 2].map((x) => isWithinReach(client, { x, z: 0 })),
+    [true, false],
+  );
+});
