@@ -1,7 +1,8 @@
 import { describeError, fetchJson, pollWhileVisible, sleep, type WorldSummary } from "./api";
 import { formatCount, setText } from "./dom";
 import { startLiveMap } from "./map/live-map";
-import { startCensusPanel } from "./panels/census";
+import { replaceGameNames } from "./materials";
+import { renderCensusTypes, startCensusPanel } from "./panels/census";
 import { reportResult } from "./panels/errors";
 import { showHistory } from "./panels/history";
 import { startPlayerPanel } from "./panels/player";
@@ -21,7 +22,12 @@ function startConsole(world: WorldSummary): void {
   startPlayerPanel(map, world);
   void pollWhileVisible(refreshNodes, (error) => reportResult("nodes", error));
   void pollWhileVisible(refreshMetrics, (error) => reportResult("metrics", error));
+  void pollWhileVisible(refreshContent, (error) => reportResult("content", error));
   startCensusPanel();
+}
+
+async function refreshContent(): Promise<void> {
+  if (replaceGameNames(await fetchJson("content"))) renderCensusTypes();
 }
 
 // An address with a new access key differs only in its fragment, which by itself loads nothing.

@@ -48,12 +48,22 @@ const MATERIALS: Partial<Record<number, [name: string, rgb: number]>> = {
   20_001: ["Amulet", 0xb57bea],
 };
 
+let gameNamesByType: Partial<Record<number, string>> = {};
+
+/** Replaces the names that the game's plug-ins define, and returns whether any has changed. */
+export function replaceGameNames(namesByType: Record<number, string>): boolean {
+  const hasChanged = JSON.stringify(namesByType) !== JSON.stringify(gameNamesByType);
+  gameNamesByType = namesByType;
+  return hasChanged;
+}
+
 export function isContainer(type: number): boolean {
   return type === CHEST || type === SHARED_CHEST || type === REINFORCED_CHEST;
 }
 
 export function getMaterialName(type: number): string {
-  return MATERIALS[type]?.[0] ?? `Type ${type}`;
+  const gameName = gameNamesByType[type]?.replaceAll("_", " ").replace(/^./, (letter) => letter.toUpperCase());
+  return gameName ?? MATERIALS[type]?.[0] ?? `Type ${type}`;
 }
 
 /** Returns 0xRRGGBB. A type that is not built in gets a muted color from a hash of its number. */

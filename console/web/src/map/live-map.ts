@@ -14,7 +14,7 @@ import {
 } from "./overlays";
 import { TerrainLayer } from "./terrain-layer";
 
-/** A browser opens six connections to a host, and four other requests are polled. */
+/** A browser opens six connections to a host, and the other polled requests need four. */
 const TILE_LOADER_COUNT = 2;
 const PLAYER_INTERVAL_MILLIS = 250;
 const BUSIEST_AREA_COUNT = 5;

@@ -173,6 +173,11 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
       await page.setViewportSize(viewport);
       for (const selector of ["#zoom-in", "#fit-world", "#show-players", "summary", "#leave", "#map"])
         await page.click(selector, { trial: true });
+      if (process.env.SCREENSHOT_DIRECTORY)
+        await page.screenshot({
+          path: join(process.env.SCREENSHOT_DIRECTORY, `${viewport.width}.png`),
+          fullPage: true,
+        });
     }
   });
 

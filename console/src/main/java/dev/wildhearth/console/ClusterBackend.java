@@ -1,8 +1,5 @@
 package dev.wildhearth.console;
 
-import dev.wildhearth.undo.UndoException;
-import java.util.Optional;
-import dev.wildhearth.world.Ban;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ChunkRectangle;
 import dev.wildhearth.console.http.Backend;
@@ -16,7 +13,9 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.WorldSettings;
 import io.netty.handler.codec.http.HttpResponseStatus;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -45,7 +45,7 @@ public final class ClusterBackend implements Backend, Closeable {
 
     private static final int IDLE_TIMEOUT_SECONDS = 10;
     private static final int QUERY_TIMEOUT_SECONDS = 7;
-private static final int HISTORY_TIMEOUT_SECONDS = 120;
+    private static final int HISTORY_TIMEOUT_SECONDS = 120;
     private static final int CENSUS_TIMEOUT_SECONDS = 540;
     private static final Duration TOKEN_VALIDITY = Duration.ofMinutes(2);
 
@@ -83,6 +83,7 @@ private static final int HISTORY_TIMEOUT_SECONDS = 120;
                 case "GET /api/nodes" ->
                     Content.ofJson(awaitResult(observer.health.fetchResult()).nodes());
                 case "GET /api/health" -> Content.ofJson(awaitResult(observer.health.fetchResult()));
+                case "GET /api/content" -> Content.ofJson(awaitResult(observer.contentNames.fetchResult()));
                 case "GET /api/metrics" -> Content.ofJson(awaitResult(observer.metrics.fetchResult()));
                 case "GET /api/players" -> Content.ofJson(awaitResult(observer.players.fetchPlayers(parseView(query))));
                 case "GET /api/leases" -> Content.ofJson(awaitResult(observer.leases.fetchLeases(parseView(query))));
@@ -96,22 +97,31 @@ private static final int HISTORY_TIMEOUT_SECONDS = 120;
                     yield Content.ofJson(report == null ? takeCensus(observer) : report);
                 }
                 case "POST /api/census" -> Content.ofJson(takeCensus(observer));
-case "GET /api/player" -> Content.ofJson(observer.moderation.readPlayer(query));
-case "GET /api/history" -> Content.ofJson(observer.chunkHistory.fetchEntries(new ChunkRectangle(query.getInt("x", 0, world.sideChunks() - 1), query.getInt("z", 0, world.sideChunks() - 1), 1, 1)).get(HISTORY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
-case "POST /api/ban" -> Content.ofJson(observer.moderation.banPlayer(query));
-case "POST /api/kick" -> Content.ofJson(observer.moderation.setBan(query, Optional.of(Ban.createKick(query.getText("reason")))));
-case "POST /api/unban" -> Content.ofJson(observer.moderation.setBan(query, Optional.empty()));
-case "GET /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query, true));
-case "POST /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query, false));
+                case "GET /api/player" -> Content.ofJson(observer.moderation.readPlayer(query));
+                case "GET /api/history" ->
+                    Content.ofJson(observer.chunkHistory
+                            .fetchEntries(new ChunkRectangle(
+                                    query.getInt("x", 0, world.sideChunks() - 1),
+                                    query.getInt("z", 0, world.sideChunks() - 1),
+                                    1,
+                                    1))
+                            .get(HISTORY_TIMEOUT_SECONDS, TimeUnit.SECONDS));
+                case "POST /api/ban" -> Content.ofJson(observer.moderation.banPlayer(query));
+                case "POST /api/kick" ->
+                    Content.ofJson(
+                            observer.moderation.setBan(query, Optional.of(Ban.createKick(query.getText("reason")))));
+                case "POST /api/unban" -> Content.ofJson(observer.moderation.setBan(query, Optional.empty()));
+                case "GET /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query, true));
+                case "POST /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query, false));
                 case "POST /api/guest-token" ->
                     Content.ofJson(issueGuestToken(query.getInt("number", 1, MAX_GUEST_NUMBER)));
                 default -> throw new HttpException(HttpResponseStatus.NOT_FOUND, "unknown route: route=" + route);
-};
-} catch (IllegalArgumentException e) {
-throw new HttpException(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
-} catch (UndoException e) {
-throw new HttpException(HttpResponseStatus.BAD_GATEWAY, String.valueOf(e.getMessage()));
-}
+            };
+        } catch (IllegalArgumentException e) {
+            throw new HttpException(HttpResponseStatus.BAD_REQUEST, String.valueOf(e.getMessage()));
+        } catch (UndoException e) {
+            throw new HttpException(HttpResponseStatus.BAD_GATEWAY, String.valueOf(e.getMessage()));
+        }
     }
 
     /** Successive values of the parameter {@code attempt} select the gateways in rotation. */

@@ -1,6 +1,5 @@
 package dev.wildhearth.console;
 
-import dev.wildhearth.undo.UndoClients;
 import dev.wildhearth.cluster.edit.BanClient;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.PartitionViewClient;
@@ -19,6 +18,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.node.NodeRuntime;
+import dev.wildhearth.undo.UndoClients;
 import dev.wildhearth.world.WorldSettings;
 import java.io.Closeable;
 import java.time.Duration;
@@ -38,15 +38,17 @@ final class ClusterObserver implements Closeable {
 
     private static final Duration LOG_TIMEOUT = Duration.ofSeconds(2);
     private static final Duration MAX_AGE = Duration.ofMillis(800);
+    private static final Duration CONTENT_MAX_AGE = Duration.ofSeconds(5);
 
     final SharedQuery<HealthSummary> health;
     final SharedQuery<MetricHistory.Summary> metrics;
     final SharedQuery<Census> census;
+    final SharedQuery<Map<Integer, String>> contentNames;
     final PlayerLayer players;
     final LeaseLayer leases;
     final CurrentTerrain terrain;
-final Moderation moderation;
-final ChunkHistory chunkHistory;
+    final Moderation moderation;
+    final ChunkHistory chunkHistory;
 
     private final Cluster cluster;
 
@@ -68,9 +70,12 @@ final ChunkHistory chunkHistory;
             context.loop().execute(() -> log.appendMarker(marker::complete));
             return stores.takeCensus(marker.get(15, TimeUnit.SECONDS)).get();
         });
+        var content = new ContentReader(context, placement);
+        contentNames = new SharedQuery<>(
+                CONTENT_MAX_AGE, () -> content.fetchNamesByType().get());
         players = new PlayerLayer(context);
-moderation = new Moderation(new BanClient(context, placement), () -> UndoClients.open(context, world));
-chunkHistory = new ChunkHistory(stores);
+        moderation = new Moderation(new BanClient(context, placement), () -> UndoClients.open(context, world));
+        chunkHistory = new ChunkHistory(stores);
         leases = new LeaseLayer(context, placement);
         terrain = new CurrentTerrain(world, context.loop()::execute, reader::readResource);
     }

@@ -1,10 +1,10 @@
 package dev.wildhearth.console;
 
-import dev.wildhearth.runtime.Role;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.launcher.MetricSamples;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.List;
@@ -25,19 +25,28 @@ final class MetricHistory {
             long staleWriteCount) {}
 
     /** {@code staleWriteCount} includes the counts of restarted replicas as of their last scrape. */
-    record Summary(long timeMillis, long staleWriteCount, long leaseCount, List<Point> points, List<Stage> stages, List<String> slowNodes) {}
+    record Summary(
+            long timeMillis,
+            long staleWriteCount,
+            long leaseCount,
+            List<Point> points,
+            List<Stage> stages,
+            List<String> slowNodes) {}
 
-/** The latency of one stage in the last interval. */
-record Stage(String name, @Nullable Double p50Millis, @Nullable Double p99Millis) {}
+    /** The latency of one stage in the last interval. */
+    record Stage(
+            String name,
+            @Nullable Double p50Millis,
+            @Nullable Double p99Millis) {}
 
-private record StageMetric(String name, Role role, String bucketName) {}
+    private record StageMetric(String name, Role role, String bucketName) {}
 
-private static final List<StageMetric> STAGE_METRICS = List.of(
-new StageMetric("Lease wait, if any", Role.WORKER, "wildhearth_worker_lock_wait_seconds_bucket"),
-new StageMetric("Batch commit", Role.WORKER, "wildhearth_worker_commit_seconds_bucket"),
-new StageMetric("Commit: probe", Role.WORKER, "wildhearth_worker_probe_seconds_bucket"),
-new StageMetric("Commit: replication", Role.COMMITLOG, "wildhearth_raft_commit_seconds_bucket"),
-new StageMetric("Replication: fsync", Role.COMMITLOG, "wildhearth_raft_fsync_seconds_bucket"));
+    private static final List<StageMetric> STAGE_METRICS = List.of(
+            new StageMetric("Lease wait, if any", Role.WORKER, "wildhearth_worker_lock_wait_seconds_bucket"),
+            new StageMetric("Batch commit", Role.WORKER, "wildhearth_worker_commit_seconds_bucket"),
+            new StageMetric("Commit: probe", Role.WORKER, "wildhearth_worker_probe_seconds_bucket"),
+            new StageMetric("Commit: replication", Role.COMMITLOG, "wildhearth_raft_commit_seconds_bucket"),
+            new StageMetric("Replication: fsync", Role.COMMITLOG, "wildhearth_raft_fsync_seconds_bucket"));
 
     private record Scrape(long timeMillis, MetricSamples samples) {}
 
@@ -56,7 +65,7 @@ new StageMetric("Replication: fsync", Role.COMMITLOG, "wildhearth_raft_fsync_sec
 
     synchronized Summary recordScrapes(long timeMillis, Map<NodeId, MetricSamples> scrapes) {
         var countsByBound = new TreeMap<Double, Double>();
-var stageCounts = new HashMap<StageMetric, TreeMap<Double, Double>>();
+        var stageCounts = new HashMap<StageMetric, TreeMap<Double, Double>>();
         long previousStaleWriteCount = staleWriteCount;
         double savedEditsPerSecond = 0;
         long leaseCount = 0;
@@ -71,7 +80,12 @@ var stageCounts = new HashMap<StageMetric, TreeMap<Double, Double>>();
             long intervalMillis = timeMillis - previous.timeMillis();
             if (intervalMillis > 0 && intervalMillis <= MAX_INTERVAL_MILLIS) {
                 hasInterval |= entry.getKey().role() == Role.GATEWAY;
-STAGE_METRICS.stream().filter(stage -> stage.role() == entry.getKey().role()).forEach(stage -> addLatencyBuckets(increase, stage.bucketName(), stageCounts.computeIfAbsent(stage, _ -> new TreeMap<>())));
+                STAGE_METRICS.stream()
+                        .filter(stage -> stage.role() == entry.getKey().role())
+                        .forEach(stage -> addLatencyBuckets(
+                                increase,
+                                stage.bucketName(),
+                                stageCounts.computeIfAbsent(stage, _ -> new TreeMap<>())));
                 savedEditsPerSecond += increase.getSum("wildhearth_gateway_edits_total", "outcome", "saved")
                         * 1000
                         / (double) intervalMillis;
@@ -89,12 +103,19 @@ STAGE_METRICS.stream().filter(stage -> stage.role() == entry.getKey().role()).fo
         if (points.size() > MAX_POINT_COUNT) {
             points.remove();
         }
-        List<Stage> stages = STAGE_METRICS.stream().map(stage -> {
-TreeMap<Double, Double> counts = stageCounts.getOrDefault(stage, new TreeMap<>());
-return new Stage(stage.name(), computePercentileMillis(counts, 0.5), computePercentileMillis(counts, 0.99));
-}).toList();
-List<String> slowNodes = scrapes.entrySet().stream().filter(entry -> entry.getValue().getSum("wildhearth_node_slow") > 0).map(entry -> entry.getKey().toString()).sorted().toList();
-return new Summary(timeMillis, staleWriteCount, leaseCount, List.copyOf(points), stages, slowNodes);
+        List<Stage> stages = STAGE_METRICS.stream()
+                .map(stage -> {
+                    TreeMap<Double, Double> counts = stageCounts.getOrDefault(stage, new TreeMap<>());
+                    return new Stage(
+                            stage.name(), computePercentileMillis(counts, 0.5), computePercentileMillis(counts, 0.99));
+                })
+                .toList();
+        List<String> slowNodes = scrapes.entrySet().stream()
+                .filter(entry -> entry.getValue().getSum("wildhearth_node_slow") > 0)
+                .map(entry -> entry.getKey().toString())
+                .sorted()
+                .toList();
+        return new Summary(timeMillis, staleWriteCount, leaseCount, List.copyOf(points), stages, slowNodes);
     }
 
     /** Returns samples whose sums are the counters' increases. A restarted process counts from zero. */
@@ -108,7 +129,8 @@ return new Summary(timeMillis, staleWriteCount, leaseCount, List.copyOf(points),
                 Stream.concat(current.samples().stream(), negatedSamples).toList());
     }
 
-    private static void addLatencyBuckets(MetricSamples increase, String bucketName, Map<Double, Double> countsByBound) {
+    private static void addLatencyBuckets(
+            MetricSamples increase, String bucketName, Map<Double, Double> countsByBound) {
         for (MetricSamples.Sample sample : increase.samples()) {
             if (sample.name().equals(bucketName)) {
                 String bound = requireNonNull(sample.labels().get("le")).replace("Inf", "Infinity");

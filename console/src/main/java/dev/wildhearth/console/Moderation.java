@@ -1,80 +1,109 @@
 package dev.wildhearth.console;
 
-import dev.wildhearth.console.map.PlayerLayer;
 import static java.util.Objects.requireNonNull;
-import io.netty.handler.codec.http.HttpResponseStatus;
-import dev.wildhearth.world.BlockPosition;
-import dev.wildhearth.world.PlayerRecord;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import java.time.Duration;
-import java.time.Instant;
+
+import dev.wildhearth.cluster.edit.BanClient;
 import dev.wildhearth.console.http.HttpException;
 import dev.wildhearth.console.http.QueryParameters;
+import dev.wildhearth.console.map.PlayerLayer;
+import dev.wildhearth.undo.Undo;
+import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
+import dev.wildhearth.world.Ban;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceId;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Supplier;
-import dev.wildhearth.undo.UndoReport;
-import java.util.ArrayList;
-import dev.wildhearth.undo.UndoSelection;
-import dev.wildhearth.world.ResourceId;
-import dev.wildhearth.undo.Undo;
-import dev.wildhearth.cluster.edit.BanClient;
-import dev.wildhearth.world.Ban;
-import dev.wildhearth.undo.UndoClients;
+import org.jspecify.annotations.Nullable;
+
 /** Looks up, bans and reverts players. Its methods block, and throw {@link IllegalArgumentException} for invalid input. */
 final class Moderation {
-/** {@code banEnd} is null without an active ban. */
-record PlayerSummary(boolean hasRecord, PlayerLayer.@Nullable Player savedPosition, @Nullable String banEnd, String banReason) {}
+    /** {@code banEnd} is null without an active ban. */
+    record PlayerSummary(
+            boolean hasRecord,
+            PlayerLayer.@Nullable Player savedPosition,
+            @Nullable String banEnd,
+            String banReason) {}
 
-private static final int MAX_MINUTES = 50_000_000;
+    private static final int MAX_MINUTES = 50_000_000;
 
-private final BanClient bans;
-private final Supplier<UndoClients> clientFactory;
-private @Nullable UndoClients clients;
+    private final BanClient bans;
+    private final Supplier<UndoClients> clientFactory;
+    private @Nullable UndoClients clients;
 
-Moderation(BanClient bans, Supplier<UndoClients> clientFactory) { this.bans = bans; this.clientFactory = clientFactory; }
+    Moderation(BanClient bans, Supplier<UndoClients> clientFactory) {
+        this.bans = bans;
+        this.clientFactory = clientFactory;
+    }
 
-PlayerSummary readPlayer(QueryParameters query) {
-var records = new ArrayList<PlayerRecord>();
-getClients().readResources(List.of(ResourceId.ofPlayer(parsePlayerId(query))), resource -> records.add((PlayerRecord) resource));
-PlayerRecord player = records.getFirst();
-Optional<Ban> ban = Ban.readFrom(player).filter(stored -> stored.isActiveAt(System.currentTimeMillis()));
-return new PlayerSummary(player.getVersion() > 0, player.getPosition().map(position -> new PlayerLayer.Player(query.getText("player"), position.x(), position.z())).orElse(null),
-ban.map(Ban::endUnixMillis).map(end -> end == Ban.PERMANENT ? "further notice" : Instant.ofEpochMilli(end).toString()).orElse(null), ban.map(Ban::reason).orElse(""));
-}
+    PlayerSummary readPlayer(QueryParameters query) {
+        var records = new ArrayList<PlayerRecord>();
+        getClients()
+                .readResources(
+                        List.of(ResourceId.ofPlayer(parsePlayerId(query))),
+                        resource -> records.add((PlayerRecord) resource));
+        PlayerRecord player = records.getFirst();
+        Optional<Ban> ban = Ban.readFrom(player).filter(stored -> stored.isActiveAt(System.currentTimeMillis()));
+        return new PlayerSummary(
+                player.getVersion() > 0,
+                player.getPosition()
+                        .map(position -> new PlayerLayer.Player(query.getText("player"), position.x(), position.z()))
+                        .orElse(null),
+                ban.map(Ban::endUnixMillis)
+                        .map(end -> end == Ban.PERMANENT
+                                ? "further notice"
+                                : Instant.ofEpochMilli(end).toString())
+                        .orElse(null),
+                ban.map(Ban::reason).orElse(""));
+    }
 
-boolean banPlayer(QueryParameters query) throws InterruptedException {
-int minutes = query.getInt("minutes", 0, MAX_MINUTES);
-long endMillis = Ban.computeEnd(System.currentTimeMillis(), minutes == 0 ? null : Duration.ofMinutes(minutes));
-return setBan(query, Optional.of(new Ban(endMillis, query.getInt("machines", 0, 1) == 1, query.getText("reason"))));
-}
+    boolean banPlayer(QueryParameters query) throws InterruptedException {
+        int minutes = query.getInt("minutes", 0, MAX_MINUTES);
+        long endMillis = Ban.computeEnd(System.currentTimeMillis(), minutes == 0 ? null : Duration.ofMinutes(minutes));
+        return setBan(
+                query, Optional.of(new Ban(endMillis, query.getInt("machines", 0, 1) == 1, query.getText("reason"))));
+    }
 
-boolean setBan(QueryParameters query, Optional<Ban> ban) throws InterruptedException {
-try {
-return bans.setBan(parsePlayerId(query), ban).get();
-} catch (ExecutionException e) {
-throw new HttpException(HttpResponseStatus.BAD_GATEWAY, String.valueOf(requireNonNull(e.getCause()).getMessage()));
-}
-}
+    boolean setBan(QueryParameters query, Optional<Ban> ban) throws InterruptedException {
+        try {
+            return bans.setBan(parsePlayerId(query), ban).get();
+        } catch (ExecutionException e) {
+            throw new HttpException(
+                    HttpResponseStatus.BAD_GATEWAY,
+                    String.valueOf(requireNonNull(e.getCause()).getMessage()));
+        }
+    }
 
-/** {@code since} is in Unix minutes, so that an undo starts where its preview did. */
-UndoReport undoEdits(QueryParameters query, boolean isPreview) {
-UndoSelection selection = UndoSelection.ofPlayers(List.of(parsePlayerId(query))).withTimeRange(Duration.ofMinutes(query.getInt("since", 0, MAX_MINUTES)).toMillis(), Long.MAX_VALUE);
-var undo = new Undo(getClients());
-return isPreview ? undo.previewEdits(selection, _ -> {}) : undo.revertEdits(selection, _ -> {});
-}
+    /** {@code since} is in Unix minutes, so that an undo starts where its preview did. */
+    UndoReport undoEdits(QueryParameters query, boolean isPreview) {
+        UndoSelection selection = UndoSelection.ofPlayers(List.of(parsePlayerId(query)))
+                .withTimeRange(
+                        Duration.ofMinutes(query.getInt("since", 0, MAX_MINUTES))
+                                .toMillis(),
+                        Long.MAX_VALUE);
+        var undo = new Undo(getClients());
+        return isPreview ? undo.previewEdits(selection, _ -> {}) : undo.revertEdits(selection, _ -> {});
+    }
 
-private synchronized UndoClients getClients() {
-if (clients == null) { clients = clientFactory.get(); }
-return clients;
-}
+    private synchronized UndoClients getClients() {
+        if (clients == null) {
+            clients = clientFactory.get();
+        }
+        return clients;
+    }
 
-private static long parsePlayerId(QueryParameters query) {
-try {
-return Long.parseLong(query.getText("player"));
-} catch (NumberFormatException e) {
-throw new IllegalArgumentException("player must be from 1 to 2^62-1: player=" + query.getText("player"), e);
-}
-}
+    private static long parsePlayerId(QueryParameters query) {
+        try {
+            return Long.parseLong(query.getText("player"));
+        } catch (NumberFormatException e) {
+            throw new IllegalArgumentException("player must be from 1 to 2^62-1: player=" + query.getText("player"), e);
+        }
+    }
 }

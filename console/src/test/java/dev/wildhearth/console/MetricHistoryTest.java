@@ -54,14 +54,14 @@ class MetricHistoryTest {
         return history.recordScrapes(1000 * timeSeconds, Map.of(NodeId.parse("gateway-0"), samples));
     }
 
-@Test
-void listsSlowNodesAndAddsNoPointWithoutAGateway() {
-var scrapes = Map.of(NodeId.parse("worker-1"), MetricSamples.parse("wildhearth_node_slow 1\n"));
-history.recordScrapes(100_000, scrapes);
+    @Test
+    void listsSlowNodesAndAddsNoPointWithoutAGateway() {
+        var scrapes = Map.of(NodeId.parse("worker-1"), MetricSamples.parse("wildhearth_node_slow 1\n"));
+        history.recordScrapes(100_000, scrapes);
 
-var summary = history.recordScrapes(101_000, scrapes);
+        var summary = history.recordScrapes(101_000, scrapes);
 
-assertThat(summary.slowNodes()).containsExactly("worker-1");
-assertThat(summary.points()).isEmpty();
-}
+        assertThat(summary.slowNodes()).containsExactly("worker-1");
+        assertThat(summary.points()).isEmpty();
+    }
 }

@@ -17,8 +17,8 @@ public record QueryParameters(Map<String, List<String>> valuesByName) {
         return Integer.parseInt(text);
     }
 
-/** Returns an empty string for a parameter that is absent. */
-public String getText(String name) {
+    /** Returns an empty string for a parameter that is absent. */
+    public String getText(String name) {
         return valuesByName.getOrDefault(name, List.of("")).getFirst();
     }
 }

@@ -74,7 +74,7 @@ final class RequestHandler extends SimpleChannelInboundHandler<HttpRequest> {
             sendError.accept(HttpResponseStatus.GATEWAY_TIMEOUT, "the cluster did not answer");
         } catch (ExecutionException e) {
             LOGGER.debug("query failed", e);
-sendError.accept(HttpResponseStatus.BAD_GATEWAY, "a node that has this data is unavailable");
+            sendError.accept(HttpResponseStatus.BAD_GATEWAY, "a node that has this data is unavailable");
         } catch (IOException | RuntimeException e) {
             LOGGER.warn("request failed", e);
             sendError.accept(HttpResponseStatus.INTERNAL_SERVER_ERROR, "the console failed; its log has the cause");

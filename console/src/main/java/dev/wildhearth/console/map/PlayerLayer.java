@@ -71,7 +71,8 @@ public final class PlayerLayer {
                         player.position().x(),
                         player.position().z()));
         return new Players(
-                total.onlineCount() + result.onlineCount(),total.unansweredGatewayCount() + (result.equals(NO_PLAYERS) ? 1 : 0),
+                total.onlineCount() + result.onlineCount(),
+                total.unansweredGatewayCount() + (result.equals(NO_PLAYERS) ? 1 : 0),
                 Stream.concat(total.players().stream(), players).toList());
     }
 }
