@@ -8,7 +8,9 @@ export class BlockDataView {
   private readonly blocksByChunk = new Map<string, Map<string, Entries>>();
 
   getEntries(position: Position): ReadonlyMap<string, Uint8Array> {
-    return this.blocksByChunk.get(findChunkKey(position))?.get(toPositionKey(position)) ?? new Map<string, Uint8Array>();
+    return (
+      this.blocksByChunk.get(findChunkKey(position))?.get(toPositionKey(position)) ?? new Map<string, Uint8Array>()
+    );
   }
 
   applyFrame(frame: ServerFrame): void {

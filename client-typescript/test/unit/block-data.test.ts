@@ -10,7 +10,9 @@ test("a confirmation discards the block data of its chunk, and keeps the content
   const value = new Uint8Array([50]);
   const content = { itemTypes: [{ type: 12000, name: "furnace" }] };
 
-  view.applyFrame(create(ServerFrameSchema, { content, blockDataUpdates: [{ position, key: "client/progress", value }] }));
+  view.applyFrame(
+    create(ServerFrameSchema, { content, blockDataUpdates: [{ position, key: "client/progress", value }] }),
+  );
   assert.deepEqual(view.blockData.getEntries(position).get("client/progress"), value);
 
   view.applyFrame(create(ServerFrameSchema, { confirmedChunks: [{ chunkX: 1, chunkZ: 2 }] }));

@@ -14,40 +14,53 @@ async function runStep(gateway: FakeGateway, results: string[], [command, ...val
     case "login":
       await gateway.advanceSeconds(1);
       gateway.handler?.onOpen();
-      return gateway.sendFrame({
-        welcome: {
-          playerId: 7n,
-          position: {},
-          lastSequenceNumber: BigInt(first),
-          maxOutstandingEdits: Number(second),
-          editLimit: third ? { perSecond: 1, burst: Number(third), available: Number(third) } : undefined,
-        },
-      });
+      {
+        gateway.sendFrame({
+          welcome: {
+            playerId: 7n,
+            position: {},
+            lastSequenceNumber: BigInt(first),
+            maxOutstandingEdits: Number(second),
+            editLimit: third ? { perSecond: 1, burst: Number(third), available: Number(third) } : undefined,
+          },
+        });
+        return;
+      }
     case "submit":
       for (let index = 0; index < Number(first); index++)
         void gateway.submitEdits(1).then((statuses) => results.push(...statuses));
       return;
-    case "reply":
-      return gateway.sendReply(BigInt(first), Outcome[second as keyof typeof Outcome]);
-    case "disconnect":
-      return gateway.sendFrame({ disconnect: { code: Disconnect_Code[first as keyof typeof Disconnect_Code] } });
+    case "reply": {
+      gateway.sendReply(BigInt(first), Outcome[second as keyof typeof Outcome]);
+      return;
+    }
+    case "disconnect": {
+      gateway.sendFrame({ disconnect: { code: Disconnect_Code[first as keyof typeof Disconnect_Code] } });
+      return;
+    }
     case "drop":
       return gateway.handler?.onClose();
     case "wait":
       return gateway.advanceSeconds(Number(first));
-    case "request-token":
-      return gateway.sendFrame({ needsToken: true });
-    case "expect-token":
-      return assert.equal(gateway.frames.at(-1)?.token, "token");
+    case "request-token": {
+      gateway.sendFrame({ needsToken: true });
+      return;
+    }
+    case "expect-token": {
+      assert.equal(gateway.frames.at(-1)?.token, "token");
+      return;
+    }
     case "expect-edits":
       assert.deepEqual(gateway.listSequenceNumbers().map(String), values);
       gateway.frames = [];
       return;
-    case "expect-results":
-      return assert.deepEqual(
+    case "expect-results": {
+      assert.deepEqual(
         results.map((status) => status.replace(/[A-Z]/, "_$&").toUpperCase()),
         values,
       );
+      return;
+    }
     default:
       assert.fail(`unknown step: command=${String(command)}`);
   }
