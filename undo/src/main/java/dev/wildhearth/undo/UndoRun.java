@@ -1,5 +1,7 @@
 package dev.wildhearth.undo;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Mutation;
@@ -123,6 +125,29 @@ final class UndoRun {
         ClaimTable claims = selection.followsItems()
                 ? ItemTracer.findClaims(history, target, effects, selection.getPlayerIds())
                 : new ClaimTable();
+        // Reverting a removal restarts that machine until the edit that started it is reverted. Its new steps are
+        // reverted before any older edit, which could remove their containers.
+        int endIndex = effects.size();
+        for (int index = endIndex - 1; index > 0; index--) {
+            if (startsMachine(effects.get(index)) && !startsMachine(effects.get(index - 1))) {
+                if (revertEffects(effects.subList(index, endIndex), claims, allowsMissingItems)) {
+                    List<RecordedEdit> machineSteps = addLastMachineSteps();
+                    revertEffects(laterChanges.computeEffects(history, machineSteps), new ClaimTable(), false);
+                }
+                endIndex = index;
+            }
+        }
+        if (revertEffects(effects.subList(0, endIndex), claims, allowsMissingItems)) {
+            addLastMachineSteps();
+        }
+    }
+
+    private boolean startsMachine(EditEffect effect) {
+        return requireNonNull(pendingEdits.get(effect.id())).startsMachineWithoutItems();
+    }
+
+    /** {@code effects} is in execution order. Returns whether a machine of the running world has changed. */
+    private boolean revertEffects(List<EditEffect> effects, ClaimTable claims, boolean allowsMissingItems) {
         boolean hasChangedMachines = false;
         for (Reversal reversal : steps.revertEffects(effects.reversed(), claims, allowsMissingItems)) {
             reversals.put(reversal.editId(), reversal);
@@ -131,17 +156,19 @@ final class UndoRun {
                 pendingEdits.remove(reversal.editId());
             }
         }
-        if (!isPreview && hasChangedMachines) {
-            addLastMachineSteps();
-        }
+        return hasChangedMachines && !isPreview;
     }
 
-    private void addLastMachineSteps() {
+    private List<RecordedEdit> addLastMachineSteps() {
         UndoSelection laterEdits = selection.withAfterPosition(history.endPosition());
         history = openHistory(Math.max(history.endPosition(), clients.fetchLogPosition()));
-        EditFinder.findEdits(history, laterEdits).edits().stream()
+        List<RecordedEdit> machineSteps = EditFinder.findEdits(history, laterEdits).edits().stream()
                 .filter(edit -> edit.getCause().isMachineStep())
-                .forEach(this::addEdit);
+                .toList();
+        machineSteps.forEach(this::addEdit);
+        return machineSteps.stream()
+                .filter(edit -> pendingEdits.containsKey(edit.id()))
+                .toList();
     }
 
     /** Returns the result for an edit that must not be attempted. */
