@@ -160,7 +160,7 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   });
 
   await context.test("lists a failed edit after a later success, and covers no control in small windows", async () => {
-    await page.click("#grant-items", { clickCount: 12 });
+    await page.click("#grant-items", { clickCount: 30 });
     await waitForText(page, "#failed-edits", "Get starter items: refused");
     await clickColumn(page, 2);
     await waitForText(page, "#play-message", /Place.*saved/);
