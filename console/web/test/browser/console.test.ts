@@ -160,8 +160,11 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   });
 
   await context.test("lists a failed edit after a later success, and covers no control in small windows", async () => {
-    await page.click("#grant-items", { clickCount: 30 });
-    await waitForText(page, "#failed-edits", "Get starter items: refused");
+    await hoverColumn(page, -2);
+    await waitForText(page, "#pointer-details", "Chest, y");
+    await clickColumn(page, -2, "right");
+    await waitForText(page, "#failed-edits", "Break block: refused");
+    await findStack(page, "#inventory", "Bricks × 64").click();
     await clickColumn(page, 2);
     await waitForText(page, "#play-message", /Place.*saved/);
     await waitForText(page, "#failed-edits", /^[^=]+$/);
