@@ -19,4 +19,5 @@ rejected by reasoning; only the chosen designs were built and timed.
 The first furnace checked for room only when an ingot was complete. When full, it cleared its progress, which switched the lamp,
 which woke the furnace, without end. A test of `hasPendingBlockUpdates` found that; it now checks before it starts.
 
-The costs are in [the docs](../docs/rules/interceptors.md#cost).
+`ExtensionBenchmark` has no recorded results. The only run of `standard.yaml` with `--land-claims` (30,621 claims, 16 GiB, a shared machine)
+kept all invariants, but half of its edits failed with 15.5 of 16 cores in use. Its baseline was stopped in the warm-up, so the cause is unknown.

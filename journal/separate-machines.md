@@ -19,6 +19,8 @@ code always ran first, so the ratios flatter it: over the release's previous run
 - The first second of a cold start became worse: 528 to 1,532 ms against 288 to 397. The run on three gateways had a second
   with 1,164 ms late in its warm-up, which was not analysed.
 
+On [one idle machine](../docs/performance.md#standard-load), the median worst p99 was 0.93 of the release's against a goal of 0.6, with 4% more cores.
+
 ## Earlier single runs
 
 These had 44 machines or more, on hosts with more steal time.
