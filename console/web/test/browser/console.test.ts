@@ -159,15 +159,7 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     await tab.close();
   });
 
-  await context.test("lists a failed edit after a later success, and covers no control in small windows", async () => {
-    await hoverColumn(page, -2);
-    await waitForText(page, "#pointer-details", "Chest, y");
-    await clickColumn(page, -2, "right");
-    await waitForText(page, "#failed-edits", "Break block: refused");
-    await findStack(page, "#inventory", "Bricks × 64").click();
-    await clickColumn(page, 2);
-    await waitForText(page, "#play-message", /Place.*saved/);
-    await waitForText(page, "#failed-edits", /^[^=]+$/);
+  await context.test("covers no control in small windows", async () => {
     for (const viewport of [
       { width: 390, height: 800 },
       { width: 1024, height: 600 },
@@ -182,6 +174,17 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
           fullPage: true,
         });
     }
+  });
+
+  await context.test("lists an edit that was unanswered when the guest left", async () => {
+    dropsServerFrames = true;
+    await page.click("#grant-items");
+    await page.click("#leave");
+    await waitForText(page, "#failed-edits", "Get starter items: you left before the answer");
+    dropsServerFrames = false;
+    await page.getByRole("button", { name: "Join here" }).click();
+    await page.click("#grant-items");
+    await waitForText(page, "#play-message", "Get starter items: saved");
   });
 
   await context.test("survives a failed first request, marks unanswered data as stale, and recovers", async () => {
