@@ -143,6 +143,7 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     await waitForText(page, "#saving-failures", "Edits are not being saved: no gateway is serving");
     await findStack(page, "#container", "Planks × 63").click({ modifiers: ["Shift"] });
     await runCommand("cluster up --id gateway-1");
+    await waitForText(page, "#play-message", "Withdraw 1 Planks: saved");
     await findStack(page, "#container", "Planks × 62").waitFor();
     await findStack(page, "#inventory", "Planks × 2").waitFor();
     assert.equal(await takeCensus(), "215 items");
