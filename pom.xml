@@ -8,6 +8,7 @@
   <description>World backend of the Wildhearth sandbox game</description>
 
   <modules>
+    <module>test-support</module>
     <module>codec</module>
     <module>world</module>
     <module>runtime</module>
