@@ -3,9 +3,12 @@ package dev.wildhearth.commitlog;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.cluster.log.LoadStep;
 import dev.wildhearth.cluster.log.LogAdminRequest;
+import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
@@ -18,12 +21,14 @@ import java.util.stream.IntStream;
 
 /** Appends markers, changes histories and reports the status of the storage tier. */
 final class AdminService extends LeaderService<LogAdminRequest> {
+    private final EventLoop loop;
     private final Topology topology;
     private final StoreLiveness liveness;
 
-    AdminService(Leadership leadership, LogStateMachine state, Topology topology, StoreLiveness liveness) {
+    AdminService(Leadership leadership, LogStateMachine state, NodeContext context, StoreLiveness liveness) {
         super(leadership, state);
-        this.topology = topology;
+        loop = context.loop();
+        topology = context.topology();
         this.liveness = liveness;
     }
 
@@ -51,6 +56,16 @@ final class AdminService extends LeaderService<LogAdminRequest> {
             case LogAdminRequest.FetchStatus(long requestId) ->
                 leadership.confirmLeadership(
                         () -> connection.send(new LeaderMessage.StatusFetched(requestId, createStatus())));
+            case LogAdminRequest.FetchHead(long requestId) -> {
+                // Read before the confirmation, because a newer leader may save edits at any later time.
+                long wallClockMillis = loop.getWallClockMillis();
+                leadership.confirmLeadership(() -> connection.send(new LeaderMessage.HeadFetched(
+                        requestId,
+                        new LogHead(
+                                state.getPartitions().getPosition(),
+                                wallClockMillis,
+                                state.getIncarnations().listStarts()))));
+            }
         }
     }
 

@@ -68,7 +68,7 @@ public final class CommitLogServer implements Server {
         commitService = new CommitService(leadership, state);
         progressService = new ProgressService(leadership, state, liveness, positionGuard);
         mapService = new PartitionMapService(leadership, state);
-        adminService = new AdminService(leadership, state, context.topology(), liveness);
+        adminService = new AdminService(leadership, state, context, liveness);
         leaderServices = List.of(commitService, progressService, mapService, adminService);
 
         context.network().listen(LogProtocols.FEED, feedService::acceptConnection);

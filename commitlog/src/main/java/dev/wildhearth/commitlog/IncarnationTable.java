@@ -38,10 +38,15 @@ final class IncarnationTable {
         return incarnation != UNKNOWN_INCARNATION && incarnation != witness.incarnation();
     }
 
-    byte[] takeSnapshot() {
-        return CODEC.encode(incarnationsByFirstPosition.entrySet().stream()
+    /** Returns the first position of each incarnation, in ascending order. */
+    List<LogWitness> listStarts() {
+        return incarnationsByFirstPosition.entrySet().stream()
                 .map(entry -> new LogWitness(entry.getKey(), entry.getValue()))
-                .toList());
+                .toList();
+    }
+
+    byte[] takeSnapshot() {
+        return CODEC.encode(listStarts());
     }
 
     /** An empty {@code snapshot} holds no incarnation. */

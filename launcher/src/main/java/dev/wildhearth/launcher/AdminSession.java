@@ -3,6 +3,7 @@ package dev.wildhearth.launcher;
 import dev.wildhearth.cluster.lock.LockAdminClient;
 import dev.wildhearth.cluster.lock.LockAdminProtocol.LeaseDetails;
 import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.log.PartitionViewClient;
@@ -88,6 +89,10 @@ public final class AdminSession {
 
     public LogStatus fetchLogStatus() {
         return awaitResponse("the commit log", response -> log.fetchStatus(response::complete));
+    }
+
+    public LogHead fetchLogHead() {
+        return awaitResponse("the commit log", response -> log.fetchHead(response::complete));
     }
 
     /** Appends a marker and returns its position. Stores keep their snapshots at it while this session is open. */

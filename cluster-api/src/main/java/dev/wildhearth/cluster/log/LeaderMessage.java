@@ -67,4 +67,8 @@ public sealed interface LeaderMessage extends Idempotent {
     /** A batch was refused because its worker had read another version of a resource than the log knows. */
     @Tag(20)
     record VersionMismatch(int partition) implements LeaderMessage {}
+
+    /** Answers {@link LogAdminRequest.FetchHead}. */
+    @Tag(30)
+    record HeadFetched(long requestId, LogHead head) implements LeaderMessage {}
 }

@@ -50,6 +50,12 @@ public final class LogAdminClient implements ComparisonLog {
                 answer -> callback.accept(((LeaderMessage.StatusFetched) answer).status()));
     }
 
+    public void fetchHead(Consumer<LogHead> callback) {
+        sendRequest(
+                new LogAdminRequest.FetchHead(random.nextLong()),
+                answer -> callback.accept(((LeaderMessage.HeadFetched) answer).head()));
+    }
+
     @Override
     public void appendPartitionMarker(int partition, boolean evictsFences, LongConsumer callback) {
         changePartition(partition, new PartitionChange.AppendMarker(evictsFences), callback);
@@ -98,6 +104,7 @@ public final class LogAdminClient implements ComparisonLog {
         PendingRequest pending = switch (message) {
             case LeaderMessage.MarkerAppended answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.StatusFetched answer -> pendingRequests.remove(answer.requestId());
+            case LeaderMessage.HeadFetched answer -> pendingRequests.remove(answer.requestId());
             default -> null;
         };
         if (pending != null) {

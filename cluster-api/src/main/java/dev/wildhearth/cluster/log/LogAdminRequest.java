@@ -21,4 +21,8 @@ public sealed interface LogAdminRequest {
     /** Appends a marker to one partition, or changes its history. */
     @Tag(2)
     record ChangePartition(long requestId, int partition, PartitionChange change) implements LogAdminRequest {}
+
+    /** Reads a {@link LogHead} that includes every batch accepted before the request. */
+    @Tag(30)
+    record FetchHead(long requestId) implements LogAdminRequest {}
 }

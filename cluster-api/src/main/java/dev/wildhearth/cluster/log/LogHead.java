@@ -1,0 +1,33 @@
+package dev.wildhearth.cluster.log;
+
+import java.time.Instant;
+import java.util.List;
+
+/**
+ * The end of the commit log, and the history that leads to it.
+ *
+ * @param wallClockMillis by the leader's clock; every edit that was saved before it is at or below {@code position}
+ * @param incarnationStarts the first position of each of the latest incarnations, in ascending order
+ */
+public record LogHead(long position, long wallClockMillis, List<LogWitness> incarnationStarts) {
+    public Instant getTime() {
+        return Instant.ofEpochMilli(wallClockMillis);
+    }
+
+    /** Requires that the log has reached {@code witnessPosition}. The incarnation is 0 if it is unknown. */
+    public LogWitness createWitness(long witnessPosition) {
+        return new LogWitness(
+                witnessPosition,
+                incarnationStarts.reversed().stream()
+                        .filter(start -> start.position() <= witnessPosition)
+                        .mapToLong(LogWitness::incarnation)
+                        .findFirst()
+                        .orElse(0));
+    }
+
+    /** Returns whether {@code witness} is part of this history. With an incarnation of 0, only its position is compared. */
+    public boolean containsWitness(LogWitness witness) {
+        return witness.position() <= position
+                && (witness.incarnation() == 0 || witness.equals(createWitness(witness.position())));
+    }
+}
