@@ -83,6 +83,6 @@ final class RolloutFollower {
         LOGGER.info("activating plug-ins: version={} number={}", rollout.version(), rollout.number());
         worker.engine().replaceRules(rules);
         activeNumber = rollout.number();
-        source.onActivated(rollout.version());
+        source.onActivated(rollout.number(), rollout.version());
     }
 }

@@ -9,5 +9,5 @@ public interface RuleSource {
     Optional<RuleRegistry> requestRules(String version);
 
     /** The worker runs {@code version} from now on. */
-    default void onActivated(String version) {}
+    default void onActivated(long rolloutNumber, String version) {}
 }

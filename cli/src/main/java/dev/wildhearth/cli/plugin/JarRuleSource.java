@@ -3,6 +3,7 @@ package dev.wildhearth.cli.plugin;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.PluginStore;
@@ -64,16 +65,20 @@ public final class JarRuleSource implements RuleSource {
     }
 
     @Override
-    public void onActivated(String version) {
+    public void onActivated(long rolloutNumber, String version) {
+        var activation =
+                new PluginActivation(rolloutNumber, version, context.loop().getWallClockMillis());
         List<String> usedVersions = List.of(store.getRunningPlugins().getVersion(), version);
         store.setRunningPlugins(requireNonNull(staged).plugins());
         executor.submit(
                 () -> {
+                    store.recordActivation(activation);
                     store.retainVersions(usedVersions);
                     return usedVersions;
                 },
                 _ -> {},
-                failure -> LOGGER.warn("cannot delete old plug-ins: cause={}", failure.toString()));
+                failure -> LOGGER.warn(
+                        "cannot record the activation or delete old plug-ins: cause={}", failure.toString()));
     }
 
     private void stageVersion(String version, Consumer<PluginProtocol.Response> callback) {

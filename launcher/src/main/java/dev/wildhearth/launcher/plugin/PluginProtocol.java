@@ -39,6 +39,10 @@ public final class PluginProtocol {
     @Tag(4)
     public record StageVersion(String version) implements Request {}
 
+    /** Lists when the worker first ran each deployed version. */
+    @Tag(30)
+    public record ListActivations() implements Request {}
+
     public sealed interface Response {}
 
     @Tag(1)
@@ -56,6 +60,9 @@ public final class PluginProtocol {
     /** A request has failed. */
     @Tag(4)
     public record Failed(String reason) implements Response {}
+
+    @Tag(30)
+    public record ActivationList(List<PluginActivation> activations) implements Response {}
 
     /** Returns the version of a set of jars: 16 hexadecimal digits that depend on their names and contents. */
     public static String computeVersion(List<Jar> jars) {

@@ -26,13 +26,25 @@ public final class PluginStore {
     private final NodeContext context;
     private final Path versionRoot;
     private final Path uploadRoot;
+    private final ActivationLog activations;
     private volatile PluginSnapshot running;
 
     public PluginStore(NodeContext context, ClusterDirectory directory, PluginSnapshot installed) {
         this.context = context;
-        versionRoot = directory.getDataDirectory(context.nodeId()).resolve("plugin-versions");
+        versionRoot = getVersionRoot(directory, context.nodeId());
         uploadRoot = directory.getDataDirectory(context.nodeId()).resolve("plugin-uploads");
+        activations =
+                new ActivationLog(directory.getDataDirectory(context.nodeId()).resolve("plugin-activations"));
         running = installed;
+    }
+
+    static Path getVersionRoot(ClusterDirectory directory, NodeId nodeId) {
+        return directory.getDataDirectory(nodeId).resolve("plugin-versions");
+    }
+
+    /** Blocking. */
+    public void recordActivation(PluginActivation activation) {
+        activations.recordActivation(activation);
     }
 
     public PluginSnapshot getRunningPlugins() {
@@ -119,6 +131,7 @@ public final class PluginStore {
         return switch (request) {
             case PluginProtocol.ListJars list ->
                 new PluginProtocol.JarList(openVersion(list.version()).getJars());
+            case PluginProtocol.ListActivations _ -> new PluginProtocol.ActivationList(activations.listActivations());
             case PluginProtocol.ReadPage read ->
                 PluginSnapshot.readPage(
                         resolveJar(
@@ -157,7 +170,7 @@ public final class PluginStore {
         return version.isEmpty() || version.equals(running.getVersion());
     }
 
-    private static boolean hasVersion(Path directory, String version) {
+    public static boolean hasVersion(Path directory, String version) {
         return Files.isDirectory(directory)
                 && version.equals(PluginProtocol.computeVersion(ClusterDirectory.listJars(directory).stream()
                         .map(PluginSnapshot::describeJar)

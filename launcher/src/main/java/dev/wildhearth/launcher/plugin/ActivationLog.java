@@ -1,0 +1,33 @@
+package dev.wildhearth.launcher.plugin;
+
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** A worker's durable record of when it first ran each rollout. Each entry is the name of an empty file. */
+record ActivationLog(Path directory) {
+    private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})");
+
+    /** Ignores a repetition, which follows each restart. */
+    void recordActivation(PluginActivation activation) {
+        if (listActivations().stream()
+                .noneMatch(known -> known.rolloutNumber() == activation.rolloutNumber()
+                        && known.version().equals(activation.version()))) {
+            DurableFiles.replaceFile(
+                    directory.resolve(activation.rolloutNumber() + "-" + activation.version() + "-"
+                            + activation.wallClockMillis()),
+                    "");
+        }
+    }
+
+    List<PluginActivation> listActivations() {
+        return DurableFiles.listDirectory(directory).stream()
+                .map(file -> FILE_NAME.matcher(String.valueOf(file.getFileName())))
+                .filter(Matcher::matches)
+                .map(name -> new PluginActivation(
+                        Long.parseLong(name.group(1)), name.group(2), Long.parseLong(name.group(3))))
+                .toList();
+    }
+}

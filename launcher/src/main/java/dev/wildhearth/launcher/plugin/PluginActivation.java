@@ -1,0 +1,9 @@
+package dev.wildhearth.launcher.plugin;
+
+/**
+ * The start of a version of the plug-ins.
+ *
+ * @param rolloutNumber 0 for jars that were installed without a deployment
+ * @param wallClockMillis when a worker first ran the version, by that worker's clock; 0 if unknown
+ */
+public record PluginActivation(long rolloutNumber, String version, long wallClockMillis) {}

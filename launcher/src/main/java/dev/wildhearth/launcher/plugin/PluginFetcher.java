@@ -1,0 +1,75 @@
+package dev.wildhearth.launcher.plugin;
+
+import dev.wildhearth.cluster.placement.PluginRollout;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
+
+/** Finds the plug-ins that were deployed, which a stopped or starting worker does not report as running. Blocking. */
+public record PluginFetcher(Cluster cluster) {
+    /** Uses a new connection, so that the result is no older than this call. */
+    public PluginRollout fetchRollout(Duration timeout) {
+        try (var deployer = new PluginDeployer(cluster)) {
+            return Polling.waitForValue(
+                    deployer::findRollout,
+                    timeout,
+                    () -> "the lock service has no leader, so the deployed plug-ins are unknown");
+        }
+    }
+
+    /** Returns the earliest activation of each rollout that a worker reports within {@code timeout}, oldest first. */
+    public List<PluginActivation> fetchActivations(Duration timeout) {
+        var responses = cluster.getConfig().getNodes(Role.WORKER).stream()
+                .map(worker -> RunningPlugins.sendRequest(
+                        cluster.getAdminContext(), worker, new PluginProtocol.ListActivations(), timeout))
+                .toList();
+        var activationsByNumber = new TreeMap<Long, PluginActivation>();
+        for (var response : responses) {
+            if (response.join().orElse(null) instanceof PluginProtocol.ActivationList(var activations)) {
+                activations.forEach(activation -> activationsByNumber.merge(
+                        activation.rolloutNumber(),
+                        activation,
+                        BinaryOperator.minBy(Comparator.comparingLong(PluginActivation::wallClockMillis))));
+            }
+        }
+        return List.copyOf(activationsByNumber.values());
+    }
+
+    /** Writes the jars of {@code version} into the empty {@code outputDirectory}, from the cluster directory or a worker. */
+    public void copyVersion(String version, Path outputDirectory) {
+        ClusterDirectory directory = cluster.getDirectory();
+        List<NodeId> workers = cluster.getConfig().getNodes(Role.WORKER);
+        DurableFiles.createDirectories(outputDirectory);
+        Optional<RunningPlugins> remote = RunningPlugins.findVersion(cluster.getAdminContext(), workers, version);
+        if (remote.isPresent()) {
+            remote.get().downloadJars(outputDirectory);
+        } else {
+            Stream.concat(
+                            Stream.of(directory.getPluginDirectory()),
+                            workers.stream()
+                                    .map(worker -> PluginStore.getVersionRoot(directory, worker)
+                                            .resolve(version)))
+                    .filter(candidate -> PluginStore.hasVersion(candidate, version))
+                    .limit(1)
+                    .flatMap(source -> ClusterDirectory.listJars(source).stream())
+                    .forEach(jar -> DurableFiles.copyFile(jar, outputDirectory.resolve(jar.getFileName())));
+        }
+        if (!PluginStore.hasVersion(outputDirectory, version)) {
+            throw new ClusterException(
+                    "no worker has the deployed plug-ins; start one that has them, or deploy them again: version="
+                            + version);
+        }
+    }
+}
