@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class WorkingSet {
     private static final int MAX_DELTA_BYTES = 4 << 20;
+
+    /** Limit on mutations and their old values. An edit joins up to 1 MiB of others in a batch of at most 15 MiB. */
+    private static final int MAX_ENCODED_BYTES = 13 << 20;
     /** Upper bound on the encoding of a mutation, not counting its variable-length fields. */
     private static final int MAX_FIXED_MUTATION_BYTES = 32;
 
@@ -36,7 +39,7 @@ final class WorkingSet {
 
     record UndoEntry(Resource resource, Reversible inverse) {}
 
-    record Savepoint(int mutationCount, long deltaBytes, long addedBytes) {}
+    record Savepoint(int mutationCount, long deltaBytes, long encodedBytes, long addedBytes) {}
 
     final WorldSettings world;
     final Environment environment;
@@ -60,6 +63,7 @@ final class WorkingSet {
     private boolean hasLastBlocks;
 
     private long deltaBytes;
+    private long encodedBytes;
     private long addedBytes;
     private boolean hasInstallations;
     private int accessCount;
@@ -123,6 +127,10 @@ final class WorkingSet {
         }
         long previousContentBytes = resource.getContentBytes();
         Reversible inverse = resource.computeInverse(mutation);
+        encodedBytes += computeEncodedBytes(mutation) + computeEncodedBytes(inverse);
+        if (encodedBytes > MAX_ENCODED_BYTES) {
+            throw new RuleFaultException("edit is too large: maxEncodedBytes=" + MAX_ENCODED_BYTES);
+        }
         undoLog.add(new UndoEntry(resource, inverse));
         // If anything below throws, a rule that catches it can neither continue nor commit.
         isClosed = true;
@@ -201,7 +209,7 @@ final class WorkingSet {
     }
 
     Savepoint createSavepoint() {
-        return new Savepoint(undoLog.size(), deltaBytes, addedBytes);
+        return new Savepoint(undoLog.size(), deltaBytes, encodedBytes, addedBytes);
     }
 
     /** Discards the mutations since {@code savepoint}. Declarations of created and destroyed items stay. */
@@ -216,6 +224,7 @@ final class WorkingSet {
             ResourceChange.revertLastMutation(changes, entry.resource());
         }
         deltaBytes = savepoint.deltaBytes();
+        encodedBytes = savepoint.encodedBytes();
         addedBytes = savepoint.addedBytes();
     }
 
@@ -229,6 +238,14 @@ final class WorkingSet {
             missingResourceId = resourceId;
         }
         return new RejectionException("a resource is not loaded; the rule will be restarted");
+    }
+
+    /** Returns an upper bound. Unlike {@link #computeVariableBytes}, it includes block data. */
+    private static long computeEncodedBytes(Reversible mutation) {
+        return MAX_FIXED_MUTATION_BYTES
+                + (mutation instanceof Mutation.SetBlockData set
+                        ? 3L * set.key().length() + set.value().length
+                        : computeVariableBytes(mutation));
     }
 
     private static long computeVariableBytes(Reversible mutation) {

@@ -61,6 +61,16 @@ public final class SessionLeases {
         return lease == null ? null : lease.findUsableResource();
     }
 
+    public boolean areResourcesUsable(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = findLease(resources.getResourceId(index));
+            if (lease == null || !lease.isUsable(resources, index)) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Releases those of {@code resources} that are still loading and that no edit waits for. */
     public void cancelLoads(ResourceSet resources, Predicate<Lease> hasWaiters) {
         for (int index = 0; index < resources.size(); index++) {

@@ -127,7 +127,7 @@ public final class EditScheduler implements SessionLeases.Listener {
             refuseEdit(edit, refusal);
             return;
         }
-        while (areResourcesUsable(edit.getResources())) {
+        while (leases.areResourcesUsable(edit.getResources())) {
             if (usesBlockedPartition(edit.getResources())) {
                 refuseEdit(edit, Refusals.UNAVAILABLE);
                 return;
@@ -155,16 +155,6 @@ public final class EditScheduler implements SessionLeases.Listener {
         if (isFirstWait) {
             edit.onWaitStarted();
         }
-    }
-
-    private boolean areResourcesUsable(ResourceSet resources) {
-        for (int index = 0; index < resources.size(); index++) {
-            Lease lease = leases.findLease(resources.getResourceId(index));
-            if (lease == null || !lease.isUsable(resources, index)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** No store answers a read of a stopped partition, so an edit that uses one does not wait for its deadline. */

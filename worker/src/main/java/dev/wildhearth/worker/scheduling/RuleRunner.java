@@ -53,6 +53,10 @@ public final class RuleRunner implements Environment {
     /** Requires {@link #hasUniqueItemIds}. */
     public ExecutionResult executeEdit(PreparedEdit edit, ResourceId anchorChunk) {
         ExecutionResult result = engine.executeEdit(edit, this);
+        // A run can declare a resource and fail before it uses it. The commit of a rejection guards that resource too.
+        if (result instanceof ExecutionResult.Rejected && !leases.areResourcesUsable(edit.getResources())) {
+            return new ExecutionResult.Incomplete();
+        }
         if (!(result instanceof ExecutionResult.Incomplete)) {
             load.recordEdit(
                     anchorChunk,
