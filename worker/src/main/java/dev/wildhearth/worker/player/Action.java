@@ -22,6 +22,7 @@ final class Action {
 
     private final RuleRunner rules;
     private final EventLoop loop;
+    private final RuleTimeBudget timeBudget;
 
     /** Decoded on first use, so that a refused request costs little. */
     private @Nullable PreparedEdit declaredEdit;
@@ -35,9 +36,16 @@ final class Action {
     private boolean mayLoadDeclarations;
     private long endNanos;
 
-    Action(RuleRunner rules, EventLoop loop, PlayerRequest.Edit request, long arrivalNanos, boolean isInHotArea) {
+    Action(
+            RuleRunner rules,
+            EventLoop loop,
+            RuleTimeBudget timeBudget,
+            PlayerRequest.Edit request,
+            long arrivalNanos,
+            boolean isInHotArea) {
         this.rules = rules;
         this.loop = loop;
+        this.timeBudget = timeBudget;
         this.request = request;
         this.arrivalNanos = arrivalNanos;
         this.isInHotArea = isInHotArea;
@@ -46,6 +54,16 @@ final class Action {
 
     ResourceSet getResources() {
         return recordOnly != null ? recordOnly : getEdit().getResources();
+    }
+
+    /** Returns whether the rule may be called now, although it is not the edit's turn. */
+    boolean mayCallRuleEarly() {
+        return !timeBudget.isExhausted();
+    }
+
+    /** Like {@link #mayCallRuleEarly}, for {@link #getResources}, which calls the rule only once. */
+    boolean mayGetResourcesEarly() {
+        return declaredEdit != null || mayCallRuleEarly();
     }
 
     boolean isPastDeadline() {
@@ -86,7 +104,7 @@ final class Action {
         if (!mayLoadDeclarations && undeclaredEdit == null && getResources().size() > 1) {
             long startNanos = loop.getMonotonicNanos();
             mayLoadDeclarations = rules.needsOtherResources(getEdit());
-            cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
+            recordRuleCall(startNanos);
         }
         return mayLoadDeclarations;
     }
@@ -104,8 +122,7 @@ final class Action {
         PreparedEdit edit = getEdit();
         long startNanos = loop.getMonotonicNanos();
         ExecutionResult result = rules.executeEdit(edit, request.anchorChunk());
-        endNanos = loop.getMonotonicNanos();
-        cost.addRuleTime(endNanos - startNanos);
+        recordRuleCall(startNanos);
         if (result instanceof ExecutionResult.Incomplete) {
             mayLoadDeclarations = true;
             undeclaredEdit = null;
@@ -113,9 +130,15 @@ final class Action {
         return result;
     }
 
-    /** Returns when the last {@link #executeRule} ended. */
+    /** Returns when the last call of the rule ended. */
     long getEndNanos() {
         return endNanos;
+    }
+
+    private void recordRuleCall(long startNanos) {
+        endNanos = loop.getMonotonicNanos();
+        cost.addRuleTime(endNanos - startNanos);
+        timeBudget.recordCall(startNanos, endNanos);
     }
 
     private PreparedEdit getEdit() {
@@ -132,7 +155,7 @@ final class Action {
                             request.payload(),
                             request.preconditions().blocks(),
                             request.wasUnanswered());
-            cost.addRuleTime(loop.getMonotonicNanos() - startNanos);
+            recordRuleCall(startNanos);
         }
         return declaredEdit;
     }

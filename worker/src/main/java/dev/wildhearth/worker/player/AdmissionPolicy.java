@@ -29,7 +29,7 @@ final class AdmissionPolicy {
     /** Returns a declared chunk that is in heavy use on another worker, to which the action should go. */
     @Nullable
     ResourceId findRemoteHotChunk(Action action) {
-        return action.isInHotArea || action.request.isRedirected()
+        return action.isInHotArea || action.request.isRedirected() || !action.mayGetResourcesEarly()
                 ? null
                 : router.findRemoteHotChunk(action.request, action.getResources(), action.arrivalNanos);
     }
@@ -46,9 +46,11 @@ final class AdmissionPolicy {
     boolean mayRequestResourcesEarly(Action action) {
         // A hot area's chunks are either loaded already or contended, and an early request would not keep them.
         return !action.isInHotArea
+                && action.mayCallRuleEarly()
                 && budgets.findRefusal(action.request.playerId(), action.arrivalNanos) == null
                 && action.getResources().size() <= MAX_EARLY_RESOURCE_COUNT
                 && findRemoteHotChunk(action) == null
+                && action.mayCallRuleEarly()
                 && action.checkDeclarations();
     }
 

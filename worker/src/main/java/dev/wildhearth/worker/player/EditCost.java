@@ -45,6 +45,10 @@ final class EditCost {
         ruleNanos += durationNanos;
     }
 
+    boolean exceedsRuleTimeBudget() {
+        return ruleNanos >= RuleTimeBudget.BUDGET_NANOS;
+    }
+
     int computeResourceCost(Actor actor) {
         long cost = loadCost + loadedBytes / LOADED_BYTES_PER_COST + writtenBytes / WRITTEN_BYTES_PER_COST;
         return (int) (cost != 0 && actor.hasPermission(Actor.REMOTE_PERMISSION) ? cost / REMOTE_DIVISOR : cost);

@@ -7,6 +7,8 @@ import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -24,6 +26,10 @@ final class PlayerQueues implements PlayerTask.Backlog {
     private final Long2ObjectMap<ArrayDeque<PlayerTask>> queuesByPlayer = new Long2ObjectOpenHashMap<>();
 
     private final ArrayDeque<PlayerTask> deferredRequests = new ArrayDeque<>();
+
+    /** The players with a queue whose early rule call was slow. No budget charges such calls until the edit has run. */
+    private final LongSet slowPlayerIds = new LongOpenHashSet();
+
     private final WorkerContext worker;
     private final EditScheduler scheduler;
     private final RequestPrefetcher prefetcher;
@@ -107,6 +113,7 @@ final class PlayerQueues implements PlayerTask.Backlog {
         }
         if (queue.isEmpty()) {
             queuesByPlayer.remove(playerId);
+            slowPlayerIds.remove(playerId);
             return;
         }
         PlayerTask successor = queue.getFirst();
@@ -180,9 +187,13 @@ final class PlayerQueues implements PlayerTask.Backlog {
 
     private void requestResources(PlayerTask task) {
         if (!task.hasRequestedResources
+                && !slowPlayerIds.contains(task.getPlayerId())
                 && (!(task instanceof ActionTask edit) || admission.mayRequestResourcesEarly(edit.action))) {
             scheduler.requestResources(task.getResources());
         }
         task.hasRequestedResources = true;
+        if (task instanceof ActionTask edit && edit.action.cost.exceedsRuleTimeBudget()) {
+            slowPlayerIds.add(task.getPlayerId());
+        }
     }
 }

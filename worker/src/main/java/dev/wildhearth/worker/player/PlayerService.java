@@ -22,6 +22,7 @@ public final class PlayerService {
     private final RuleRunner rules;
     private final EditRouter router;
     private final PlayerBudgets budgets;
+    private final RuleTimeBudget timeBudget;
     private final AdmissionPolicy admission;
     private final ActionAccounting accounting;
     private final RequestPrefetcher prefetcher;
@@ -41,6 +42,7 @@ public final class PlayerService {
         this.rules = rules;
         this.router = router;
         budgets = new PlayerBudgets(worker.settings().limits().playerCostPerSecond());
+        timeBudget = new RuleTimeBudget(worker.loop());
         admission = new AdmissionPolicy(worker, router, largeEdits, budgets);
         accounting = new ActionAccounting(worker, router, lookahead, largeEdits, budgets);
         prefetcher = new RequestPrefetcher(scheduler.getLeases());
@@ -92,7 +94,8 @@ public final class PlayerService {
 
     private PlayerTask createTask(PlayerRequest request, GatewayConnection gateway, long arrivalNanos) {
         if (request instanceof PlayerRequest.Edit edit) {
-            var action = new Action(rules, worker.loop(), edit, arrivalNanos, router.isHot(edit.anchorChunk()));
+            var action =
+                    new Action(rules, worker.loop(), timeBudget, edit, arrivalNanos, router.isHot(edit.anchorChunk()));
             return new ActionTask(taskContext, admission, accounting, action, gateway);
         }
         if (request instanceof PlayerRequest.SetBan ban) {

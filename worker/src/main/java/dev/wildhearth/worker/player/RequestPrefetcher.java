@@ -26,7 +26,7 @@ final class RequestPrefetcher {
         var resourceIds = new LongArrayList(4 * tasks.size());
         for (PlayerTask task : tasks) {
             // A hot area's chunks are in the CPU cache already.
-            if (task.isInHotArea()) {
+            if (task.isInHotArea() || (task instanceof ActionTask edit && !edit.action.mayGetResourcesEarly())) {
                 continue;
             }
             ResourceSet resources = task.getResources();

@@ -22,6 +22,7 @@ public final class QueryService {
     private static final long MAX_LOADED_BYTES = 32 << 20;
 
     final WorkerContext worker;
+    final QueryRunQueue runQueue;
     private final Map<QueryProtocol.Status, Metrics.Counter> counters = new EnumMap<>(QueryProtocol.Status.class);
     private final int[] readCounts;
 
@@ -30,6 +31,7 @@ public final class QueryService {
 
     private QueryService(NodeContext context, WorkerContext worker) {
         this.worker = worker;
+        runQueue = new QueryRunQueue(worker.loop());
         readCounts = new int[worker.world().partitionCount()];
         for (QueryProtocol.Status status : QueryProtocol.Status.values()) {
             counters.put(
@@ -57,7 +59,7 @@ public final class QueryService {
                                     .increment();
                             connection.send(response);
                         })
-                        .runRule();
+                        .scheduleRun();
             }
 
             @Override

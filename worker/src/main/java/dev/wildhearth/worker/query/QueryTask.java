@@ -32,12 +32,12 @@ final class QueryTask implements Environment {
     private final QueryProtocol.Request request;
     private final Consumer<QueryProtocol.Response> callback;
     private final QuerySnapshot snapshot;
-    private final PreparedEdit edit;
     private final EventLoop.Timer timer;
 
     /** Every edit's resources include this record, but a query reads it only if the rule asks for it. */
     private final ResourceId playerRecordId;
 
+    private @Nullable PreparedEdit edit;
     private boolean usesPlayerRecord;
     private int pendingReadCount;
     private int readCount;
@@ -52,15 +52,22 @@ final class QueryTask implements Environment {
         worker = service.worker;
         snapshot = new QuerySnapshot(request.minPosition());
         playerRecordId = ResourceId.ofPlayer(request.actor().playerId());
-        long startNanos = worker.loop().getMonotonicNanos();
-        edit = worker.engine()
-                .prepareQuery(request.actor(), request.queryId(), request.payload(), request.wasUnanswered());
-        ruleNanos = worker.loop().getMonotonicNanos() - startNanos;
         timer = worker.loop().schedule(TIMEOUT, () -> failQuery("resources were unavailable or kept changing"));
     }
 
+    void scheduleRun() {
+        service.runQueue.addTask(request.actor().playerId(), this);
+    }
+
     void runRule() {
+        if (isFinished) {
+            return;
+        }
         long startNanos = worker.loop().getMonotonicNanos();
+        if (edit == null) {
+            edit = worker.engine()
+                    .prepareQuery(request.actor(), request.queryId(), request.payload(), request.wasUnanswered());
+        }
         ExecutionResult result = worker.engine().executeEdit(edit, this);
         ruleNanos += worker.loop().getMonotonicNanos() - startNanos;
         switch (result) {
@@ -69,7 +76,7 @@ final class QueryTask implements Environment {
             case ExecutionResult.Rejected rejected ->
                 answerQuery(QueryProtocol.Status.REJECTED, rejected.reason(), PlayerRecord.NO_REPLY);
             case ExecutionResult.Deferred() -> failQuery("rule is loading its classes");
-            case ExecutionResult.Incomplete() -> readMissingResources();
+            case ExecutionResult.Incomplete() -> readMissingResources(edit.getResources());
         }
     }
 
@@ -89,8 +96,7 @@ final class QueryTask implements Environment {
         return worker.loop().getWallClockMillis();
     }
 
-    private void readMissingResources() {
-        ResourceSet resources = edit.getResources();
+    private void readMissingResources(ResourceSet resources) {
         for (int index = 0; index < resources.size(); index++) {
             var read = new ReadProtocol.ReadResource(
                     resources.getResourceId(index), resources.needsBlocks(index), resources.needsCustomData());
@@ -131,7 +137,7 @@ final class QueryTask implements Environment {
         } else if (service.isMemoryExhausted()) {
             failQuery("worker is overloaded");
         } else if (--pendingReadCount == 0) {
-            runRule();
+            scheduleRun();
         }
     }
 
