@@ -55,8 +55,8 @@ public final class BlockUpdate {
     }
 
     /** Returns the edit that follows a rejected run. It postpones the update after a fault, and otherwise removes it. */
-    public PreparedEdit prepareRejection(boolean isFault) {
-        return new PreparedEdit(new ResourceSet(world, position.getChunkId()), QuotaLedger.NO_PAYER, workingSet -> {
+    public PreparedEdit prepareRejection(boolean isFault, ResourceSet resources) {
+        return new PreparedEdit(resources, QuotaLedger.NO_PAYER, workingSet -> {
             var events = new BlockEvents(workingSet);
             if (events.tryTakeDueUpdate(position) && isFault) {
                 events.scheduleUpdate(position, RETRY_DELAY_TICKS);

@@ -224,7 +224,8 @@ public final class TestWorld {
             BlockUpdate update = engine.prepareBlockUpdate(chunk, due.blockIndex());
             ExecutionResult result = runEdit(() -> update.prepareRun(false));
             if (result instanceof ExecutionResult.Rejected rejected) {
-                runEdit(() -> update.prepareRejection(rejected.isFault()));
+                runEdit(() ->
+                        update.prepareRejection(rejected.isFault(), new ResourceSet(engine.getWorld(), chunk.getId())));
             }
             outcomes.add(toOutcome(result));
         }

@@ -14,7 +14,6 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.cluster.Trace;
 import dev.wildhearth.simulator.fault.FaultSchedule;
 import dev.wildhearth.simulator.workload.Workload;
-import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
@@ -119,17 +118,11 @@ public final class SeedRun {
     private void checkVerdict(Verdict verdict, Set<Invariant> undecidableInvariants) {
         verdict.statistics().forEach((name, count) -> cluster.getTrace().addCount("checked." + name, count));
         List<String> violations = verdict.violations().stream()
-                .filter(violation ->
-                        isPromised(violation.invariant()) && !undecidableInvariants.contains(violation.invariant()))
+                .filter(violation -> !undecidableInvariants.contains(violation.invariant()))
                 .map(Verdict.Violation::toString)
                 .toList();
         if (!violations.isEmpty()) {
             throw new AssertionError(String.join("\n", violations));
         }
-    }
-
-    private boolean isPromised(Invariant invariant) {
-        return invariant != Invariant.NO_ISOLATED_SAVES
-                || cluster.getSettings().worker().partitionCheck() == WorkerSettings.PartitionCheck.PROBE;
     }
 }

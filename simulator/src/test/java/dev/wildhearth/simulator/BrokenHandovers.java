@@ -14,13 +14,12 @@ import java.util.function.UnaryOperator;
 final class BrokenHandovers {
     private BrokenHandovers() {}
 
-    /** The last probe before an edit's arrival covers that edit. */
+    /** The last probe before an edit's run covers that edit. */
     static ServerAssembly breakProbeOrder(NodeContext node, WorldSettings world) {
         return replaceClients(
                 node,
                 world,
-                session -> Proxies.replaceMethod(
-                        LockSession.class, session, "getLastProbeNumber", _ -> session.getLastProbeNumber() - 1),
+                session -> Proxies.replaceMethod(LockSession.class, session, "sendProbe", _ -> session.sendProbe() - 1),
                 stream -> stream);
     }
 

@@ -8,6 +8,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.store.ReadProtocol;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.engine.RuleRegistry;
@@ -28,7 +29,6 @@ import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.WorkerClients;
 import dev.wildhearth.worker.context.WorkerSettings;
-import dev.wildhearth.worker.context.WorkerSettings.PartitionCheck;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -52,6 +52,7 @@ class CustomDataTest {
     private final List<ReadProtocol.Image> chunkReads = new ArrayList<>();
     private final List<List<Integer>> observedCounts = new ArrayList<>();
     private Duration chunkReadDelay = Duration.ZERO;
+    private boolean skipsProbes;
     private CompletableFuture<Void> readBarrier = CompletableFuture.completedFuture(null);
     private TestCluster cluster;
 
@@ -66,7 +67,7 @@ class CustomDataTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 64 << 20})
     void keepsEveryUpdateAcrossHandoversAndSizeChanges(int cacheBytes) {
-        startCluster(PartitionCheck.PROBE, cacheBytes);
+        startCluster(cacheBytes);
         List<Integer> sizes = List.of(SMALL_BYTES, LARGE_BYTES, LARGE_BYTES, SMALL_BYTES, LARGE_BYTES);
 
         for (int index = 0; index < 15; index++) {
@@ -210,7 +211,8 @@ class CustomDataTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void expiredHolderNeitherSavesNorRevealsSuccessorsData(boolean isQuery) {
-        startCluster(PartitionCheck.LEASE_ONLY, 64 << 20);
+        skipsProbes = true;
+        startCluster(64 << 20);
         incrementCounter(1, 0, LARGE_BYTES);
         incrementCounter(0, 0, BLOCK);
         List<Counter> counters = createQuery(0).counters();
@@ -241,7 +243,7 @@ class CustomDataTest {
 
     @Test
     void keepsTerrainInCacheThatCustomDataFills() {
-        startCluster(PartitionCheck.PROBE, 8 * LARGE_BYTES);
+        startCluster(8 * LARGE_BYTES);
         // The logins have read the terrain of the spawn.
         chunkReads.clear();
 
@@ -362,10 +364,10 @@ class CustomDataTest {
         startCluster(new Simulation(1), SimulationSettings.DEFAULTS);
     }
 
-    private void startCluster(PartitionCheck partitionCheck, long cacheBytes) {
+    private void startCluster(long cacheBytes) {
         WorkerSettings defaults = SimulationSettings.DEFAULTS.worker();
         var worker = new WorkerSettings(
-                partitionCheck,
+                defaults.partitionCheck(),
                 defaults.execution(),
                 defaults.batchInterval(),
                 defaults.editDeadline(),
@@ -424,7 +426,10 @@ class CustomDataTest {
         protected WorkerClients createWorkerClients() {
             WorkerClients clients = super.createWorkerClients();
             return new WorkerClients(
-                    clients.lockSessionFactory(),
+                    clients.lockSessionFactory()
+                            .andThen(session -> skipsProbes
+                                    ? Proxies.replaceMethod(LockSession.class, session, "sendProbe", _ -> 0L)
+                                    : session),
                     clients.commitStreamFactory(),
                     new RecordingReader(context, clients.resourceReader()),
                     clients.machineIndex(),

@@ -62,8 +62,7 @@ class HandoverTest {
     }
 
     @Test
-    void editOvertakesOpenBatchOnOtherResources() {
-        // Long enough for the offer's probe to precede the neighbor's edit.
+    void delayedEditClosesOpenBatchEarly() {
         cluster.getWorker(1).pauseProcess();
         var offer = startEdit(sender, 0, OFFER);
         var batchedEdit = startEdit(neighbor, 0, GRANT);
@@ -72,8 +71,7 @@ class HandoverTest {
         cluster.runMillis(50);
 
         assertThat(offer).isCompletedWithValueMatching(EditResult::isSaved);
-        assertThat(batchedEdit).isNotDone();
-        cluster.waitUntilSaved(batchedEdit);
+        assertThat(batchedEdit).isCompletedWithValueMatching(EditResult::isSaved);
         assertNoRefusalOrViolation();
     }
 
@@ -81,6 +79,8 @@ class HandoverTest {
     void editStaysBehindUnsubmittedBatchOnSameResource() {
         cluster.getWorker(1).pauseProcess();
         var offer = startEdit(sender, 0, OFFER);
+        // This edit starts a batch interval, for which the next one waits.
+        cluster.waitUntilSaved(startEdit(neighbor, 0, GRANT));
         var batchedEdit =
                 startEdit(neighbor, 0, Actions.offerTrade(sender.getPlayerId(), List.of(createStone(1)), List.of()));
         assertThat(batchedEdit).isNotDone();
@@ -151,7 +151,7 @@ class HandoverTest {
     }
 
     @Test
-    void editThatArrivedAfterProbeStaysOutOfDirectBatch() {
+    void editsThatRunAfterIsolationWaitForProbe() {
         cluster.getWorker(1).pauseProcess();
         var offer = startEdit(sender, 0, OFFER);
         Fault isolation = cluster.links.blockOneWay(List.of(getWorkerId(0)), cluster.servers.getNodeIds(Role.LOCK));
@@ -160,10 +160,10 @@ class HandoverTest {
         cluster.getWorker(1).ensureRunning();
         cluster.simulation.runFor(BATCH_INTERVAL.multipliedBy(2));
 
-        assertThat(offer).isCompletedWithValueMatching(EditResult::isSaved);
+        assertThat(offer).isNotDone();
         assertThat(laterEdit).isNotDone();
         isolation.reversal().run();
-        cluster.waitUntilSaved(laterEdit);
+        List.of(offer, laterEdit).forEach(cluster::waitUntilSaved);
         cluster.assertInvariantsHold();
     }
 

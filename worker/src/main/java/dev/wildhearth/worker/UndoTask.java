@@ -64,11 +64,6 @@ final class UndoTask extends PendingEdit implements BatchedEdit {
         return false;
     }
 
-    @Override
-    public long getProbeNumber() {
-        return pipeline.getNextProbeNumber();
-    }
-
     /** Players may be waiting for the leases that the step has taken from other workers. */
     @Override
     public boolean isDelayed() {

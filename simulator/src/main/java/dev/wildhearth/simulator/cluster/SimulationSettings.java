@@ -15,6 +15,7 @@ import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 
 /** The size and settings of a simulated cluster. */
@@ -177,10 +178,8 @@ public record SimulationSettings(
         WorkerSettings defaults = WorkerSettings.DEFAULTS;
         WorkerLimits limits = WorkerLimits.createDefaults(256 << 20);
         return new WorkerSettings(
-                selector.selectValue(List.of(
-                        defaults.partitionCheck(),
-                        defaults.partitionCheck(),
-                        WorkerSettings.PartitionCheck.LEASE_ONLY)),
+                // The draw keeps the remaining settings and the faults of each seed stable.
+                selector.selectValue(Collections.nCopies(3, defaults.partitionCheck())),
                 selector.selectValue(
                         List.of(defaults.execution(), defaults.execution(), WorkerSettings.Execution.ON_TICK)),
                 selector.selectValue(List.of(defaults.batchInterval(), Duration.ZERO, Duration.ofMillis(20))),

@@ -13,23 +13,19 @@ import dev.wildhearth.world.OldValues;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Adds the guards and deltas of executed edits to one batch after another. */
 final class BatchBuilder {
     private final WorkerContext worker;
     private final SessionLeases leases;
-    private final LongSupplier numberGenerator;
     private final DeltaBuffer deltas;
     private final ByteWriter oldValueBuffer = new ByteWriter();
-    private PendingBatch batch;
+    private PendingBatch batch = new PendingBatch(1);
 
-    BatchBuilder(WorkerContext worker, SessionLeases leases, LongSupplier numberGenerator) {
+    BatchBuilder(WorkerContext worker, SessionLeases leases) {
         this.worker = worker;
         this.leases = leases;
-        this.numberGenerator = numberGenerator;
         deltas = new DeltaBuffer(worker.world().partitionCount());
-        batch = new PendingBatch(numberGenerator.getAsLong());
     }
 
     PendingBatch getBatch() {
@@ -72,7 +68,6 @@ final class BatchBuilder {
             edit.recordDelta(delta, previousBlockVersion, byteCount);
         }
         batch.addEdit(edit);
-        batch.probeNumber = Math.max(batch.probeNumber, edit.getProbeNumber());
     }
 
     /** Returns the current batch, and starts the next. */
@@ -80,7 +75,7 @@ final class BatchBuilder {
         PendingBatch closedBatch = batch;
         closedBatch.closeNanos = worker.loop().getMonotonicNanos();
         closedBatch.deltas = deltas.drainDeltas();
-        batch = new PendingBatch(numberGenerator.getAsLong());
+        batch = new PendingBatch(closedBatch.number + 1);
         return closedBatch;
     }
 }

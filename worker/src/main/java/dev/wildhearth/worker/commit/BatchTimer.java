@@ -5,7 +5,7 @@ import dev.wildhearth.runtime.Variants;
 import dev.wildhearth.worker.context.WorkerContext;
 import java.time.Duration;
 
-/** Decides when the open batch closes, and limits the extra batches that shorten lease handovers. */
+/** Decides when the open batch closes. */
 final class BatchTimer {
     /**
      * Limits all workers together to 8,000 timed batches per second, however many there are. Each batch costs the log's
@@ -13,16 +13,8 @@ final class BatchTimer {
      */
     private static final long INTERVAL_NANOS_PER_WORKER = 125_000;
 
-    /** Extra batches add at most half of that rate. */
-    private static final int MIN_INTERVALS_PER_EXTRA_BATCH = 2;
-
-    private static final int EXTRA_BATCH_BURST_COUNT = 4;
-
     private final WorkerContext worker;
     private final Pacer pacer;
-
-    /** The earliest time of the next extra batch. */
-    private long nextExtraBatchNanos = Long.MIN_VALUE;
 
     BatchTimer(WorkerContext worker, Runnable onDue) {
         this.worker = worker;
@@ -46,18 +38,6 @@ final class BatchTimer {
     /** Closes after the shortest interval that the number of workers allows. */
     void requestEarlyClose() {
         pacer.requestEarlyRun(computeMinInterval());
-    }
-
-    boolean tryReserveExtraBatch() {
-        long nowNanos = worker.loop().getMonotonicNanos();
-        if (nowNanos < nextExtraBatchNanos) {
-            return false;
-        }
-        long intervalNanos =
-                MIN_INTERVALS_PER_EXTRA_BATCH * computeMinInterval().toNanos();
-        nextExtraBatchNanos =
-                Math.max(nextExtraBatchNanos, nowNanos - (EXTRA_BATCH_BURST_COUNT - 1) * intervalNanos) + intervalNanos;
-        return true;
     }
 
     /** Adapts the batch interval to the number of live workers. */

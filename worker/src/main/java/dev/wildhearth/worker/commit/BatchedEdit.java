@@ -12,9 +12,6 @@ public interface BatchedEdit {
 
     ResourceSet getResources();
 
-    /** Returns the first probe that was sent after the edit arrived, or will be. */
-    long getProbeNumber();
-
     /** Returns whether a player has already waited for this edit's resources, so that its batch should close early. */
     boolean isDelayed();
 

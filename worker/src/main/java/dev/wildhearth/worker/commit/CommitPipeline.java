@@ -1,9 +1,6 @@
 package dev.wildhearth.worker.commit;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.engine.ResourceChange;
-import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
@@ -17,11 +14,8 @@ import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Collects executed edits into batches and submits them without waiting for earlier ones. A closed batch waits for the
- * {@linkplain ProbeTracker partition check}.
- *
- * <p>An edit that has waited for a lease has usually passed that check already. It joins the direct batch, which is
- * submitted at once and ahead of all unsubmitted batches. Batches that share a resource keep their order.
+ * Collects executed edits into batches and submits them without waiting for earlier ones. A closed batch is submitted
+ * once the session is valid and a majority of lock replicas has answered a probe that was sent after its edits ran.
  */
 public final class CommitPipeline {
     private static final long TARGET_BATCH_BYTES = 1 << 20;
@@ -38,29 +32,21 @@ public final class CommitPipeline {
     private final ArrayDeque<PendingBatch> submittedBatches = new ArrayDeque<>();
     private final WorkerContext worker;
     private final SessionLeases leases;
-    private final ProbeTracker probes;
     private final BatchTimer timer;
     private final BatchBuilder openBatch;
-    private final BatchBuilder directBatch;
-    private long lastBatchNumber;
     private long uncommittedBytes;
+    private long confirmedProbeNumber;
 
     /** The main gateway's requests are in the run queue, and the open batch closes once they have run. */
     private boolean closesAfterBacklog;
 
-    /** The highest probe number that a waiting edit needs. */
-    private long requestedProbeNumber;
-
     public CommitPipeline(WorkerContext worker, SessionLeases leases) {
         this.worker = worker;
         this.leases = leases;
-        probes = new ProbeTracker(worker.lockSession(), worker.settings().partitionCheck());
-        openBatch = new BatchBuilder(worker, leases, () -> ++lastBatchNumber);
-        directBatch = new BatchBuilder(worker, leases, () -> ++lastBatchNumber);
+        openBatch = new BatchBuilder(worker, leases);
         timer = new BatchTimer(worker, () -> {
             if (countUncommittedBatches() < MAX_SMALL_BATCH_COUNT) {
                 closeOpenBatch();
-                probes.ensureSent(requestedProbeNumber);
             }
         });
     }
@@ -95,7 +81,7 @@ public final class CommitPipeline {
     }
 
     public boolean isEmpty() {
-        return uncommittedBytes == 0 && openBatch.isEmpty() && directBatch.isEmpty();
+        return uncommittedBytes == 0 && openBatch.isEmpty();
     }
 
     /** Returns a number that no other edit in the next machine step's batch gets. */
@@ -103,29 +89,8 @@ public final class CommitPipeline {
         return openBatch.getBatch().edits.size() + 1;
     }
 
-    /** Returns the number of the first probe that covers an edit which arrives now. */
-    public long getNextProbeNumber() {
-        return probes.getNextNumber();
-    }
-
-    /** Overlaps a waiting edit's probe with its wait. Under load, it shares the probe of the open batch. */
-    public void requestProbe(long probeNumber) {
-        if (!probes.isSent(probeNumber) && mayCloseEarly()) {
-            requestedProbeNumber = probeNumber;
-            timer.requestEarlyClose();
-        }
-    }
-
     /** Adds an edit that has just run. */
     public void addEdit(BatchedEdit edit, List<ResourceChange> changes, ResourceDelta.Cause cause) {
-        // A machine step is numbered by its index in the open batch.
-        if (cause.playerId() != 0 && tryAdmitToDirectBatch(edit)) {
-            directBatch.addEdit(edit, changes, cause);
-            if (directBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
-                submitBatches();
-            }
-            return;
-        }
         openBatch.addEdit(edit, changes, cause);
         if (openBatch.getBatch().getSizeBytes() >= TARGET_BATCH_BYTES) {
             closeOpenBatch();
@@ -158,16 +123,14 @@ public final class CommitPipeline {
     }
 
     public void onProbeConfirmed(long probeNumber) {
-        probes.onConfirmed(probeNumber);
+        confirmedProbeNumber = Math.max(confirmedProbeNumber, probeNumber);
         submitBatches();
     }
 
     public void submitBatches() {
-        // The direct batch depends on no unsubmitted batch, but those may depend on it.
-        if (!directBatch.isEmpty()) {
-            closedBatches.addFirst(closeBatch(directBatch));
-        }
-        while (!closedBatches.isEmpty() && probes.allowsSubmission(closedBatches.getFirst().probeNumber)) {
+        while (!closedBatches.isEmpty()
+                && closedBatches.getFirst().probeNumber <= confirmedProbeNumber
+                && worker.lockSession().isValid()) {
             PendingBatch batch = closedBatches.removeFirst();
             submittedBatches.add(batch);
             batch.submitNanos = worker.loop().getMonotonicNanos();
@@ -198,7 +161,6 @@ public final class CommitPipeline {
     public void abortBatches() {
         var batches = new ArrayList<>(submittedBatches);
         batches.addAll(closedBatches);
-        batches.add(directBatch.closeBatch());
         batches.add(openBatch.closeBatch());
         submittedBatches.clear();
         closedBatches.clear();
@@ -209,49 +171,16 @@ public final class CommitPipeline {
         }
     }
 
-    private boolean tryAdmitToDirectBatch(BatchedEdit edit) {
-        if ((directBatch.isEmpty() && !edit.isDelayed())
-                || !probes.allowsSubmission(edit.getProbeNumber())
-                || dependsOnUnsubmittedBatch(edit.getResources())) {
-            return false;
-        }
-        if (directBatch.isEmpty()) {
-            if (!mayCloseEarly() || !timer.tryReserveExtraBatch()) {
-                return false;
-            }
-            worker.loop().execute(this::submitBatches);
-        }
-        return true;
-    }
-
-    /** Disregards the direct batch. */
-    private boolean dependsOnUnsubmittedBatch(ResourceSet resources) {
-        for (int index = 0; index < resources.size(); index++) {
-            long batchNumber = requireNonNull(leases.findLease(resources.getResourceId(index)))
-                    .getUncommittedBatchNumber();
-            if (batchNumber == openBatch.getBatch().number
-                    || closedBatches.stream().anyMatch(batch -> batch.number == batchNumber)) {
-                return true;
-            }
-        }
-        return false;
-    }
-
     private void closeOpenBatch() {
         if (openBatch.isEmpty()) {
             return;
         }
-        PendingBatch batch = closeBatch(openBatch);
-        probes.ensureSent(batch.probeNumber);
+        PendingBatch batch = openBatch.closeBatch();
+        uncommittedBytes += batch.getSizeBytes();
+        batch.probeNumber = worker.lockSession().sendProbe();
         closedBatches.add(batch);
         timer.updateInterval();
         submitBatches();
-    }
-
-    private PendingBatch closeBatch(BatchBuilder builder) {
-        PendingBatch batch = builder.closeBatch();
-        uncommittedBytes += batch.getSizeBytes();
-        return batch;
     }
 
     private boolean mayCloseEarly() {

@@ -28,7 +28,7 @@ final class PendingBatch {
 
     /** Present from the close until the submission. */
     List<Batch.PartitionDeltas> deltas = List.of();
-    /** The probe that must be confirmed before submission; 0 if none is needed. */
+    /** The probe that must be confirmed before submission. */
     long probeNumber;
 
     // The guards. Ids and tokens are copied, because the leases leave the CPU cache before the submission.

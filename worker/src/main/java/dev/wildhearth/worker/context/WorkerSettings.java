@@ -33,13 +33,8 @@ public record WorkerSettings(
 
     /** How a worker establishes that it is not cut off from the lock service before it submits a batch. */
     public enum PartitionCheck {
-        /** A majority of lock replicas answers a probe sent after the batch's last edit arrived. */
-        PROBE,
-        /**
-         * Saves the probe's round trip. Off by default, because a cut-off worker then keeps saving edits for up to one
-         * session term; they are still fenced. Use it if lock replicas are far away. See journal/worker-trade-offs.md.
-         */
-        LEASE_ONLY
+        /** A majority of lock replicas answers a probe sent after the batch's last edit ran. Cluster files may name it. */
+        PROBE
     }
 
     /** When player edits run. */

@@ -45,8 +45,11 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
             when applied.isIdle() -> getMetrics().idle().increment();
             case ExecutionResult.Applied applied -> commitChanges(applied);
             case ExecutionResult.Rejected rejected -> {
-                if (tryPrepareRejection(rejected.isFault())) {
-                    return false;
+                // A notification leaves no trace while an update is pending, so no edit may precede the removal, and
+                // the
+                // removal's commit guards all that the rule has read.
+                if (tryPrepareRejection(rejected.isFault(), edit.getResources())) {
+                    return tryExecute();
                 }
                 onAborted();
             }
@@ -62,12 +65,13 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
     /** Unavailable resources are no fault of the rule, so the update stays due. */
     @Override
     protected boolean tryRefuse(Outcome outcome) {
-        return !Refusals.isUnavailability(outcome) && tryPrepareRejection(true);
-    }
-
-    @Override
-    public long getProbeNumber() {
-        return visit.context.pipeline().getNextProbeNumber();
+        return !Refusals.isUnavailability(outcome)
+                && tryPrepareRejection(
+                        true,
+                        visit.worker
+                                .engine()
+                                .prepareEmptyEdit(visit.getChunkId())
+                                .getResources());
     }
 
     @Override
@@ -89,12 +93,12 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
         finishStep();
     }
 
-    private boolean tryPrepareRejection(boolean isFault) {
+    private boolean tryPrepareRejection(boolean isFault, ResourceSet resources) {
         if (isRejected) {
             return false;
         }
         isRejected = true;
-        edit = update.prepareRejection(isFault);
+        edit = update.prepareRejection(isFault, resources);
         return true;
     }
 

@@ -60,8 +60,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     @Override
     protected boolean tryExecute() {
         MachineIndex.Entry entry = scheduled.entry;
-        Machine machine =
-                ((Chunk) requireNonNull(context.rules().findResource(entry.chunkId()))).getMachine(entry.blockIndex());
+        Machine machine = getChunk().getMachine(entry.blockIndex());
         if (machine == null || scheduled.isCancelled || !machine.schedule().equals(entry.schedule())) {
             scheduled.hasPendingStep = false;
             return true;
@@ -89,11 +88,6 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
                     scheduled, preparedMachine, outcome.reason(), outcome.status() == Outcome.Status.REJECTED);
         }
         return false;
-    }
-
-    @Override
-    public long getProbeNumber() {
-        return context.pipeline().getNextProbeNumber();
     }
 
     @Override
@@ -151,6 +145,10 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     private void finishStep(Metrics.Counter outcomeCounter) {
         scheduled.hasPendingStep = false;
         outcomeCounter.increment();
+    }
+
+    private Chunk getChunk() {
+        return (Chunk) requireNonNull(context.rules().findResource(scheduled.entry.chunkId()));
     }
 
     private WorkerMetrics.MachineMetrics getMetrics() {

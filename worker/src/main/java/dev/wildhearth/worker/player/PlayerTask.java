@@ -38,8 +38,6 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     // Copied, because the request has left the CPU cache by the time of the reply.
     long requestId;
     private final long playerId;
-
-    private final long probeNumber;
     private GatewayConnection gateway;
     private @Nullable Function<Commit, PlayerReply> replyFactory;
     RuleOutput output = RuleOutput.NONE;
@@ -51,7 +49,6 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
         requestId = request.requestId();
         playerId = request.playerId();
         this.gateway = gateway;
-        probeNumber = context.pipeline().getNextProbeNumber();
     }
 
     long getPlayerId() {
@@ -91,11 +88,6 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     }
 
     @Override
-    public long getProbeNumber() {
-        return probeNumber;
-    }
-
-    @Override
     public boolean isDelayed() {
         return hasWaited();
     }
@@ -103,7 +95,6 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     @Override
     protected void onWaitStarted() {
         context.queues().requestBacklogResources(playerId);
-        context.pipeline().requestProbe(probeNumber);
     }
 
     @Override
