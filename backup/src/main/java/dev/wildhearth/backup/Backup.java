@@ -1,6 +1,8 @@
 package dev.wildhearth.backup;
 
 import dev.wildhearth.launcher.TerrainJar;
+import dev.wildhearth.launcher.plugin.PluginProtocol;
+import dev.wildhearth.runtime.disk.FileDigests;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +43,21 @@ public final class Backup {
         return Files.exists(directory.resolve(ChecksumList.FILE_NAME));
     }
 
+    /** An interrupted copy of a backup may have its checksum list without all listed files. */
+    void requireAllFiles() throws BackupException {
+        for (String fileName : checksums.digestsByFileName().keySet()) {
+            if (!Files.exists(getDirectory().resolve(fileName))) {
+                throw new BackupException(
+                        "not a complete backup: missing_file=" + getDirectory().resolve(fileName));
+            }
+        }
+    }
+
+    /** Returns whether the backup was deleted after it was opened. */
+    boolean isPruned() {
+        return Files.notExists(getDirectory());
+    }
+
     void readPartition(int partition, PartitionFile.ImageConsumer consumer) throws IOException {
         PartitionFile.readResources(checksums.verifyFile(PartitionFile.formatName(partition)), consumer);
     }
@@ -59,5 +76,14 @@ public final class Backup {
             }
         }
         return jars;
+    }
+
+    String computePluginVersion() throws IOException {
+        var jars = new ArrayList<PluginProtocol.Jar>();
+        for (Path jar : verifyPluginJars()) {
+            jars.add(new PluginProtocol.Jar(
+                    String.valueOf(jar.getFileName()), Files.size(jar), FileDigests.computeSha256(jar)));
+        }
+        return PluginProtocol.computeVersion(jars);
     }
 }

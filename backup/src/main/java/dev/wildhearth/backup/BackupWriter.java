@@ -43,6 +43,15 @@ public record BackupWriter(
                 : Optional.empty();
     }
 
+    /** An earlier format's partitions were read from single copies, and do not count. */
+    static boolean isSameSnapshot(Manifest manifest, WorldSnapshot snapshot) {
+        return manifest.formatVersion() == Manifest.FORMAT_VERSION
+                && manifest.world().equals(snapshot.world())
+                && manifest.getPosition() == snapshot.position()
+                && manifest.rolloutNumber() == snapshot.getRolloutNumber()
+                && snapshot.head().containsWitness(manifest.getWitness());
+    }
+
     static void createOutputDirectory(Path directory) throws IOException {
         if (!DurableFiles.isAbsentOrEmpty(directory)) {
             throw new BackupException("output directory is not empty: output=" + directory);
@@ -64,7 +73,7 @@ public record BackupWriter(
             DurableFiles.createDirectories(partialDirectory);
         }
         try (var _ = lockOutputDirectory(partialDirectory)) {
-            String createdAt = startOrResume(directory, partialDirectory).createdAt();
+            Manifest initial = startOrResume(directory, partialDirectory);
             var fileNames = new ArrayList<>(copyClusterFiles(directory));
             int partitionCount = snapshot.world().partitionCount();
             Runnable onExported = progress.startPhase(ProgressListener.Phase.EXPORTING, partitionCount);
@@ -79,7 +88,7 @@ public record BackupWriter(
             IntStream.range(0, partitionCount)
                     .mapToObj(PartitionFile::formatName)
                     .forEach(fileNames::add);
-            Manifest manifest = createManifest(createdAt, counter);
+            Manifest manifest = createManifest(initial.createdAt(), initial.hostCreatedAt(), counter);
             manifest.writeTo(directory);
             fileNames.add(Manifest.FILE_NAME);
             ChecksumList checksums = ChecksumList.computeFor(directory, fileNames);
@@ -98,15 +107,16 @@ public record BackupWriter(
     private Manifest startOrResume(Path directory, Path partialDirectory) throws IOException {
         Optional<Manifest> interrupted = findInterruptedBackup(directory);
         if (interrupted.isPresent()) {
-            if (interrupted.get().world().equals(snapshot.world())
-                    && interrupted.get().getPosition() == snapshot.position()) {
+            if (isSameSnapshot(interrupted.get(), snapshot)) {
                 return interrupted.get();
             }
             deleteOutput(directory);
-        } else if (DurableFiles.listDirectory(directory).size() > 1) {
+        } else if (DurableFiles.listDirectory(directory).stream()
+                .anyMatch(entry -> !entry.equals(partialDirectory) && !entry.endsWith("lost+found"))) {
             throw new BackupException("output directory is not empty: output=" + directory);
         }
-        Manifest manifest = createManifest(Instant.now().toString(), new ItemCounter());
+        Manifest manifest = createManifest(
+                snapshot.head().getTime().toString(), Instant.now().toString(), new ItemCounter());
         manifest.writeTo(partialDirectory);
         return manifest;
     }
@@ -119,9 +129,15 @@ public record BackupWriter(
         DurableFiles.syncRecursively(directory);
     }
 
-    private Manifest createManifest(String createdAt, ItemCounter counter) {
+    private Manifest createManifest(String createdAt, String hostCreatedAt, ItemCounter counter) {
         return new Manifest(
-                Manifest.FORMAT_VERSION, createdAt, snapshot.world(), counter.toCensus(snapshot.position()));
+                Manifest.FORMAT_VERSION,
+                createdAt,
+                hostCreatedAt,
+                snapshot.head().createWitness(snapshot.position()).incarnation(),
+                snapshot.getRolloutNumber(),
+                snapshot.world(),
+                counter.toCensus(snapshot.position()));
     }
 
     private Set<String> copyClusterFiles(Path directory) {

@@ -2,9 +2,11 @@ package dev.wildhearth.backup;
 
 import com.github.luben.zstd.ZstdInputStream;
 import com.github.luben.zstd.ZstdOutputStream;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.WorldSettings;
 import java.io.BufferedOutputStream;
@@ -15,7 +17,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.regex.Pattern;
 import java.util.stream.LongStream;
 import java.util.zip.Deflater;
 import java.util.zip.ZipEntry;
@@ -28,9 +32,13 @@ import java.util.zip.ZipOutputStream;
  */
 record ChangeFile(Path path, Header header) {
     static final String SUFFIX = ".changes";
+    static final String NAME_REGEX = "\\d{19}(_\\d{10})?" + Pattern.quote(SUFFIX);
 
     /** The name holds the format version. */
-    private static final String HEADER_ENTRY = "header-v1";
+    private static final String HEADER_ENTRY = "header-v2";
+
+    private static final String VERSION_1_HEADER_ENTRY = "header-v1";
+    private static final int POSITION_DIGIT_COUNT = 19;
 
     private static final Codec<Header> HEADER_CODEC = Codecs.derive(Header.class);
     private static final Codec<List<AuditRecord>> PAGE_CODEC = Codecs.createListCodec(AuditRecord.CODEC);
@@ -38,14 +46,24 @@ record ChangeFile(Path path, Header header) {
     /**
      * The positions above {@code afterPosition}, up to and including {@code endPosition}.
      *
-     * @param endMillis every edit that was saved before this time is at or below {@code endPosition}
+     * @param endMillis every edit that was saved before this time, by the commit log's clock, is at or below {@code endPosition}
      */
     record Range(long afterPosition, long endPosition, long endMillis) {}
 
     /** {@code maxMillis} is the latest time of the partition's records, or 0 if it has none. */
     record PartitionSummary(int pageCount, long maxMillis) {}
 
-    record Header(long instanceId, Range range, List<PartitionSummary> partitions) {}
+    /**
+     * What produced the records of a range.
+     *
+     * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the end position, or 0 if unknown
+     * @param activations the plug-ins at the start of the range and all later ones; empty in format version 1
+     */
+    record Origin(long logIncarnation, List<PluginActivation> activations) {}
+
+    record Header(long instanceId, Range range, List<PartitionSummary> partitions, Origin origin) {}
+
+    record Version1Header(long instanceId, Range range, List<PartitionSummary> partitions) {}
 
     interface PageConsumer {
         void acceptPage(List<AuditRecord> records) throws IOException;
@@ -55,10 +73,10 @@ record ChangeFile(Path path, Header header) {
         void readPages(int partition, PageConsumer consumer) throws IOException;
     }
 
-    /** The file appears in {@code directory} only once it is complete and durable. */
-    static void writeFile(Path directory, WorldSettings world, Range range, int threadCount, PageSource source)
+    /** Writes and syncs {@code partialFile}, which the caller then renames. */
+    static void writeFile(
+            Path partialFile, WorldSettings world, Range range, Origin origin, int threadCount, PageSource source)
             throws IOException {
-        Path partialFile = directory.resolve(".partial");
         try (var zip = new ZipOutputStream(new BufferedOutputStream(Files.newOutputStream(partialFile)))) {
             zip.setLevel(Deflater.NO_COMPRESSION);
             List<PartitionSummary> partitions =
@@ -76,10 +94,10 @@ record ChangeFile(Path path, Header header) {
                         return new PartitionSummary(
                                 pageMillis.size(), pageMillis.stream().reduce(0L, Math::max));
                     });
-            writeEntry(zip, HEADER_ENTRY, HEADER_CODEC.encode(new Header(world.instanceId(), range, partitions)));
+            writeEntry(
+                    zip, HEADER_ENTRY, HEADER_CODEC.encode(new Header(world.instanceId(), range, partitions, origin)));
         }
         DurableFiles.syncRecursively(partialFile);
-        DurableFiles.renameDirectory(partialFile, directory.resolve(formatName(range.endPosition())));
     }
 
     /** Names sort by position. */
@@ -87,14 +105,63 @@ record ChangeFile(Path path, Header header) {
         return String.format(Locale.ROOT, "%019d%s", endPosition, SUFFIX);
     }
 
+    /** Returns a name that sorts after {@code files}. An empty range leaves {@link #formatName} to the one before it. */
+    static String formatNextName(List<Path> files, Range range) {
+        boolean isRepeated = !files.isEmpty() && parseEndPosition(files.getLast()) == range.endPosition();
+        if (!isRepeated && range.afterPosition() < range.endPosition()) {
+            return formatName(range.endPosition());
+        }
+        String lastName = isRepeated ? String.valueOf(files.getLast().getFileName()) : "";
+        long lastNumber = lastName.contains("_")
+                ? Long.parseLong(lastName.substring(POSITION_DIGIT_COUNT + 1).replace(SUFFIX, ""))
+                : 0;
+        return String.format(Locale.ROOT, "%019d_%010d%s", range.endPosition(), lastNumber + 1, SUFFIX);
+    }
+
+    static long parseEndPosition(Path path) {
+        return Long.parseLong(String.valueOf(path.getFileName()).substring(0, POSITION_DIGIT_COUNT));
+    }
+
+    /** The result is empty if the file is damaged or was pruned. */
+    static Optional<ChangeFile> tryOpen(Path path) throws IOException {
+        try {
+            return Optional.of(open(path));
+        } catch (BackupException _) {
+            return Optional.empty();
+        }
+    }
+
     static ChangeFile open(Path path) throws IOException {
         try (ZipFile zip = openZip(path)) {
+            if (zip.getEntry(VERSION_1_HEADER_ENTRY) != null) {
+                Version1Header header =
+                        Codecs.derive(Version1Header.class).decode(readEntry(zip, VERSION_1_HEADER_ENTRY));
+                return new ChangeFile(
+                        path,
+                        new Header(header.instanceId(), header.range(), header.partitions(), new Origin(0, List.of())));
+            }
             return new ChangeFile(path, HEADER_CODEC.decode(readEntry(zip, HEADER_ENTRY)));
         }
     }
 
     Range getRange() {
         return header.range();
+    }
+
+    LogWitness getWitness() {
+        return new LogWitness(getRange().endPosition(), header.origin().logIncarnation());
+    }
+
+    /** Returns whether the file ends after the full backup of {@code manifest}, if only in time. */
+    boolean endsAfter(Manifest manifest) {
+        return getRange().endPosition() == manifest.getPosition()
+                ? getRange().endMillis() > manifest.getCreationTime().toEpochMilli()
+                : getRange().endPosition() > manifest.getPosition();
+    }
+
+    /** Returns whether a record at or below {@code maxPosition} has a time after {@code millis}. */
+    boolean hasRecordAfter(long millis, long maxPosition) throws IOException {
+        return findFirstPosition(0, millis).orElse(Long.MAX_VALUE) <= maxPosition;
     }
 
     void readPages(int partition, PageConsumer consumer) throws IOException {

@@ -1,22 +1,32 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 
 /** A running world, as a continuous backup reads it. All methods may block, and any thread may call them. */
 public interface ChangeSource {
     WorldSettings getWorld();
 
-    /** Returns a position that includes every edit that was saved before this call. */
-    long fetchPosition();
+    /** The result includes every edit that was saved before this call. */
+    LogHead fetchHead();
+
+    /** Returns the activations of plug-ins after {@code known}, oldest first. */
+    List<PluginActivation> fetchActivations(PluginActivation known);
+
+    /** Writes the jars of {@code version} into the empty {@code outputDirectory}. */
+    void copyPlugins(String version, Path outputDirectory);
 
     /** The page's {@code trimmedPosition} exceeds the request's {@code afterPosition} only if no copy has the changes. */
     StoreAdminProtocol.AuditPage readChanges(StoreAdminProtocol.ReadChanges request);
 
-    /** Writes a full backup, or continues an interrupted one. */
-    Manifest writeFullBackup(Path directory) throws IOException;
+    /** Writes a full backup, or continues an interrupted one, unless the log no longer has {@code predecessor}. */
+    Manifest writeFullBackup(Path directory, LogWitness predecessor) throws IOException;
 
     /** Returns the number of concurrent requests that keeps all stores busy. */
     int getThreadCount();

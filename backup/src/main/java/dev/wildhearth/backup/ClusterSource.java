@@ -1,12 +1,23 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.PartitionMap;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.plugin.PluginActivation;
+import dev.wildhearth.launcher.plugin.PluginFetcher;
+import dev.wildhearth.launcher.plugin.PluginProtocol;
+import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 
 /** Takes backups of a running cluster. */
@@ -15,6 +26,14 @@ public final class ClusterSource implements ChangeSource {
 
     /** A store reads one page while the previous ones are sent and compressed. */
     private static final int THREADS_PER_STORE = 3;
+
+    /** Each page is read from a majority of its copies. */
+    private static final int READ_COPY_COUNT = PartitionMap.COPY_COUNT / 2 + 1;
+
+    private static final Duration PLUGIN_TIMEOUT = Duration.ofSeconds(5);
+
+    /** A silent worker delays every change file by this time until the first deployment. */
+    private static final Duration INSTALLED_PLUGIN_TIMEOUT = Duration.ofSeconds(1);
 
     private final Cluster cluster;
     private final AdminSession session;
@@ -35,8 +54,39 @@ public final class ClusterSource implements ChangeSource {
     }
 
     @Override
-    public long fetchPosition() {
-        return session.fetchLogStatus().position();
+    public LogHead fetchHead() {
+        return session.fetchLogHead();
+    }
+
+    @Override
+    public List<PluginActivation> fetchActivations(PluginActivation known) {
+        var fetcher = new PluginFetcher(cluster);
+        PluginRollout rollout = fetcher.fetchRollout(PLUGIN_TIMEOUT);
+        if (rollout.number() == 0) {
+            // Workers that differ are being restarted with other jars, which count once all run them.
+            var jarLists = RunningPlugins.groupWorkers(cluster, INSTALLED_PLUGIN_TIMEOUT)
+                    .keySet();
+            return jarLists.stream()
+                    .map(PluginProtocol::computeVersion)
+                    .filter(version -> jarLists.size() == 1 && !version.equals(known.version()))
+                    .map(version -> new PluginActivation(0, version, 0))
+                    .toList();
+        }
+        if (isActivationOf(known, rollout)) {
+            return List.of();
+        }
+        var activations = new ArrayList<>(fetcher.fetchActivations(PLUGIN_TIMEOUT));
+        activations.removeIf(activation ->
+                activation.rolloutNumber() <= known.rolloutNumber() || activation.rolloutNumber() > rollout.number());
+        if (rollout.isComplete() && activations.stream().noneMatch(activation -> isActivationOf(activation, rollout))) {
+            activations.add(new PluginActivation(rollout.number(), rollout.version(), 0));
+        }
+        return activations;
+    }
+
+    @Override
+    public void copyPlugins(String version, Path outputDirectory) {
+        new PluginFetcher(cluster).copyVersion(version, outputDirectory);
     }
 
     @Override
@@ -44,15 +94,25 @@ public final class ClusterSource implements ChangeSource {
         return session.readChanges(request);
     }
 
+    public Manifest writeFullBackup(Path directory) throws IOException {
+        return writeFullBackup(directory, LogWitness.NONE);
+    }
+
     /** Uses connections of its own, whose end releases the marker and whose pages do not delay those of changes. */
     @Override
-    public Manifest writeFullBackup(Path directory) throws IOException {
+    public Manifest writeFullBackup(Path directory, LogWitness predecessor) throws IOException {
         try (var connections = new Cluster(cluster.getDirectory())) {
             MarkerSnapshot snapshot = BackupWriter.findInterruptedBackup(directory)
                     .filter(manifest -> manifest.world().equals(getWorld()))
-                    .flatMap(manifest -> MarkerSnapshot.reopen(connections, manifest.getPosition()))
+                    .flatMap(manifest -> MarkerSnapshot.reopen(connections, manifest))
                     .orElseGet(() -> MarkerSnapshot.capture(connections));
-            return new BackupWriter(snapshot, cluster.getDirectory(), bytesPerSecond, getThreadCount(), progress)
+            ChangeWriter.requireWitness(snapshot.head(), predecessor);
+            return new BackupWriter(
+                            snapshot,
+                            cluster.getDirectory(),
+                            bytesPerSecond / READ_COPY_COUNT,
+                            getThreadCount(),
+                            progress)
                     .writeBackup(directory);
         }
     }
@@ -64,5 +124,10 @@ public final class ClusterSource implements ChangeSource {
 
     private static int countStores(Cluster cluster) {
         return cluster.getConfig().getNodes(Role.CHUNKSTORE).size();
+    }
+
+    private static boolean isActivationOf(PluginActivation activation, PluginRollout rollout) {
+        return activation.rolloutNumber() == rollout.number()
+                && activation.version().equals(rollout.version());
     }
 }

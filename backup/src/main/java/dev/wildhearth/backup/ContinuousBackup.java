@@ -1,21 +1,26 @@
 package dev.wildhearth.backup;
 
-import dev.wildhearth.cluster.store.AuditQuery;
-import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps a {@link BackupSeries} current. Full backups run on another thread, so that changes are saved meanwhile. */
+/** Keeps a {@link BackupSeries} current. Other threads take full backups and fill gaps, so that changes are saved meanwhile. */
 public final class ContinuousBackup implements AutoCloseable {
     /** Limits the work that a failure repeats while the series catches up. */
     static final int MAX_POSITIONS_PER_FILE = 1 << 20;
@@ -29,58 +34,90 @@ public final class ContinuousBackup implements AutoCloseable {
     public record Schedule(Duration fullInterval, Duration retention) {}
 
     private final ChangeSource source;
-    private final BackupSeries series;
+    private final BackupTimelines timelines;
     private final Schedule schedule;
     private final ProcessLock lock;
-    private final ExecutorService executor = Executors.newSingleThreadExecutor();
+    private final ExecutorService executor = Executors.newFixedThreadPool(2);
+
+    /** The positions of the full backups before which no gap remains that the stores could fill. */
+    private final Set<Long> settledPositions = ConcurrentHashMap.newKeySet();
+
+    private BackupSeries series;
+    private ChangeWriter writer;
     private @Nullable Future<Manifest> runningFullBackup;
+    private Future<?> gapFilling = CompletableFuture.allOf();
 
-    /** The series has every edit that was saved before this time; 0 if it has no full backup yet. */
-    private long endMillis;
-
-    /** Locks {@code directory}, which is new, empty or a series of the same world. */
+    /** Locks {@code directory}, which is new, empty or a continuous backup of the same world. */
     public ContinuousBackup(ChangeSource source, Path directory, Schedule schedule) throws IOException {
         this.source = source;
         this.schedule = schedule;
-        series = new BackupSeries(directory);
-        if (!BackupSeries.isSeries(directory)) {
+        timelines = new BackupTimelines(directory);
+        if (!timelines.hasSeries()) {
             BackupWriter.createOutputDirectory(directory);
-            DurableFiles.createDirectories(series.getChangeDirectory());
         }
-        if (series.listFullBackups().stream()
+        if (timelines.listAllSeries().stream()
+                .flatMap(timeline -> timeline.listFullBackups().stream())
                 .anyMatch(backup -> !backup.getManifest().world().equals(source.getWorld()))) {
             throw new BackupException("the backup belongs to another world; use a new directory: output=" + directory);
         }
+        series = timelines.listAllSeries().getLast();
+        writer = new ChangeWriter(source, series);
+        DurableFiles.createDirectories(series.getChangeDirectory());
         lock = BackupWriter.lockOutputDirectory(directory);
     }
 
-    /** Takes a full backup on this thread. The series then continues from it, also after a gap. */
+    /** Takes a new full backup on this thread. The backup then continues from it, also after a gap or a rollback of the log. */
     public void writeFullBackup() throws IOException {
-        source.writeFullBackup(series.selectFullDirectory());
+        LogHead head = source.fetchHead();
+        pruneFiles(head, Instant.now());
+        Path directory = series.selectNewFullDirectory();
+        // An interrupted full backup may precede the gap.
+        series.findInterruptedDirectory().ifPresent(DurableFiles::deleteAtomically);
+        if (!listWitnesses(series.listFullBackups()).stream().allMatch(head::containsWitness)) {
+            series = timelines.getSeries(BackupTimelines.parseNumber(series) + 1);
+            writer = new ChangeWriter(source, series);
+            DurableFiles.createDirectories(series.getChangeDirectory());
+            directory = series.selectNewFullDirectory();
+        }
+        source.writeFullBackup(directory, head.createWitness(head.position()));
     }
 
     /**
-     * Saves the changes up to {@code now}, starts a full backup if one is due, and prunes the series.
+     * Prunes the backup, starts a full backup if one is due, and saves the new changes.
      *
-     * @return the position up to which the series is complete
-     * @throws BackupException if the stores no longer have a change that the series lacks
+     * @param hostTime this host's time, which can only postpone pruning
+     * @return the position and time up to which the series is complete
+     * @throws BackupException if the stores no longer have a change that the series lacks, or the log was rolled back
      */
-    public long updateSeries(Instant now) throws IOException, InterruptedException {
-        if (series.listFullBackups().isEmpty()) {
-            writeFullBackup();
+    public LogHead updateSeries(Instant hostTime) throws IOException, InterruptedException {
+        // Listed first, so that no full backup is ahead of the head.
+        List<Backup> fullBackups = series.listFullBackups();
+        LogHead head = source.fetchHead();
+        for (LogWitness witness : listWitnesses(fullBackups)) {
+            ChangeWriter.requireWitness(head, witness);
         }
-        Manifest lastFull = series.listFullBackups().getLast().getManifest();
-        long position = saveChanges(lastFull, now);
+        LogWitness headWitness = head.createWitness(head.position());
+        if (fullBackups.isEmpty()) {
+            source.writeFullBackup(series.selectFullDirectory(), headWitness);
+            return updateSeries(hostTime);
+        }
+        pruneFiles(head, hostTime);
+        Duration fullAge = Duration.between(fullBackups.getLast().getManifest().getCreationTime(), head.getTime());
+        if (runningFullBackup == null && fullAge.abs().compareTo(schedule.fullInterval()) >= 0) {
+            Path directory = series.selectFullDirectory();
+            runningFullBackup = executor.submit(() -> source.writeFullBackup(directory, headWitness));
+        }
+        writer.saveChanges(fullBackups, head);
+        if (gapFilling.isDone()) {
+            ParallelTasks.awaitResult(gapFilling);
+            gapFilling = executor.submit(() -> fillGaps(fullBackups));
+        }
         Future<Manifest> fullBackup = runningFullBackup;
-        if (fullBackup == null
-                && !lastFull.getCreationTime().plus(schedule.fullInterval()).isAfter(now)) {
-            runningFullBackup = executor.submit(() -> source.writeFullBackup(series.selectFullDirectory()));
-        } else if (fullBackup != null && fullBackup.isDone()) {
+        if (fullBackup != null && fullBackup.isDone()) {
             runningFullBackup = null;
             ParallelTasks.awaitResult(fullBackup);
         }
-        series.pruneFiles(now.minus(schedule.retention()));
-        return position;
+        return head;
     }
 
     @Override
@@ -90,59 +127,47 @@ public final class ContinuousBackup implements AutoCloseable {
         lock.close();
     }
 
-    private long saveChanges(Manifest lastFull, Instant now) throws IOException {
-        long targetPosition = source.fetchPosition();
-        Manifest firstFull = series.listFullBackups().getFirst().getManifest();
-        long position = firstFull.getPosition();
-        // Not lastFull's time: a file that ends before lastFull's position lacks edits from before that time.
-        endMillis = Math.max(endMillis, firstFull.getCreationTime().toEpochMilli());
-        List<Path> files = series.listChangeFiles();
-        if (!files.isEmpty()) {
-            ChangeFile.Range lastRange = ChangeFile.open(files.getLast()).getRange();
-            position = lastRange.endPosition();
-            endMillis = Math.max(endMillis, lastRange.endMillis());
-        }
-        try {
-            saveRange(position, targetPosition, now);
-        } catch (BackupException gap) {
-            if (position >= lastFull.getPosition()) {
-                throw gap;
-            }
-            saveRange(Math.max(lastFull.getPosition(), series.findLatestPoint().getPosition()), targetPosition, now);
-        }
-        endMillis = now.toEpochMilli();
-        // Reads nothing, and updates the store's metric.
-        var _ = source.readChanges(new StoreAdminProtocol.ReadChanges(0, targetPosition, targetPosition, endMillis));
-        return targetPosition;
+    /** Returns the ends of the series, all of which the log has unless it was rolled back. */
+    private List<LogWitness> listWitnesses(List<Backup> fullBackups) throws IOException {
+        var witnesses = new ArrayList<LogWitness>();
+        series.findLastChangeFile(Long.MAX_VALUE).map(ChangeFile::getWitness).ifPresent(witnesses::add);
+        // The last file may be unreadable.
+        series.listChangeFiles().reversed().stream()
+                .limit(1)
+                .forEach(file -> witnesses.add(new LogWitness(ChangeFile.parseEndPosition(file), 0)));
+        fullBackups.reversed().stream()
+                .limit(1)
+                .forEach(backup -> witnesses.add(backup.getManifest().getWitness()));
+        return witnesses;
     }
 
-    private void saveRange(long afterPosition, long targetPosition, Instant now) throws IOException {
-        for (long position = afterPosition; position < targetPosition; position += MAX_POSITIONS_PER_FILE) {
-            long endPosition = Math.min(targetPosition, position + MAX_POSITIONS_PER_FILE);
-            var range = new ChangeFile.Range(
-                    position, endPosition, endPosition == targetPosition ? now.toEpochMilli() : endMillis);
-            ChangeFile.writeFile(
-                    series.getChangeDirectory(),
-                    source.getWorld(),
-                    range,
-                    source.getThreadCount(),
-                    (partition, consumer) -> readPartition(partition, range, consumer));
-        }
+    /** Deletes only what has expired by the clocks of both the log and this host. */
+    private void pruneFiles(LogHead head, Instant hostTime) throws IOException {
+        timelines.pruneFiles(manifest -> !manifest.getCreationTime()
+                        .plus(schedule.retention())
+                        .isAfter(head.getTime())
+                && !manifest.getHostCreationTime().plus(schedule.retention()).isAfter(hostTime));
     }
 
-    private void readPartition(int partition, ChangeFile.Range range, ChangeFile.PageConsumer consumer)
-            throws IOException {
-        Optional<Long> afterPosition = Optional.of(range.afterPosition());
-        while (afterPosition.isPresent()) {
-            StoreAdminProtocol.AuditPage page = source.readChanges(
-                    new StoreAdminProtocol.ReadChanges(partition, afterPosition.get(), range.endPosition(), endMillis));
-            if (page.trimmedPosition() > afterPosition.get()) {
-                throw new BackupException(("the backup has a gap, because no store has the changes; run again with"
-                                + " --start-with-full: partition=%d after_position=%d gap_end_position=%d")
-                        .formatted(partition, afterPosition.get(), page.trimmedPosition()));
+    private void fillGaps(List<Backup> fullBackups) {
+        for (int index = fullBackups.size() - 1; index > 0; index--) {
+            Backup previous = fullBackups.get(index - 1);
+            Manifest next = fullBackups.get(index).getManifest();
+            try {
+                if (previous.getManifest().getPosition() < next.getPosition()
+                        && settledPositions.add(next.getPosition())
+                        && !series.hasChangesAt(next.getPosition())) {
+                    writer.fillGap(previous, next);
+                }
+            } catch (ClusterException _) {
+                settledPositions.remove(next.getPosition());
+            } catch (BackupException _) {
+                // No store has the changes, so the gap stays, and `backup verify` lists it.
+            } catch (IOException e) {
+                if (!previous.isPruned()) {
+                    throw new UncheckedIOException("cannot fill a gap: " + e, e);
+                }
             }
-            consumer.acceptPage(page.records());
-            afterPosition = page.nextQuery().map(AuditQuery::afterPosition);
         }
     }
 }

@@ -5,6 +5,8 @@ import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -17,12 +19,22 @@ import java.time.Instant;
 /**
  * Describes a backup.
  *
- * @param createdAt the time of the marker, in ISO 8601 form
+ * @param createdAt the time of the marker by the commit log's clock, in ISO 8601 form
+ * @param hostCreatedAt the same moment by the clock of the host that wrote the backup
+ * @param logIncarnation the {@linkplain LogWitness incarnation} that assigned the marker's position, or 0 if unknown
+ * @param rolloutNumber the deployment of the backup's plug-ins, or 0 if none is known
  * @param census the stores' own count at the marker, which is not derived from the backup's files
  */
-public record Manifest(int formatVersion, String createdAt, WorldSettings world, Census census) {
+public record Manifest(
+        int formatVersion,
+        String createdAt,
+        String hostCreatedAt,
+        long logIncarnation,
+        long rolloutNumber,
+        WorldSettings world,
+        Census census) {
     static final String FILE_NAME = "manifest.json";
-    static final int FORMAT_VERSION = 1;
+    static final int FORMAT_VERSION = 2;
 
     /** Writes record components only, and no derived property. */
     private static final ObjectMapper MAPPER = JsonMapper.builder()
@@ -33,7 +45,11 @@ public record Manifest(int formatVersion, String createdAt, WorldSettings world,
     static Manifest readFrom(Path directory) throws IOException {
         JsonNode document = MAPPER.readTree(Files.readString(directory.resolve(FILE_NAME)));
         int version = document.path("format_version").asInt();
-        if (version != FORMAT_VERSION) {
+        if (version == 1 && document instanceof ObjectNode fields) {
+            fields.put("host_created_at", fields.path("created_at").asText())
+                    .put("log_incarnation", 0)
+                    .put("rollout_number", 0);
+        } else if (version != FORMAT_VERSION) {
             throw new BackupException("unsupported backup format: format_version=%d supported_version=%d"
                     .formatted(version, FORMAT_VERSION));
         }
@@ -46,6 +62,14 @@ public record Manifest(int formatVersion, String createdAt, WorldSettings world,
 
     public Instant getCreationTime() {
         return Instant.parse(createdAt);
+    }
+
+    Instant getHostCreationTime() {
+        return Instant.parse(hostCreatedAt);
+    }
+
+    LogWitness getWitness() {
+        return new LogWitness(getPosition(), logIncarnation);
     }
 
     void writeTo(Path directory) throws IOException {

@@ -1,34 +1,54 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.NodeStatus;
+import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
 /** The snapshots that the stores of a running cluster keep at a marker. */
-public record MarkerSnapshot(Cluster cluster, AdminSession session, long position) implements WorldSnapshot {
+public record MarkerSnapshot(Cluster cluster, AdminSession session, long position, LogHead head, PluginRollout rollout)
+        implements WorldSnapshot {
+    private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(30);
+
     /** The result includes every edit that was saved before this call. */
     public static MarkerSnapshot capture(Cluster cluster) {
         AdminSession session = AdminSession.open(cluster);
-        return new MarkerSnapshot(cluster, session, session.holdMarker());
+        while (true) {
+            PluginRollout rollout = fetchRollout(cluster);
+            var snapshot = new MarkerSnapshot(cluster, session, session.holdMarker(), session.fetchLogHead(), rollout);
+            if (fetchRollout(cluster).number() == rollout.number()) {
+                return snapshot;
+            }
+        }
     }
 
-    /** Returns the snapshots at an earlier marker, if the stores still keep them. */
-    static Optional<MarkerSnapshot> reopen(Cluster cluster, long position) {
+    /** Returns the snapshots of an interrupted backup, if the stores still keep them and its plug-ins are still deployed. */
+    static Optional<MarkerSnapshot> reopen(Cluster cluster, Manifest manifest) {
         AdminSession session = AdminSession.open(cluster);
-        return session.tryHoldMarker(position)
-                ? Optional.of(new MarkerSnapshot(cluster, session, position))
+        var snapshot = new MarkerSnapshot(
+                cluster, session, manifest.getPosition(), session.fetchLogHead(), fetchRollout(cluster));
+        return BackupWriter.isSameSnapshot(manifest, snapshot) && session.tryHoldMarker(manifest.getPosition())
+                ? Optional.of(snapshot)
                 : Optional.empty();
+    }
+
+    @Override
+    public long getRolloutNumber() {
+        return rollout.number();
     }
 
     @Override
@@ -38,7 +58,7 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
 
     @Override
     public StoreAdminProtocol.ExportPage exportPage(int partition, long startKey) {
-        return session.exportPage(partition, position, startKey);
+        return session.exportPage(partition, position, startKey, new PageVoter(world())::mergePages);
     }
 
     @Override
@@ -48,6 +68,10 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
 
     @Override
     public void copyPlugins(Path outputDirectory) {
+        if (rollout.number() > 0) {
+            new PluginFetcher(cluster).copyVersion(rollout.version(), outputDirectory);
+            return;
+        }
         RunningPlugins.findPlugins(cluster)
                 .ifPresentOrElse(
                         plugins -> plugins.downloadJars(outputDirectory), () -> copyInstalledPlugins(outputDirectory));
@@ -60,5 +84,9 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
             throw new ClusterException("no worker answered, so the plug-ins are unknown; start one: ids=" + workers);
         }
         var _ = PluginSnapshot.copyInstalledJars(cluster.getDirectory(), outputDirectory);
+    }
+
+    private static PluginRollout fetchRollout(Cluster cluster) {
+        return new PluginFetcher(cluster).fetchRollout(ROLLOUT_TIMEOUT);
     }
 }

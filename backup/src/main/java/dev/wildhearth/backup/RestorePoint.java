@@ -3,12 +3,15 @@ package dev.wildhearth.backup;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.launcher.plugin.PluginActivation;
+import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** The world at one log position: a full backup, and the changes after it. */
@@ -23,11 +26,18 @@ public final class RestorePoint {
     private final Backup base;
     private final List<ChangeFile> changeFiles;
     private final long position;
+    private final OptionalLong requestedMillis;
 
     RestorePoint(Backup base, List<ChangeFile> changeFiles, long position) {
+        this(base, changeFiles, position, OptionalLong.empty());
+    }
+
+    /** {@code requestedMillis} selects among the plug-ins that ran while the log was at {@code position}. */
+    RestorePoint(Backup base, List<ChangeFile> changeFiles, long position, OptionalLong requestedMillis) {
         this.base = base;
         this.changeFiles = changeFiles;
         this.position = position;
+        this.requestedMillis = requestedMillis;
     }
 
     public static RestorePoint of(Backup backup) {
@@ -48,6 +58,9 @@ public final class RestorePoint {
      */
     public Census verifyContents(ProgressListener progress) throws IOException {
         var _ = base.verifyPluginJars();
+        for (PluginActivation activation : listActivations()) {
+            var _ = getPluginArchive().verifyJars(activation.version());
+        }
         var _ = base.verifyTerrainJar();
         int partitionCount = base.getManifest().world().partitionCount();
         Runnable onVerified = progress.startPhase(ProgressListener.Phase.VERIFYING, partitionCount);
@@ -57,6 +70,28 @@ public final class RestorePoint {
             onVerified.run();
             return subtotals;
         }));
+    }
+
+    /** Like {@link #verifyContents}, but the result is empty if a running continuous backup prunes the point meanwhile. */
+    public Optional<Census> verifyUnlessPruned(ProgressListener progress) throws IOException {
+        try {
+            return Optional.of(verifyContents(progress));
+        } catch (IOException e) {
+            if (base.isPruned()) {
+                return Optional.empty();
+            }
+            throw e;
+        }
+    }
+
+    /** Returns the jars that the workers ran at this point. */
+    List<Path> verifyPluginJars() throws IOException {
+        for (PluginActivation activation : listActivations().reversed()) {
+            if (includesTime(activation.wallClockMillis())) {
+                return getPluginArchive().verifyJars(activation.version());
+            }
+        }
+        return base.verifyPluginJars();
     }
 
     /** Compares the subtotals of all partitions with the manifest, and returns the census at this point. */
@@ -73,7 +108,9 @@ public final class RestorePoint {
 
     /** Identifies the contents, wherever the files are. */
     String describeContents() {
-        return "instance_id=%d position=%d".formatted(base.getManifest().world().instanceId(), position);
+        int timeline = BackupTimelines.parseNumber(getSeries());
+        return "instance_id=%d position=%d".formatted(base.getManifest().world().instanceId(), position)
+                + (timeline == 1 ? "" : " timeline=" + timeline);
     }
 
     Subtotals readPartition(int partition, Path temporaryDirectory, PartitionFile.ImageConsumer consumer)
@@ -97,11 +134,43 @@ public final class RestorePoint {
         return new Subtotals(baseCounter.toSubtotal(), resultCounter.toSubtotal());
     }
 
+    private List<PluginActivation> listActivations() {
+        return changeFiles.stream()
+                .flatMap(file -> file.header().origin().activations().stream())
+                .distinct()
+                .toList();
+    }
+
+    private BackupSeries getSeries() {
+        return new BackupSeries(DurableFiles.getParent(base.getDirectory()));
+    }
+
+    private PluginArchive getPluginArchive() {
+        return getSeries().getPluginArchive();
+    }
+
+    private boolean includesTime(long millis) throws IOException {
+        if (requestedMillis.isPresent()) {
+            return millis <= requestedMillis.getAsLong();
+        }
+        for (ChangeFile file : changeFiles.reversed()) {
+            if ((file.getRange().endPosition() <= position && file.getRange().endMillis() >= millis)
+                    || file.hasRecordAfter(millis - 1, position)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private void sortDeltas(int partition, DeltaSorter deltas) throws IOException {
+        long endPosition = base.getManifest().getPosition();
         for (ChangeFile file : changeFiles) {
+            // A range that was saved again, because its first file was unreadable, overlaps that file.
+            long afterPosition = endPosition;
+            endPosition = file.getRange().endPosition();
             file.readPages(partition, records -> {
                 for (AuditRecord record : records) {
-                    if (record.position() > base.getManifest().getPosition() && record.position() <= position) {
+                    if (record.position() > afterPosition && record.position() <= position) {
                         deltas.addRecord(record);
                     }
                 }

@@ -113,7 +113,7 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         DurableFiles.deleteRecursively(stagedRoot);
         ClusterDirectory staged = ClusterInitializer.initializeCluster(stagedRoot, config);
         point.getBase().verifyTerrainJar().ifPresent(jar -> DurableFiles.copyFile(jar, TerrainJar.getFile(staged)));
-        for (Path jar : point.getBase().verifyPluginJars()) {
+        for (Path jar : point.verifyPluginJars()) {
             DurableFiles.copyFile(jar, stagedRoot.resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
         }
         new StoreLoader(point, staged).prepareStores();

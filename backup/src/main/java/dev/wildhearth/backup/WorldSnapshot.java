@@ -1,5 +1,6 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.world.WorldSettings;
@@ -10,6 +11,12 @@ public interface WorldSnapshot {
     WorldSettings world();
 
     long position();
+
+    /** Returns the log's head just after {@link #position} was assigned. */
+    LogHead head();
+
+    /** Returns the number of the deployment that {@link #copyPlugins} copies, or 0 if nothing was deployed. */
+    long getRolloutNumber();
 
     StoreAdminProtocol.ExportPage exportPage(int partition, long startKey);
 

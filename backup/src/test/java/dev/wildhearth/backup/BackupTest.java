@@ -78,9 +78,19 @@ class BackupTest {
     @Test
     void refusesUnknownFormatVersion() throws IOException {
         Manifest manifest = Manifest.readFrom(backupDirectory);
-        replaceManifest(new Manifest(2, manifest.createdAt(), WORLD, manifest.census()));
+        replaceManifest(new Manifest(3, manifest.createdAt(), manifest.createdAt(), 0, 0, WORLD, manifest.census()));
 
-        assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=2");
+        assertThatThrownBy(this::verifyBackup).hasMessageContaining("format_version=3");
+    }
+
+    @Test
+    void acceptsNewVolumeAsOutput() throws IOException {
+        Path volume = root.resolve("volume");
+        Files.createDirectories(volume.resolve("lost+found"));
+
+        new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, 3, NO_PROGRESS).writeBackup(volume);
+
+        assertThat(Backup.open(volume).getManifest().getPosition()).isEqualTo(10);
     }
 
     @Test
@@ -159,7 +169,8 @@ class BackupTest {
 
     @Test
     void leavesNothingIfRestoredCensusDiffers() throws IOException {
-        replaceManifest(new Manifest(1, Instant.EPOCH.toString(), WORLD, new ItemCounter().toCensus(10)));
+        replaceManifest(new Manifest(
+                2, Instant.EPOCH.toString(), Instant.EPOCH.toString(), 0, 0, WORLD, new ItemCounter().toCensus(10)));
 
         assertThatThrownBy(() -> restoreCluster(config)).hasMessageContaining("census differs");
         assertThat(DurableFiles.listDirectory(root)).containsExactly(backupDirectory, source.root());

@@ -3,6 +3,8 @@ package dev.wildhearth.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -15,11 +17,16 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ContinuousBackupTest {
     private static final Duration FOREVER = Duration.ofDays(1000);
@@ -63,7 +70,7 @@ class ContinuousBackupTest {
 
     @Test
     void refusesToReplayAcrossMissingFile() throws IOException {
-        Files.delete(series.listChangeFiles().getFirst());
+        Files.delete(series.getChangeDirectory().resolve(ChangeFile.formatName(15)));
 
         assertThatThrownBy(series::findLatestPoint).hasMessageContaining("gap");
         assertThatThrownBy(series::listEndPoints).hasMessageContaining("gap");
@@ -117,14 +124,17 @@ class ContinuousBackupTest {
         updateSeries();
         world.appendEmptyBatches(ContinuousBackup.MAX_POSITIONS_PER_FILE);
         world.appendBatches(5);
-        Instant outageTime = Instant.now();
+        Instant outageTime = world.getTime(0).plusSeconds(1);
+        world.logClockOffset = Duration.ofSeconds(2);
 
         try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
             backup.writeFullBackup();
             backup.updateSeries(Instant.now());
         }
 
-        assertThat(series.listChangeFiles()).hasSize(2);
+        assertThat(series.listChangeFiles())
+                .map(ChangeFile::parseEndPosition)
+                .containsExactly(5L, world.fetchPosition() - 5, world.fetchPosition());
         assertRestores(series.findPoint(outageTime), world.fetchPosition());
     }
 
@@ -150,8 +160,232 @@ class ContinuousBackupTest {
             backup.updateSeries(world.getTime(30));
         }
         assertThat(series.listFullBackups()).hasSize(1);
-        assertThat(series.listChangeFiles()).hasSize(1);
+        assertThat(series.listChangeFiles()).map(ChangeFile::parseEndPosition).containsExactly(30L, 30L);
         assertRestores(series.findPoint(27), 27);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 5, 9})
+    void continuesInNewTimelineAfterRollback(int newBatchCount) throws Exception {
+        List<byte[]> discardedStates = encodeStates(25);
+        world.rollBackLog(20);
+        world.appendBatches(newBatchCount);
+        assertThatThrownBy(this::updateSeries).hasMessageContaining("rolled back");
+
+        writeFullBackup();
+        world.appendBatches(2);
+        updateSeries();
+
+        var timelines = new BackupTimelines(series.directory());
+        assertRestores(timelines.listSeries().getLast().findLatestPoint(), 22L + newBatchCount);
+        assertRestores(timelines.findSeries(world.getTime(18)).findPoint(world.getTime(18)), 18);
+        assertThat(readStates(series.findLatestPoint()).values()).containsExactlyElementsOf(discardedStates);
+
+        pruneSeries(Duration.ZERO, world.getTime(40));
+        assertThat(timelines.listSeries()).containsExactly(timelines.getSeries(2));
+        updateSeries();
+        assertRestores(timelines.getSeries(2).findLatestPoint(), 22L + newBatchCount);
+    }
+
+    @Test
+    void savesNoFileThatWasReadDuringRollback() throws Exception {
+        world.appendBatches(5);
+        var isRolledBack = new AtomicBoolean();
+        world.onRead = () -> {
+            synchronized (this) {
+                if (!isRolledBack.getAndSet(true)) {
+                    world.rollBackLog(27);
+                    world.appendBatches(5);
+                }
+            }
+        };
+
+        assertThatThrownBy(this::updateSeries).hasMessageContaining("rolled back");
+        assertRestores(series.findLatestPoint(), 25);
+    }
+
+    @Test
+    void followsNewFullBackupWhileStoreIsDownAndFillsGapLater() throws Exception {
+        world.appendBatches(10);
+        world.unavailablePosition = 26;
+        try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
+            backup.writeFullBackup();
+            world.appendBatches(5);
+            backup.updateSeries(Instant.now());
+            assertRestores(series.findLatestPoint(), 40);
+            assertThatThrownBy(() -> series.findPoint(30)).hasMessageContaining("gap");
+
+            world.unavailablePosition = 0;
+            Instant deadline = Instant.now().plusSeconds(60);
+            while (!series.hasChangesAt(30) && Instant.now().isBefore(deadline)) {
+                backup.updateSeries(Instant.now());
+            }
+        }
+        assertRestores(series.findPoint(30), 30);
+        assertThat(series.listEndPoints()).extracting(RestorePoint::getPosition).containsExactly(35L, 40L);
+    }
+
+    @Test
+    void restoresTimeAfterClocksWereAheadOnce() throws Exception {
+        world.appendBatches(2);
+        world.logClockOffset = Duration.ofDays(8);
+        pruneSeries(FOREVER, world.getTime(27).plus(world.logClockOffset));
+        world.logClockOffset = Duration.ZERO;
+        world.appendBatches(8);
+        updateSeries();
+
+        assertRestores(series.findPoint(world.getTime(32)), 32);
+        assertThatThrownBy(() -> series.findPoint(world.getTime(36))).hasMessageContaining("ends before");
+    }
+
+    @Test
+    void restoresTimeBeforeFullBackupWhoseClockWasBehind() throws Exception {
+        world.logClockOffset = Duration.ofHours(-10);
+        writeFullBackup();
+
+        assertRestores(series.findPoint(world.getTime(18)), 18);
+    }
+
+    @Test
+    void prunesOnlyWhatBothClocksCallExpired() throws Exception {
+        writeFullBackup();
+        pruneSeries(Duration.ofDays(7), Instant.now().plus(Duration.ofDays(30)));
+        world.logClockOffset = Duration.ofDays(30);
+        pruneSeries(Duration.ofDays(7), Instant.now());
+
+        assertRestores(series.findPoint(6), 6);
+    }
+
+    @Test
+    void restoresReportedTimeOfIdleWorld() throws Exception {
+        for (int minutes = 1; minutes <= 3; minutes++) {
+            world.logClockOffset = Duration.ofMinutes(minutes);
+            updateSeries();
+
+            assertRestores(series.findPoint(world.fetchHead().getTime()), 25);
+        }
+    }
+
+    @Test
+    void prunesEvenIfNoFileCanBeSaved() throws Exception {
+        writeFullBackup();
+        world.appendBatches(5);
+        Files.createDirectory(series.getChangeDirectory().resolve(".partial"));
+
+        assertThatThrownBy(() -> pruneSeries(Duration.ZERO, world.getTime(30))).isInstanceOf(IOException.class);
+        assertThat(series.listFullBackups()).hasSize(1);
+    }
+
+    @Test
+    void deletesRemainderOfInterruptedPruning() throws Exception {
+        writeFullBackup();
+        Path remainder = series.directory().resolve(".full-000001.deleted");
+        Files.move(series.directory().resolve("full-000001"), remainder);
+
+        updateSeries();
+
+        assertThat(remainder).doesNotExist();
+    }
+
+    @Test
+    void savesRangeOfTruncatedLastFileAgain() throws Exception {
+        Path file = series.listChangeFiles().getLast();
+        byte[] original = Files.readAllBytes(file);
+        Files.write(file, Arrays.copyOf(original, original.length - 100));
+        world.appendBatches(5);
+
+        updateSeries();
+
+        assertRestores(series.findPoint(20), 20);
+        assertRestores(series.findLatestPoint(), 30);
+        // An off-site copy has the intact file and the one that overlaps it.
+        Files.write(file, original);
+        assertRestores(series.findLatestPoint(), 30);
+    }
+
+    @Test
+    void startsWithNewFullBackupInsteadOfOneFromBeforeGap() throws Exception {
+        Path interrupted = series.selectFullDirectory();
+        world.writeFullBackup(interrupted, LogWitness.NONE).writeTo(interrupted.resolve(".partial"));
+        Files.delete(interrupted.resolve(ChecksumList.FILE_NAME));
+        world.appendBatches(10);
+        world.trimmedPosition = 30;
+
+        writeFullBackup();
+        updateSeries();
+
+        assertRestores(series.findLatestPoint(), 35);
+        assertThat(interrupted).doesNotExist();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"manifest.json", "partition-0002.zst"})
+    void restoresAcrossPartlyCopiedFullBackup(String missingFileName) throws Exception {
+        writeFullBackup();
+        world.appendBatches(5);
+        updateSeries();
+        Files.delete(series.directory().resolve("full-000002").resolve(missingFileName));
+
+        assertRestores(series.findPoint(world.getTime(10)), 10);
+        assertRestores(series.findLatestPoint(), 30);
+        assertThatThrownBy(series::requireUsableFullBackups).hasMessageContaining(missingFileName);
+    }
+
+    @Test
+    void skipsPointThatIsPrunedDuringVerification() throws Exception {
+        writeFullBackup();
+        List<RestorePoint> points = series.listEndPoints();
+        pruneSeries(Duration.ZERO, world.getTime(25));
+
+        assertThat(points.getFirst().verifyUnlessPruned((_, _, _) -> {})).isEmpty();
+        assertThat(points.getLast().verifyUnlessPruned((_, _, _) -> {})).isPresent();
+    }
+
+    @Test
+    void restoresPluginsOfEachMoment() throws Exception {
+        for (String contents : List.of("first", "second", "third")) {
+            world.appendBatches(3);
+            world.deployPlugins(contents);
+        }
+        world.logClockOffset = Duration.ofMinutes(1);
+        updateSeries();
+
+        assertThat(readPlugins(series.findPoint(28))).isEmpty();
+        assertThat(readPlugins(series.findPoint(29))).containsExactly("first");
+        assertThat(readPlugins(series.findPoint(world.getTime(31)))).containsExactly("first");
+        assertThat(readPlugins(series.findPoint(world.getTime(31).plusSeconds(1))))
+                .containsExactly("second");
+        assertThat(readPlugins(series.findPoint(32))).containsExactly("second");
+        assertThat(readPlugins(series.findLatestPoint())).containsExactly("third");
+
+        Files.writeString(series.findPoint(29).verifyPluginJars().getFirst(), "damaged");
+        assertThatThrownBy(() -> series.findLatestPoint().verifyContents((_, _, _) -> {}))
+                .hasMessageContaining("plug-ins");
+    }
+
+    @Test
+    void savesEditsButReportsNoTimeWhilePluginsAreUnknown() throws Exception {
+        world.appendBatches(5);
+        world.isLockServiceDown = true;
+
+        assertThatThrownBy(this::updateSeries).isInstanceOf(ClusterException.class);
+
+        assertRestores(series.findLatestPoint(), 30);
+        assertThatThrownBy(() -> series.findPoint(world.getTime(30))).hasMessageContaining("ends before");
+    }
+
+    /** The resource's files have the batches of {@link #writeSeries}. */
+    @Test
+    void continuesSeriesOfFormatVersion1() throws Exception {
+        DurableFiles.deleteRecursively(series.directory());
+        DurableFiles.linkDirectory(Path.of("src/test/resources/series-v1"), series.directory());
+        assertRestores(series.findLatestPoint(), 25);
+        world.appendBatches(5);
+
+        updateSeries();
+
+        assertRestores(series.findPoint(20), 20);
+        assertRestores(series.findLatestPoint(), 30);
     }
 
     @Test
@@ -188,7 +422,23 @@ class ContinuousBackupTest {
         }
     }
 
-    private void assertRestores(RestorePoint point, long expectedPosition) throws IOException {
+    private void writeFullBackup() throws IOException {
+        try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
+            backup.writeFullBackup();
+        }
+    }
+
+    private void pruneSeries(Duration retention, Instant hostTime) throws IOException, InterruptedException {
+        try (ContinuousBackup backup = openBackup(FOREVER, retention)) {
+            backup.updateSeries(hostTime);
+        }
+    }
+
+    private static List<String> readPlugins(RestorePoint point) throws IOException {
+        return point.verifyPluginJars().stream().map(DurableFiles::readText).toList();
+    }
+
+    private SortedMap<Long, byte[]> readStates(RestorePoint point) throws IOException {
         var actualStates = new TreeMap<Long, byte[]>();
         for (int partition = 0; partition < InMemoryWorld.WORLD.partitionCount(); partition++) {
             var ids = new ArrayList<Long>();
@@ -198,6 +448,11 @@ class ContinuousBackupTest {
             });
             assertThat(ids).isSorted().doesNotHaveDuplicates();
         }
+        return actualStates;
+    }
+
+    private void assertRestores(RestorePoint point, long expectedPosition) throws IOException {
+        SortedMap<Long, byte[]> actualStates = readStates(point);
         assertThat(point.getPosition()).isEqualTo(expectedPosition);
         assertThat(actualStates.keySet())
                 .isEqualTo(world.replayBatches(expectedPosition).keySet());

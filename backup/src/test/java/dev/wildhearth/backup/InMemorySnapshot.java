@@ -1,5 +1,6 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -11,6 +12,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -18,6 +20,16 @@ import java.util.stream.Stream;
 /** A world of players with 5 items each, exported one resource per page. */
 record InMemorySnapshot(WorldSettings world, long position, int exportedPlayerCount, int countedPlayerCount)
         implements WorldSnapshot {
+    @Override
+    public LogHead head() {
+        return new LogHead(position, 1, List.of());
+    }
+
+    @Override
+    public long getRolloutNumber() {
+        return 0;
+    }
+
     @Override
     public StoreAdminProtocol.ExportPage exportPage(int partition, long startKey) {
         Optional<ResourceImage> image = streamPlayers(partition, exportedPlayerCount)

@@ -1,11 +1,18 @@
 package dev.wildhearth.backup;
 
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.plugin.PluginActivation;
+import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDigests;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
@@ -38,7 +45,16 @@ final class InMemoryWorld implements ChangeSource {
     private final List<List<ResourceDelta>> batches = new CopyOnWriteArrayList<>();
     private final ClusterDirectory directory;
     private final Duration batchInterval;
+    private final List<LogWitness> incarnationStarts = new CopyOnWriteArrayList<>(List.of(new LogWitness(1, 1)));
+    private final List<PluginActivation> activations = new CopyOnWriteArrayList<>();
     volatile long trimmedPosition;
+
+    /** Reads of changes up to this position fail as they do while a store is down. */
+    volatile long unavailablePosition;
+
+    volatile boolean isLockServiceDown;
+    volatile Duration logClockOffset = Duration.ZERO;
+    volatile Runnable onRead = () -> {};
 
     InMemoryWorld(ClusterDirectory directory, Duration batchInterval) {
         this.directory = directory;
@@ -63,9 +79,27 @@ final class InMemoryWorld implements ChangeSource {
                                     + 1,
                             new FencingToken(1),
                             new ResourceDelta.Cause(1, position, 1, 2),
-                            List.of(new Mutation.SetSlot(PlayerRecord.INVENTORY_KEY, 0, ItemStack.of(1, position)))))
+                            List.of(new Mutation.SetSlot(
+                                    PlayerRecord.INVENTORY_KEY, 0, ItemStack.of(incarnationStarts.size(), position)))))
                     .toList());
         }
+    }
+
+    /** Later batches give another type of item. */
+    void rollBackLog(int position) {
+        batches.subList(position, batches.size()).clear();
+        incarnationStarts.add(new LogWitness(position + 1L, incarnationStarts.size() + 1L));
+    }
+
+    /** Activates one jar with {@code contents}, just after the last batch. */
+    void deployPlugins(String contents) throws IOException {
+        Path jar = directory.root().resolve("upload/rules.jar");
+        DurableFiles.replaceFile(jar, contents);
+        String version = PluginProtocol.computeVersion(
+                List.of(new PluginProtocol.Jar("rules.jar", contents.length(), FileDigests.computeSha256(jar))));
+        DurableFiles.copyFile(jar, directory.root().resolve(version));
+        activations.add(new PluginActivation(
+                activations.size() + 1L, version, getTime(fetchPosition()).toEpochMilli() + 10));
     }
 
     Instant getTime(long position) {
@@ -96,13 +130,36 @@ final class InMemoryWorld implements ChangeSource {
         return WORLD;
     }
 
-    @Override
-    public long fetchPosition() {
+    long fetchPosition() {
         return batches.size();
     }
 
     @Override
+    public LogHead fetchHead() {
+        long position = fetchPosition();
+        return new LogHead(
+                position, getTime(position).plus(logClockOffset).toEpochMilli(), List.copyOf(incarnationStarts));
+    }
+
+    @Override
+    public List<PluginActivation> fetchActivations(PluginActivation known) {
+        if (isLockServiceDown) {
+            throw new ClusterException("the lock service has no leader");
+        }
+        return activations.stream().skip(known.rolloutNumber()).toList();
+    }
+
+    @Override
+    public void copyPlugins(String version, Path outputDirectory) {
+        DurableFiles.copyFile(directory.root().resolve(version), outputDirectory.resolve("rules.jar"));
+    }
+
+    @Override
     public StoreAdminProtocol.AuditPage readChanges(StoreAdminProtocol.ReadChanges request) {
+        onRead.run();
+        if (request.afterPosition() < unavailablePosition) {
+            throw new ClusterException("only an unavailable copy may have the changes");
+        }
         int endPosition = (int) Math.min(request.endPosition(), request.afterPosition() + 4);
         return new StoreAdminProtocol.AuditPage(
                 IntStream.rangeClosed((int) request.afterPosition() + 1, endPosition)
@@ -115,9 +172,18 @@ final class InMemoryWorld implements ChangeSource {
     }
 
     @Override
-    public Manifest writeFullBackup(Path outputDirectory) throws IOException {
-        long position = fetchPosition();
-        var snapshot = new Snapshot(WORLD, position, replayBatches(position).values());
+    public Manifest writeFullBackup(Path outputDirectory, LogWitness predecessor) throws IOException {
+        LogHead head = fetchHead();
+        long position = BackupWriter.findInterruptedBackup(outputDirectory)
+                .map(Manifest::getPosition)
+                .orElse(head.position());
+        var snapshot = new Snapshot(
+                this,
+                WORLD,
+                position,
+                head,
+                List.copyOf(activations),
+                replayBatches(position).values());
         return new BackupWriter(snapshot, directory, 1 << 20, 2, (_, _, _) -> {}).writeBackup(outputDirectory);
     }
 
@@ -126,7 +192,13 @@ final class InMemoryWorld implements ChangeSource {
         return 3;
     }
 
-    private record Snapshot(WorldSettings world, long position, Collection<Resource> resources)
+    private record Snapshot(
+            ChangeSource source,
+            WorldSettings world,
+            long position,
+            LogHead head,
+            List<PluginActivation> activations,
+            Collection<Resource> resources)
             implements WorldSnapshot {
         @Override
         public StoreAdminProtocol.ExportPage exportPage(int partition, long startKey) {
@@ -142,7 +214,16 @@ final class InMemoryWorld implements ChangeSource {
         }
 
         @Override
-        public void copyPlugins(Path outputDirectory) {}
+        public void copyPlugins(Path outputDirectory) {
+            if (!activations.isEmpty()) {
+                source.copyPlugins(activations.getLast().version(), outputDirectory);
+            }
+        }
+
+        @Override
+        public long getRolloutNumber() {
+            return activations.size();
+        }
 
         private Stream<Resource> streamResources(int partition) {
             return resources.stream().filter(resource -> world.getPartition(resource.getId()) == partition);

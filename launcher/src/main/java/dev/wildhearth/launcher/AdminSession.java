@@ -31,6 +31,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,11 @@ public final class AdminSession {
     private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MARKER_RENEWAL_INTERVAL = Duration.ofSeconds(10);
     private static final int LOADED_PARTITIONS_PER_STORE = 3;
+
+    /** Derives a result from the answers of at least {@code quorum} copies, if that many agree. It runs after each answer. */
+    public interface Voter<T> {
+        Optional<T> findAgreement(List<T> answers, int quorum);
+    }
 
     private final EventLoop loop;
     private final WorldSettings world;
@@ -102,16 +108,12 @@ public final class AdminSession {
         return position;
     }
 
-    /** Holds an earlier marker again, unless some partition has no copy that still has it. */
+    /** Holds an earlier marker again, if most copies of every partition still have it. */
     public boolean tryHoldMarker(long position) {
         // The first query also waits for the partition map.
         var _ = readAuditPage(0, AuditQuery.ofPositions(0, 0));
         boolean isHeld = IntStream.range(0, world.partitionCount())
-                .allMatch(partition -> listCopies(partition, 0).stream()
-                        .anyMatch(store -> tryQuery(
-                                store,
-                                _ -> stores.exportPage(store, partition, position, Long.MAX_VALUE),
-                                new CompletableFuture<>())));
+                .allMatch(partition -> hasMarkerOnMajority(partition, position));
         if (isHeld) {
             stores.renewMarker(position);
             startRenewals(position);
@@ -178,13 +180,20 @@ public final class AdminSession {
         return image.toResource();
     }
 
-    public ExportPage exportPage(int partition, long markerPosition, long startKey) {
-        return queryAnyCopy(partition, 0, store -> stores.exportPage(store, partition, markerPosition, startKey));
+    public ExportPage exportPage(int partition, long markerPosition, long startKey, Voter<ExportPage> voter) {
+        return queryMajority(partition, store -> stores.exportPage(store, partition, markerPosition, startKey), voter);
     }
 
-    /** Prefers another copy than {@link #exportPage} does, so that comparing their results compares two copies. */
+    /** Returns the items on which a majority of the copies agrees. */
     public ItemCounter.Subtotal countItems(int partition, long markerPosition) {
-        return queryAnyCopy(partition, 1, store -> stores.countPartition(store, partition, markerPosition))
+        Voter<ItemCounter> voter = (counters, quorum) -> {
+            List<Census> censuses = counters.stream()
+                    .map(counter -> counter.toCensus(markerPosition))
+                    .toList();
+            return Optional.of(counters.getLast())
+                    .filter(_ -> Collections.frequency(censuses, censuses.getLast()) >= quorum);
+        };
+        return queryMajority(partition, store -> stores.countPartition(store, partition, markerPosition), voter)
                 .toSubtotal();
     }
 
@@ -240,6 +249,49 @@ public final class AdminSession {
                 FAILOVER_TIMEOUT,
                 () -> "no copy answered: partition=%d last_failure=%s".formatted(partition, lastFailure));
         return result.join();
+    }
+
+    private <T> T queryMajority(int partition, Function<NodeId, CompletableFuture<T>> query, Voter<T> voter) {
+        var answersByStore = new LinkedHashMap<NodeId, T>();
+        return Polling.waitForValue(
+                () -> {
+                    List<NodeId> copies = listCopies(partition, 0);
+                    int quorum = computeQuorum(copies);
+                    for (NodeId store : copies) {
+                        var answer = new CompletableFuture<T>();
+                        if (!answersByStore.containsKey(store) && tryQuery(store, query, answer)) {
+                            answersByStore.put(store, answer.join());
+                            Optional<T> agreement = answersByStore.size() < quorum
+                                    ? Optional.empty()
+                                    : voter.findAgreement(List.copyOf(answersByStore.values()), quorum);
+                            if (agreement.isPresent()) {
+                                return agreement;
+                            }
+                        }
+                    }
+                    return Optional.empty();
+                },
+                FAILOVER_TIMEOUT,
+                () ->
+                        "no majority of copies agrees; check `cluster status` and `world compare`: partition=%d answering_stores=%s last_failure=%s"
+                                .formatted(partition, answersByStore.keySet(), lastFailure));
+    }
+
+    private static int computeQuorum(List<NodeId> copies) {
+        return copies.size() / 2 + 1;
+    }
+
+    private boolean hasMarkerOnMajority(int partition, long position) {
+        List<NodeId> copies = listCopies(partition, 0);
+        int quorum = computeQuorum(copies);
+        return copies.stream()
+                        .filter(store -> tryQuery(
+                                store,
+                                _ -> stores.exportPage(store, partition, position, Long.MAX_VALUE),
+                                new CompletableFuture<>()))
+                        .limit(quorum)
+                        .count()
+                == quorum;
     }
 
     private <T> boolean tryQuery(

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.backup.Backup;
 import dev.wildhearth.backup.BackupSeries;
+import dev.wildhearth.backup.BackupTimelines;
 import dev.wildhearth.backup.ClusterSource;
 import dev.wildhearth.backup.Manifest;
 import dev.wildhearth.backup.RestorePoint;
@@ -21,6 +22,7 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
@@ -62,9 +64,27 @@ public final class BackupCommand {
             description = "Verifies a backup's checksums and census, and replays its changes. Needs no cluster.")
     void verifyBackup(@Parameters(paramLabel = "BACKUP", description = "The backup directory.") Path backupDirectory)
             throws IOException {
-        List<RestorePoint> points = BackupSeries.isSeries(backupDirectory)
-                ? new BackupSeries(backupDirectory).listEndPoints()
-                : List.of(RestorePoint.of(Backup.open(backupDirectory)));
+        var timelines = new BackupTimelines(backupDirectory);
+        if (!timelines.hasSeries()) {
+            Backup backup = Backup.open(backupDirectory);
+            printSummary(
+                    backupDirectory,
+                    backup.getManifest(),
+                    RestorePoint.of(backup).verifyContents(new ProgressPrinter(getOutput())));
+            return;
+        }
+        List<BackupSeries> allSeries = timelines.listSeries();
+        for (BackupSeries series : allSeries) {
+            if (allSeries.size() > 1) {
+                getOutput().printf("Timeline %d:%n", BackupTimelines.parseNumber(series));
+            }
+            verifySeries(series);
+        }
+    }
+
+    private void verifySeries(BackupSeries series) throws IOException {
+        List<RestorePoint> points = series.listEndPoints();
+        Optional<Census> census = Optional.empty();
         long endPosition = points.getFirst().getBase().getManifest().getPosition();
         for (RestorePoint point : points) {
             Manifest manifest = point.getBase().getManifest();
@@ -74,10 +94,15 @@ public final class BackupCommand {
                                 "Gap, which cannot be restored: after_position=%d before_position=%d%n",
                                 endPosition, manifest.getPosition());
             }
-            printSummary(
-                    point.getBase().getDirectory(), manifest, point.verifyContents(new ProgressPrinter(getOutput())));
+            census = point.verifyUnlessPruned(new ProgressPrinter(getOutput()));
+            census.ifPresent(verified -> printSummary(point.getBase().getDirectory(), manifest, verified));
             endPosition = point.getPosition();
         }
+        if (census.isEmpty()) {
+            // Even the last point was pruned, so the series now consists of newer files.
+            verifySeries(series);
+        }
+        series.requireUsableFullBackups();
     }
 
     @Command(name = "restore", description = "Creates the new cluster directory DIR from a backup.")

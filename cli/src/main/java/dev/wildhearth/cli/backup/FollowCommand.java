@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.wildhearth.backup.ClusterSource;
 import dev.wildhearth.backup.ContinuousBackup;
 import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import java.io.IOException;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** Runs a continuous backup until it is stopped. It waits out the cluster's outages, and fails at a gap. */
+/** Runs a continuous backup until it is stopped. It waits out the cluster's outages, and fails at a gap or a rollback. */
 @Command(name = "follow", description = "Keeps a continuous backup current, from which any moment can be restored.")
 final class FollowCommand implements Callable<Void> {
     @CommandLine.Spec
@@ -59,7 +60,9 @@ final class FollowCommand implements Callable<Void> {
             description = "Deletes what only restores to earlier times need.")
     private Duration retention = Duration.ZERO;
 
-    @Option(names = "--start-with-full", description = "Takes a full backup first, as is necessary after a gap.")
+    @Option(
+            names = "--start-with-full",
+            description = "Takes a full backup first, as is necessary after a gap or a rollback.")
     private boolean startsWithFull;
 
     @Override
@@ -80,8 +83,8 @@ final class FollowCommand implements Callable<Void> {
             while (true) {
                 long startNanos = System.nanoTime();
                 try {
-                    Instant time = Instant.now();
-                    commandLine.getOut().printf("Backed up: time=%s position=%d%n", time, backup.updateSeries(time));
+                    LogHead head = backup.updateSeries(Instant.now());
+                    commandLine.getOut().printf("Backed up: time=%s position=%d%n", head.getTime(), head.position());
                 } catch (ClusterException e) {
                     commandLine.getErr().println("warning: will try again: " + e.getMessage());
                 }

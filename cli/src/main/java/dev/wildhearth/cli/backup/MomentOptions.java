@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.backup.Backup;
 import dev.wildhearth.backup.BackupSeries;
+import dev.wildhearth.backup.BackupTimelines;
 import dev.wildhearth.backup.RestorePoint;
 import dev.wildhearth.cli.inspect.Arguments;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -38,18 +39,31 @@ final class MomentOptions {
     @CommandLine.ArgGroup
     private @Nullable Moment moment;
 
+    @Option(
+            names = "--timeline",
+            paramLabel = "N",
+            description =
+                    "One of the histories that rollbacks have left. The default is the latest, or that of --time.")
+    private @Nullable Integer timeline;
+
     RestorePoint findPoint() throws IOException {
         Path backupDirectory = requireNonNull(directory);
-        var series = new BackupSeries(backupDirectory);
+        var timelines = new BackupTimelines(backupDirectory);
+        if (!timelines.hasSeries()) {
+            if (moment != null || timeline != null) {
+                throw new ConfigurationException(
+                        "--timeline, --time and --position need the output of `backup follow`: backup="
+                                + backupDirectory);
+            }
+            return RestorePoint.of(Backup.open(backupDirectory));
+        }
+        BackupSeries series = timeline == null ? timelines.listSeries().getLast() : timelines.getSeries(timeline);
         if (moment == null) {
-            return BackupSeries.isSeries(backupDirectory)
-                    ? series.findLatestPoint()
-                    : RestorePoint.of(Backup.open(backupDirectory));
+            return series.findLatestPoint();
         }
-        if (!BackupSeries.isSeries(backupDirectory)) {
-            throw new ConfigurationException(
-                    "--time and --position need the output of `backup follow`: backup=" + backupDirectory);
+        if (moment.time == null) {
+            return series.findPoint(requireNonNull(moment.position));
         }
-        return moment.time != null ? series.findPoint(moment.time) : series.findPoint(requireNonNull(moment.position));
+        return (timeline == null ? timelines.findSeries(moment.time) : series).findPoint(moment.time);
     }
 }
