@@ -18,13 +18,13 @@ import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** A block copies an input from the adjacent chunk, and rejects each update without one. */
+/** A block reads the adjacent chunk, copies its neighbor's input, and rejects each update without one. */
 class RejectedBlockUpdateTest {
     private static final int PLACE_ID = 1000;
     private static final int SET_INPUT_ID = 1001;
     private static final int BLOCK_TYPE = 500;
     private static final Position POSITION = Actions.createPosition(32, 220, 40);
-    private static final BlockPosition INPUT_POSITION = new BlockPosition(31, 220, 40);
+    private static final BlockPosition INPUT_POSITION = new BlockPosition(33, 220, 40);
 
     @Test
     void rejectionRemovesNoLaterNotification() {
@@ -35,7 +35,7 @@ class RejectedBlockUpdateTest {
             long tickNanos = Machine.Schedule.TICK_DURATION.toNanos();
             cluster.simulation.runFor(Duration.ofNanos(tickNanos - cluster.simulation.getNowNanos() % tickNanos));
 
-            // Within one tick, worker 0 schedules the update, and worker 1 takes the input's chunk.
+            // Within one tick, worker 0 schedules the update, and worker 1 takes the adjacent chunk.
             cluster.saveEdit(player, cluster.routeToWorker(0, PluginAssembly.createAction(PLACE_ID, 0)));
             cluster.saveEdit(
                     player, cluster.routeToWorker(1, Town.installChest(Actions.createPosition(20, 220, 40), 1, 0)));
@@ -62,10 +62,11 @@ class RejectedBlockUpdateTest {
         registry.addAction(
                 SET_INPUT_ID,
                 PluginAssembly.createRule(
-                        (_, resources) -> List.of(block, INPUT_POSITION).forEach(resources::addChunkWithBlocks),
+                        (_, _) -> {},
                         (_, transaction) ->
                                 transaction.getBlockData(INPUT_POSITION).setValue("input", new byte[] {1})));
         registry.addBlockRule(1002, Set.of(BLOCK_TYPE), (position, transaction) -> {
+            var _ = transaction.getBlock(new BlockPosition(31, 220, 40));
             byte[] input = transaction.getBlockData(INPUT_POSITION).getValue("input");
             if (input.length == 0) {
                 throw new RejectionException("no input");
