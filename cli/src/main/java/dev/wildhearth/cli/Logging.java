@@ -23,7 +23,11 @@ import org.slf4j.LoggerFactory;
 /** Configures Logback: commands print warnings, and nodes write a size-bounded file from another thread. */
 public final class Logging extends ContextAwareBase implements Configurator {
     private static final String LEVEL_VARIABLE = "WILDHEARTH_LOG_LEVEL";
-    private static final String PATTERN = "%d{yyyy-MM-dd'T'HH:mm:ss.SSS,UTC}Z %-5level [%thread] %logger{0}: %msg%n";
+
+    /** Messages and exceptions can quote a player's input, so every line but the first of an event is indented. */
+    private static final String PATTERN = "%d{yyyy-MM-dd'T'HH:mm:ss.SSS,UTC}Z %-5level [%thread] %logger{0}: "
+            + "%replace(%msg%n%ex){'\\R(?!\\z)', '\n\t'}%nopex";
+
     private static final long MAX_FILE_BYTES = 16 << 20;
     private static final int OLD_FILE_COUNT = 3;
 
