@@ -24,6 +24,9 @@ final class OwnedMachines {
     /** Spreads a takeover's listings over ticks, so that players are served first. */
     private static final int MAX_CONCURRENT_LISTINGS = 64;
 
+    /** An older listing continues outside that limit, so that an unavailable partition does not block the others. */
+    private static final long LISTING_TIMEOUT_NANOS = Duration.ofMillis(500).toNanos();
+
     /** A chunk's machines beyond this many get only the first half of the worker's capacity. */
     private static final int MAX_PREFERRED_MACHINES_PER_CHUNK = 1024;
 
@@ -39,6 +42,7 @@ final class OwnedMachines {
 
         boolean isOwned;
         boolean isListing;
+        long listingStartNanos;
 
         /** Rises when the area is lost. A listing holds only the changes to what was known when it was requested. */
         int ownershipCount;
@@ -53,6 +57,10 @@ final class OwnedMachines {
     private final Map<AreaId, Area> areas = new HashMap<>();
     private final Int2ObjectSortedMap<List<Area>> areasBySlot = new Int2ObjectAVLTreeMap<>();
     private final Set<Area> outdatedAreas = new LinkedHashSet<>();
+
+    /** The areas whose listings count toward {@link #MAX_CONCURRENT_LISTINGS}. */
+    private final Set<Area> recentListings = new LinkedHashSet<>();
+
     private final WorkerContext worker;
     private final MachineIndex index;
     private final MachineFaultLog faultLog;
@@ -90,12 +98,16 @@ final class OwnedMachines {
     }
 
     void listOutdatedAreas() {
+        long nowNanos = worker.loop().getMonotonicNanos();
+        recentListings.removeIf(area -> nowNanos - area.listingStartNanos > LISTING_TIMEOUT_NANOS);
         Iterator<Area> iterator = outdatedAreas.iterator();
-        while (listingCount < MAX_CONCURRENT_LISTINGS && iterator.hasNext()) {
+        while (recentListings.size() < MAX_CONCURRENT_LISTINGS && iterator.hasNext()) {
             Area area = iterator.next();
             if (!area.isListing) {
                 iterator.remove();
                 area.isListing = true;
+                area.listingStartNanos = nowNanos;
+                recentListings.add(area);
                 listingCount++;
                 int ownershipCount = area.ownershipCount;
                 index.listMachines(
@@ -156,6 +168,7 @@ final class OwnedMachines {
 
     private void onListed(Area area, int ownershipCount, MachineIndex.Listing listing) {
         area.isListing = false;
+        recentListings.remove(area);
         listingCount--;
         if (ownershipCount == area.ownershipCount) {
             listing.changedChunks().forEach(chunk -> replaceMachines(area, chunk));
