@@ -12,6 +12,14 @@ public record RuleOutput(byte[] reply, List<TransientMessage> messages) {
     public static final int MAX_MESSAGE_COUNT = 64;
     public static final RuleOutput NONE = new RuleOutput(PlayerRecord.NO_REPLY, List.of());
 
+    public long estimateBytes() {
+        long byteCount = reply.length;
+        for (TransientMessage message : messages) {
+            byteCount += message.estimateBytes();
+        }
+        return byteCount;
+    }
+
     RuleOutput withReply(byte[] payload, int maxBytes) {
         if (payload.length > maxBytes) {
             throw new RuleFaultException(

@@ -2,6 +2,7 @@ package dev.wildhearth.worker.commit;
 
 import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.engine.RuleOutput;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.world.ResourceDelta;
 
@@ -11,6 +12,11 @@ public interface BatchedEdit {
     record Commit(long position, long closeNanos, long submitNanos, long commitNanos) {}
 
     ResourceSet getResources();
+
+    /** Returns what the edit retains until its commit, to send it then. */
+    default RuleOutput getOutput() {
+        return RuleOutput.NONE;
+    }
 
     /** Returns whether a player has already waited for this edit's resources, so that its batch should close early. */
     boolean isDelayed();

@@ -45,7 +45,7 @@ final class PendingBatch {
 
     void addEdit(BatchedEdit edit) {
         edits.add(edit);
-        sizeBytes += OVERHEAD_BYTES;
+        sizeBytes += OVERHEAD_BYTES + edit.getOutput().estimateBytes();
     }
 
     /** Makes the batch conditional on the lease's token, and on the version before this batch's first write. */

@@ -80,6 +80,11 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
     }
 
     @Override
+    public RuleOutput getOutput() {
+        return output;
+    }
+
+    @Override
     public void onCommitted(Commit commit) {
         visit.worker.messages().publishMessages(visit.getChunkId(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - startNanos);

@@ -96,6 +96,11 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     }
 
     @Override
+    public RuleOutput getOutput() {
+        return output;
+    }
+
+    @Override
     public void onCommitted(Commit commit) {
         worker.messages().publishMessages(scheduled.entry.chunkId(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - dueNanos);

@@ -93,6 +93,11 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     }
 
     @Override
+    public RuleOutput getOutput() {
+        return output;
+    }
+
+    @Override
     protected void onWaitStarted() {
         context.queues().requestBacklogResources(playerId);
     }
