@@ -9,6 +9,8 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -74,10 +76,10 @@ final class AuditRepairer {
         }
 
         private void fillGap(AuditReader.Gap gap) {
-            requestRecords(gap, new ArrayDeque<>(client.rankPeers(partition.index)), 0);
+            requestRecords(gap, new ArrayDeque<>(client.rankPeers(partition.index)), new ArrayList<>());
         }
 
-        private void requestRecords(AuditReader.Gap gap, ArrayDeque<NodeId> sources, int brokenTrailCount) {
+        private void requestRecords(AuditReader.Gap gap, ArrayDeque<NodeId> sources, List<Long> missingPositions) {
             if (partition.isClosed()) {
                 // A replay reopens the same rows.
                 refetchRange(range, onDone);
@@ -90,14 +92,20 @@ final class AuditRepairer {
                             && page.records().getFirst().position() <= gap.endPosition()) {
                         writeBlock(gap, page.records());
                     } else {
-                        boolean isBroken = response instanceof PeerProtocol.BrokenTrail;
-                        requestRecords(gap, sources, brokenTrailCount + (isBroken ? 1 : 0));
+                        if (response instanceof PeerProtocol.BrokenTrail(long missingPosition)) {
+                            missingPositions.add(
+                                    missingPosition > gap.afterPosition() ? missingPosition : gap.endPosition());
+                        }
+                        requestRecords(gap, sources, missingPositions);
                     }
                 });
-            } else if (brokenTrailCount > 0
-                    && brokenTrailCount == context.getPeers(partition.index).size()) {
-                LOGGER.warn("No peer has the lost audit records: partition={} gap={}", partition.index, gap);
-                findNextGap(gap.endPosition());
+            } else if (!missingPositions.isEmpty()
+                    && missingPositions.size()
+                            == context.getPeers(partition.index).size()) {
+                var lostGap = new AuditReader.Gap(
+                        gap.afterPosition(), Math.min(gap.endPosition(), Collections.min(missingPositions)));
+                LOGGER.warn("No peer has the lost audit records: partition={} gap={}", partition.index, lostGap);
+                findNextGap(lostGap.endPosition());
             } else {
                 context.getLoop().schedule(RETRY_DELAY, () -> findNextGap(gap.afterPosition()));
             }

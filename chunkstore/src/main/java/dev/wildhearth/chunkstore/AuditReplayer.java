@@ -47,6 +47,9 @@ final class AuditReplayer implements PartitionTable.Listener {
     /** In the order of the next attempts, so that a partition without a source blocks no other. */
     private final ArrayDeque<Partition> waitingPartitions = new ArrayDeque<>();
 
+    /** The replays whose next record may exceed their share of the memory. Only the first element runs. */
+    private final ArrayDeque<Runnable> exclusiveSteps = new ArrayDeque<>();
+
     AuditReplayer(StoreContext context, FeedFollower follower, PeerClient client, Consumer<Partition> partitionOpener) {
         this.context = context;
         this.follower = follower;
@@ -110,6 +113,20 @@ final class AuditReplayer implements PartitionTable.Listener {
         return partition.isClosed();
     }
 
+    private void submitExclusiveStep(Runnable step) {
+        exclusiveSteps.add(step);
+        if (exclusiveSteps.size() == 1) {
+            step.run();
+        }
+    }
+
+    private void finishExclusiveStep() {
+        exclusiveSteps.remove();
+        if (!exclusiveSteps.isEmpty()) {
+            exclusiveSteps.element().run();
+        }
+    }
+
     /** The result of applying a page. {@code changes} is empty unless a write is due. */
     private sealed interface PageResult {
         record Applied(List<RowChange> changes) implements PageResult {}
@@ -149,20 +166,41 @@ final class AuditReplayer implements PartitionTable.Listener {
             long afterPosition = rowReplay.getPosition();
             pageReader.readPage(sources.element(), afterPosition, response -> {
                 if (response instanceof PeerProtocol.Records page && page.endPosition() > afterPosition) {
-                    long nowMillis = context.getLoop().getWallClockMillis();
-                    context.storage()
-                            .submitRead(
-                                    executor,
-                                    rows -> applyPage(rows, page, nowMillis),
-                                    result -> result.ifPresent(present -> finishPage(page, present)));
+                    startStep(page, false);
                 } else {
                     skipSource(response instanceof PeerProtocol.BrokenTrail);
                 }
             });
         }
 
+        /** Applies as much of {@code page} as fits the memory, and writes the result if that is due. */
+        private void startStep(PeerProtocol.Records page, boolean isExclusive) {
+            long nowMillis = context.getLoop().getWallClockMillis();
+            context.storage()
+                    .submitRead(
+                            executor,
+                            rows -> applyPage(rows, page, nowMillis, isExclusive),
+                            result -> result.ifPresent(present -> writeResult(present, () -> {
+                                if (isExclusive) {
+                                    finishExclusiveStep();
+                                }
+                                finishPage(page, present);
+                            })));
+        }
+
+        private void writeResult(PageResult result, Runnable onDone) {
+            if (result instanceof PageResult.Applied(List<RowChange> changes)
+                    && !changes.isEmpty()
+                    && !partition.isClosed()) {
+                context.storage().submitCommand(rows -> rows.writeChanges(changes), onDone);
+            } else {
+                onDone.run();
+            }
+        }
+
         /** Runs on {@link #executor}. */
-        private PageResult applyPage(RowReader rows, PeerProtocol.Records page, long nowMillis) throws IOException {
+        private PageResult applyPage(RowReader rows, PeerProtocol.Records page, long nowMillis, boolean isExclusive)
+                throws IOException {
             List<RowReplay.DecodedRecord> records;
             try {
                 records = page.records().stream()
@@ -171,12 +209,13 @@ final class AuditReplayer implements PartitionTable.Listener {
             } catch (RuntimeException e) {
                 return new PageResult.MalformedPage(e);
             }
+            long maxHeapBytes = context.settings().cacheBytes() / CACHE_BYTES_PER_UNWRITTEN_BYTE;
             try {
-                rowReplay.applyRecords(rows, records, page.endPosition());
+                rowReplay.applyRecords(rows, records, page.endPosition(), maxHeapBytes, isExclusive);
             } catch (RuntimeException e) {
                 return new PageResult.MalformedRow(e);
             }
-            long maxHeapBytes = context.settings().cacheBytes() / CACHE_BYTES_PER_UNWRITTEN_BYTE;
+
             boolean isWriteDue = page.isLast() || rowReplay.estimateHeapBytes() > maxHeapBytes;
             return new PageResult.Applied(isWriteDue ? rowReplay.drainChanges(nowMillis) : List.of());
         }
@@ -186,15 +225,14 @@ final class AuditReplayer implements PartitionTable.Listener {
                 return;
             }
             switch (result) {
-                case PageResult.Applied(List<RowChange> changes) -> {
+                case PageResult.Applied _
+                when rowReplay.getPosition() < page.endPosition() -> submitExclusiveStep(() -> startStep(page, true));
+                case PageResult.Applied _ -> {
                     replayedRecords.add(page.records().size());
-                    if (changes.isEmpty()) {
-                        requestPage();
+                    if (page.isLast()) {
+                        reopenPartition();
                     } else {
-                        context.storage()
-                                .submitCommand(
-                                        rows -> rows.writeChanges(changes),
-                                        page.isLast() ? this::reopenPartition : this::requestPage);
+                        requestPage();
                     }
                 }
                 case PageResult.MalformedPage(RuntimeException cause) -> {

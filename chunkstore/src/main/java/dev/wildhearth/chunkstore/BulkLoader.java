@@ -8,8 +8,9 @@ import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceImage;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 
@@ -20,13 +21,15 @@ import java.util.function.Function;
  * and other rows are read only through a state, so a step that a crash interrupts is simply applied again.
  */
 final class BulkLoader implements PartitionTable.Listener {
-    /** A step in progress. It pins the entries of all its chunks, so no concurrent read can cache an outdated one. */
+    /** A step in progress. It pins the entries of the chunks that it fills, so no concurrent read can cache an outdated one. */
     private static final class Task {
         final Partition partition;
         final LoadStep step;
         final long position;
         final Runnable onApplied;
-        final List<CacheEntry> entries = new ArrayList<>();
+        /** By index among the step's chunks. */
+        final Map<Integer, CacheEntry> entries = new TreeMap<>();
+
         int pendingReadCount;
 
         Task(Partition partition, LoadStep step, long position, Runnable onApplied) {
@@ -100,9 +103,17 @@ final class BulkLoader implements PartitionTable.Listener {
             }
         };
         task.pendingReadCount = chunks.size() + 1;
-        for (LoadStep.Entry chunk : chunks) {
-            task.entries.add(cache.pinEntry(task.partition, chunk.chunkId()));
-            loader.loadState(task.partition, chunk.chunkId(), CustomDataDemand.CONTENT, (_, _) -> onRead.run());
+        for (int index = 0; index < chunks.size(); index++) {
+            int chunkIndex = index;
+            loader.loadState(task.partition, chunks.get(index).chunkId(), CustomDataDemand.SIZE, (entry, _) -> {
+                if (entry.resource != null
+                        && entry.resource.getVersion() == 0
+                        && entry.resource.getCustomDataBytes() == 0) {
+                    entry.pinCount++;
+                    task.entries.put(chunkIndex, entry);
+                }
+                onRead.run();
+            });
         }
         onRead.run();
     }
@@ -112,15 +123,9 @@ final class BulkLoader implements PartitionTable.Listener {
             finishTask(task);
             return;
         }
-        var emptyChunks = new ArrayList<LoadStep.Entry>();
-        var emptyEntries = new ArrayList<CacheEntry>();
-        for (int index = 0; index < chunks.size(); index++) {
-            CacheEntry entry = task.entries.get(index);
-            if (entry.getResource().getVersion() == 0 && entry.getResource().getCustomDataBytes() == 0) {
-                emptyChunks.add(chunks.get(index));
-                emptyEntries.add(entry);
-            }
-        }
+        List<LoadStep.Entry> emptyChunks =
+                task.entries.keySet().stream().map(chunks::get).toList();
+        List<CacheEntry> emptyEntries = List.copyOf(task.entries.values());
         executor.submit(
                 () -> emptyChunks.stream()
                         .map(chunk -> LoadedChunks.createImage(generator, chunk))
@@ -169,7 +174,7 @@ final class BulkLoader implements PartitionTable.Listener {
     }
 
     private void finishTask(Task task) {
-        task.entries.forEach(cache::unpinEntry);
+        task.entries.values().forEach(cache::unpinEntry);
         activeCount--;
         context.getLoop().execute(this::startTasks);
     }

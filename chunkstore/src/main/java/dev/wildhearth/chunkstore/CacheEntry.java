@@ -46,6 +46,9 @@ final class CacheEntry {
     /** Loads, queued deltas and unflushed changes each pin the entry, which prevents its eviction. */
     int pinCount;
 
+    /** The pins that last until a flush completes. */
+    int unflushedPinCount;
+
     long accountedBytes;
 
     /** The load that the feed has requested, if any. */

@@ -78,6 +78,7 @@ final class Checkpointer implements PartitionTable.Listener {
             entry.dirtyParts = CacheEntry.STATE;
             entry.isRetained = true;
             entry.pinCount++;
+            entry.unflushedPinCount++;
             entry.partition.dirtyEntries.add(entry);
             addDirtyBytes(entry.partition, entry.estimateHeapBytes());
         }
@@ -94,6 +95,11 @@ final class Checkpointer implements PartitionTable.Listener {
     /** Returns the memory that cannot be freed until a flush completes. */
     long getUnflushedBytes() {
         return totalDirtyBytes + checkpointBytes;
+    }
+
+    /** Returns whether further changes must wait for a flush. */
+    boolean isFull() {
+        return getUnflushedBytes() > context.settings().cacheBytes() * 3 / 4;
     }
 
     /** Flushes {@code partition} at its present position. {@code snapshotConsumer} is not called after a reset. */
@@ -128,7 +134,7 @@ final class Checkpointer implements PartitionTable.Listener {
             if (partition.index % GROUP_COUNT == nextGroup
                     && partition.flushedPosition == partition.checkpointPosition
                     && (partition.getPosition() > partition.flushedPosition
-                            || !partition.dirtyEntries.isEmpty()
+                            || dirtyBytes[partition.index] > 0
                             || partition.auditTrail.hasUnflushedChanges())) {
                 startCheckpoint(partition, null);
             }
@@ -163,7 +169,7 @@ final class Checkpointer implements PartitionTable.Listener {
                 byteCount += oldest.encodeNextEntry(cache);
             }
         }
-        if (!encodingQueue.isEmpty()) {
+        if (!encodingQueue.isEmpty() || (isFull() && needsEarlyFlush() && !isWriting)) {
             slicePacer.requestRun();
         }
         if (encodingQueue.isEmpty() || checkpointBytes > context.settings().cacheBytes() / 8) {
@@ -190,6 +196,9 @@ final class Checkpointer implements PartitionTable.Listener {
             isWriting = false;
             checkpoints.forEach(checkpoint -> finishCheckpoint(checkpoint, deliveries.isPresent()));
             deliveries.orElse(List.of()).forEach(Runnable::run);
+            if (isFull()) {
+                slicePacer.requestRun();
+            }
             startWrite();
         });
     }
@@ -223,7 +232,10 @@ final class Checkpointer implements PartitionTable.Listener {
     }
 
     private void finishCheckpoint(Checkpoint checkpoint, boolean isDurable) {
-        checkpoint.entries.forEach(cache::unpinEntry);
+        for (CacheEntry entry : checkpoint.entries) {
+            entry.unflushedPinCount--;
+            cache.unpinEntry(entry);
+        }
         checkpointBytes -= checkpoint.heapBytes;
         if (isDurable) {
             checkpoint.partition.flushedPosition = checkpoint.position;

@@ -55,8 +55,8 @@ public final class ChunkStoreServer implements Server {
                 new PartitionTable(world.partitionCount()),
                 new WitnessTable(node.loop()));
         cache = new ResourceCache(settings.cacheBytes());
-        loader = new ResourceLoader(context, cache);
         checkpointer = new Checkpointer(context, cache);
+        loader = new ResourceLoader(context, cache, checkpointer);
         new AuditTrimmer(context).start();
         views = new ViewService(context, cache, loader);
         var snapshots = new SnapshotRegistry(context, checkpointer);
@@ -83,7 +83,7 @@ public final class ChunkStoreServer implements Server {
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
         new DatabaseMetrics(context).startSampling();
-        new Scrubber(context).startPass();
+        new Scrubber(context, damageHandler::handleDamage).startPass();
     }
 
     @Override

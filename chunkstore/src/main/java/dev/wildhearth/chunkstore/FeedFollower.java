@@ -11,29 +11,36 @@ import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Processes each partition's feed events in order. A record waits until its resources are in the cache; their loads
- * start as it arrives, so the misses of queued records overlap.
+ * start as it arrives, so the misses of queued records overlap. Only a partition's next record pins its resources,
+ * because their sizes are unknown until they are loaded.
  */
 final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener {
     /** A copy is caught up once it reaches a position that was the end of the log at most this long ago. */
     private static final long CATCH_UP_NANOS = Duration.ofMillis(250).toNanos();
 
-    /** The assumed memory of a queued delta and the resource that it pins. */
+    /** The assumed memory of a queued delta and the request that loads its resource. */
     private static final int QUEUED_DELTA_BYTES = 1024;
 
     /** A record, a marker or a load step. */
     private static final class Event {
         final AuditRecord record;
         final boolean isMarker;
+        List<ResourceDelta> deltas = List.of();
+        IntList endOffsets = IntList.of();
+
+        /** Empty unless the event pins the resources of {@link #deltas}. */
         final List<RecordApplier.Step> steps = new ArrayList<>();
 
         /** The highest watermark that arrived before the next event. */
@@ -61,7 +68,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         }
 
         long estimateHeapBytes() {
-            return 2L * record.deltas().length + (long) QUEUED_DELTA_BYTES * steps.size();
+            return 2L * record.deltas().length + (long) QUEUED_DELTA_BYTES * deltas.size();
         }
     }
 
@@ -95,6 +102,11 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     private final LongArrayList arrivedResourceIds = new LongArrayList();
     private final Pacer admissionPacer;
 
+    /** The cursors whose next record waits for a flush to free memory, in order of arrival. */
+    private final LinkedHashSet<Cursor> blockedCursors = new LinkedHashSet<>();
+
+    private final Pacer resumePacer;
+
     /** Of all partitions. While it is 0, a watermark need not load its partition's queue. */
     private int queuedEventCount;
 
@@ -118,8 +130,12 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         bulkLoader = new BulkLoader(context, cache, loader, checkpointer);
         cursors = new Cursor[context.world().partitionCount()];
         admissionPacer = new Pacer(context.getLoop(), Duration.ZERO, this::admitArrivals);
+        resumePacer = new Pacer(context.getLoop(), Duration.ZERO, this::resumeBlockedCursors);
         feed = feedFactory.apply(this);
-        checkpointer.setFlushListener(this::reportFlush);
+        checkpointer.setFlushListener(partition -> {
+            loader.resumeDeferredLoads();
+            reportFlush(partition);
+        });
         context.partitions().addListener(this);
     }
 
@@ -240,16 +256,43 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
             return;
         }
         var event = new Event(arrival.record(), false);
-        for (int index = 0; index < arrival.deltas().size(); index++) {
-            ResourceDelta delta = arrival.deltas().get(index);
-            CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId());
-            event.steps.add(
-                    new RecordApplier.Step(delta, entry, arrival.endOffsets().getInt(index)));
-            if (!entry.isLoadedFor(delta)) {
-                requestLoad(cursor, entry, delta);
-            }
+        event.deltas = arrival.deltas();
+        event.endOffsets = arrival.endOffsets();
+        if (!cursor.events.isEmpty() && !checkpointer.isFull()) {
+            event.deltas.forEach(delta -> cache.unpinEntry(pinAndLoadEntry(cursor, delta)));
         }
         enqueueEvent(cursor, event);
+    }
+
+    private CacheEntry pinAndLoadEntry(Cursor cursor, ResourceDelta delta) {
+        CacheEntry entry = cache.pinEntry(cursor.partition, delta.resourceId());
+        entry.isRetained = true;
+        if (!entry.isLoadedFor(delta)) {
+            requestLoad(cursor, entry, delta);
+        }
+        return entry;
+    }
+
+    /** Returns whether the next event can be applied. Otherwise {@link #processEvents} runs after a load or a flush. */
+    private boolean prepareNextEvent(Cursor cursor) {
+        Event event = cursor.events.element();
+        if (!event.deltas.isEmpty() && checkpointer.isFull()) {
+            unpinEntries(event);
+            blockedCursors.add(cursor);
+            return false;
+        }
+        for (int index = event.steps.size(); index < event.deltas.size(); index++) {
+            ResourceDelta delta = event.deltas.get(index);
+            event.steps.add(
+                    new RecordApplier.Step(delta, pinAndLoadEntry(cursor, delta), event.endOffsets.getInt(index)));
+        }
+        return event.isLoaded();
+    }
+
+    private void resumeBlockedCursors() {
+        while (!blockedCursors.isEmpty() && !checkpointer.isFull()) {
+            processEvents(blockedCursors.removeFirst());
+        }
     }
 
     private void requestLoad(Cursor cursor, CacheEntry entry, ResourceDelta delta) {
@@ -272,7 +315,7 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         if (partition.isClosed()) {
             return;
         }
-        while (!cursor.events.isEmpty() && cursor.events.element().isLoaded()) {
+        while (!cursor.events.isEmpty() && prepareNextEvent(cursor)) {
             if (cursor.events.element().isLoadStep) {
                 startLoadStep(cursor, cursor.events.element());
                 break;
@@ -303,10 +346,16 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         }
     }
 
-    private void releaseEvent(Event event) {
+    private void unpinEntries(Event event) {
         for (RecordApplier.Step step : event.steps) {
             cache.unpinEntry(step.entry());
         }
+        event.steps.clear();
+        event.loadedStepCount = 0;
+    }
+
+    private void releaseEvent(Event event) {
+        unpinEntries(event);
         queuedEventCount--;
         queuedBytes -= event.estimateHeapBytes();
     }
@@ -328,8 +377,10 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
 
     /** Pauses the feed while memory that cannot be evicted fills the cache. The commit log retains the records. */
     private void updateFlowControl() {
-        long cacheBytes = context.settings().cacheBytes();
-        boolean shouldPause = queuedBytes > cacheBytes / 4 || checkpointer.getUnflushedBytes() > cacheBytes * 3 / 4;
+        if (!blockedCursors.isEmpty() && !checkpointer.isFull()) {
+            resumePacer.requestRun();
+        }
+        boolean shouldPause = queuedBytes > context.settings().cacheBytes() / 4 || checkpointer.isFull();
         if (shouldPause != isPaused) {
             isPaused = shouldPause;
             feed.setPaused(isPaused);

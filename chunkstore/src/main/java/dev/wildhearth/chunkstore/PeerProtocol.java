@@ -13,7 +13,7 @@ import java.util.List;
 /** Requests between chunk stores. Each gets one response, in order. */
 final class PeerProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-peer", 3, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-peer", 4, Request.class, Response.class, Role.CHUNKSTORE);
 
     private PeerProtocol() {}
 
@@ -97,9 +97,9 @@ final class PeerProtocol {
         }
     }
 
-    /** The peer's audit trail may lack a change after the requested position. */
+    /** The peer's audit trail may lack changes after the requested position, up to {@code missingPosition}. */
     @Tag(11)
-    record BrokenTrail() implements Response {}
+    record BrokenTrail(long missingPosition) implements Response {}
 
     @Tag(12)
     record Pong() implements Response {}

@@ -16,12 +16,16 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers {@link PeerProtocol} requests. */
 final class PeerService {
     private interface TrailScan {
         Response runOn(AuditReader reader) throws IOException;
     }
+
+    private static final Logger LOGGER = LoggerFactory.getLogger(PeerService.class);
 
     private final StoreContext context;
     private final SnapshotRegistry snapshots;
@@ -86,7 +90,7 @@ final class PeerService {
                         partition,
                         responder,
                         reader -> reader.summary().breakPosition() > afterPosition
-                                ? new PeerProtocol.BrokenTrail()
+                                ? new PeerProtocol.BrokenTrail(reader.summary().breakPosition())
                                 : toResponse(reader, afterPosition, reader.readRecords(afterPosition, maxBytes)));
             case PeerProtocol.ReadChain(int _, Table table, long afterPosition) ->
                 readAuditTrail(
@@ -118,18 +122,25 @@ final class PeerService {
         context.storage()
                 .submitRead(
                         executor,
-                        rows -> {
-                            Optional<AuditReader> reader = new PartitionScanner(rows, partition.index).openAuditTrail();
-                            return reader.isPresent() ? scan.runOn(reader.get()) : new PeerProtocol.Unavailable();
-                        },
+                        rows -> scanTrail(rows, partition.index, scan),
                         response -> sendResponse(partition, responder, response));
+    }
+
+    private static Response scanTrail(RowReader rows, int partition, TrailScan scan) throws IOException {
+        try {
+            Optional<AuditReader> reader = new PartitionScanner(rows, partition).openAuditTrail();
+            return reader.isPresent() ? scan.runOn(reader.get()) : new PeerProtocol.Unavailable();
+        } catch (RuntimeException e) {
+            LOGGER.error("An audit trail cannot be decoded: partition={}", partition, e);
+            return new PeerProtocol.BrokenTrail(Long.MAX_VALUE);
+        }
     }
 
     private static Response toResponse(AuditReader reader, long afterPosition, AuditReader.Page page) {
         return page.isUnbrokenAfter(afterPosition)
                 ? new PeerProtocol.Records(
                         page.records(), page.endPosition(), page.endPosition() == reader.headerPosition())
-                : new PeerProtocol.BrokenTrail();
+                : new PeerProtocol.BrokenTrail(page.isLinked() ? page.missingPosition() : page.endPosition());
     }
 
     /**

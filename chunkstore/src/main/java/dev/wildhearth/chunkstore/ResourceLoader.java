@@ -47,6 +47,7 @@ final class ResourceLoader {
 
     private final StoreContext context;
     private final ResourceCache cache;
+    private final Checkpointer checkpointer;
     private final ChunkGenerator generator;
 
     /** The batches of all threads together stay within the size of the cache. */
@@ -55,13 +56,15 @@ final class ResourceLoader {
     private final BatchQueue stateQueue;
     private final BatchQueue workerQueue;
     private final BatchQueue viewQueue;
+    private final List<Runnable> deferredLoads = new ArrayList<>();
     private final DistinctCounter distinctChunks = new DistinctCounter();
     private final Metrics.Counter diskChunkReads;
     private final Metrics.Counter computedTerrains;
 
-    ResourceLoader(StoreContext context, ResourceCache cache) {
+    ResourceLoader(StoreContext context, ResourceCache cache, Checkpointer checkpointer) {
         this.context = context;
         this.cache = cache;
+        this.checkpointer = checkpointer;
         generator = new ChunkGenerator(context.world());
         int threadCount = Math.clamp(context.settings().threadCount(), STATE_THREAD_COUNT, MAX_TERRAIN_THREAD_COUNT);
         maxBatchBytes = context.settings().cacheBytes() / (STATE_THREAD_COUNT + 2 * threadCount);
@@ -104,12 +107,37 @@ final class ResourceLoader {
         return distinctChunks.estimateCount();
     }
 
+    /** Restarts the loads that {@link #isOverBudget} has deferred, once a flush has freed memory. */
+    void resumeDeferredLoads() {
+        if (hasUnflushedCapacity()) {
+            List<Runnable> loads = List.copyOf(deferredLoads);
+            deferredLoads.clear();
+            loads.forEach(context.getLoop()::execute);
+        }
+    }
+
+    private boolean hasUnflushedCapacity() {
+        return checkpointer.getUnflushedBytes() <= context.settings().cacheBytes();
+    }
+
+    /** Custom data that joins an unflushed entry cannot be evicted, for as long as writes fail. */
+    private boolean isOverBudget(Request request) {
+        return request.entry().unflushedPinCount > 0
+                && request.demand() == CustomDataDemand.CONTENT
+                && !request.entry().isLoaded(false, CustomDataDemand.CONTENT)
+                && !hasUnflushedCapacity();
+    }
+
     private void installResult(CacheEntry entry, ResourceLoad load) {
         if (load.decodingFailure != null) {
             context.partitions().reportUndecodableRow(entry.partition, load.decodingFailure);
             return;
         }
+        long previousBytes = entry.estimateHeapBytes();
         load.fillEntry(entry);
+        if (entry.unflushedPinCount > 0 && !entry.partition.isClosed()) {
+            checkpointer.addDirtyBytes(entry.partition, entry.estimateHeapBytes() - previousBytes);
+        }
         entry.isRetained |= load.isTerrainComputed || entry.getResource().getVersion() > 0;
         if (load.isTerrainComputed) {
             computedTerrains.increment();
@@ -173,13 +201,18 @@ final class ResourceLoader {
             idleThreadCount++;
             startBatches();
             for (int index = 0; index < loadCount; index++) {
+                Request request = batch.get(index);
+                if (isOverBudget(request)) {
+                    deferredLoads.add(() -> submitRequest(request));
+                    continue;
+                }
                 byte[] padding = NO_PADDING;
                 if (results.isPresent()) {
                     ResourceLoad load = results.get().get(index);
-                    installResult(batch.get(index).entry(), load);
+                    installResult(request.entry(), load);
                     padding = load.padding;
                 }
-                completeRequest(batch.get(index), padding);
+                completeRequest(request, padding);
             }
         }
     }

@@ -16,10 +16,8 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
-import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -48,6 +46,7 @@ final class RowReplay {
         final boolean hasAppendedChanges;
         boolean hasCustomData;
         boolean hasChangedMachines;
+        boolean isChanged;
 
         Entry(Resource resource, boolean hasStoredState, boolean hasAppendedChanges) {
             this.resource = resource;
@@ -78,16 +77,30 @@ final class RowReplay {
     }
 
     /**
-     * Applies all records up to {@code endPosition}. It may be repeated after an {@link IOException}, and throws a
-     * {@link RuntimeException} if a stored row is malformed.
+     * Applies the records after {@link #getPosition} up to {@code endPosition}, but stops once {@link #estimateHeapBytes}
+     * exceeds {@code maxHeapBytes}. It may be repeated after an {@link IOException}, and throws a {@link RuntimeException}
+     * if a stored row is malformed.
+     *
+     * @param forcesFirstRecord whether the first record is applied whatever the size of its resources
      */
-    void applyRecords(RowReader rows, List<DecodedRecord> records, long endPosition) throws IOException {
-        loadResources(rows, records);
+    void applyRecords(
+            RowReader rows, List<DecodedRecord> records, long endPosition, long maxHeapBytes, boolean forcesFirstRecord)
+            throws IOException {
+        long limitBytes = forcesFirstRecord ? Long.MAX_VALUE : maxHeapBytes;
         for (DecodedRecord record : records) {
+            long position = record.record().position();
+            if (position <= getPosition()) {
+                continue;
+            }
+            if (!tryLoadResources(rows, record, limitBytes)) {
+                return;
+            }
+            limitBytes = maxHeapBytes;
             for (Step step : record.steps()) {
-                applyDelta(record.record().position(), step.delta());
+                applyDelta(position, step.delta());
             }
             partition.auditTrail.appendRecord(record.record(), record.steps());
+            partition.advancePosition(position);
         }
         partition.advancePosition(endPosition);
     }
@@ -97,7 +110,7 @@ final class RowReplay {
         var changes = new ArrayList<RowChange>();
         for (long key : new LongAVLTreeSet(entries.keySet())) {
             Entry entry = entries.get(key);
-            if (entry.resource.getVersion() > 0) {
+            if (entry.isChanged) {
                 addRows(changes, key, entry);
             }
         }
@@ -135,38 +148,31 @@ final class RowReplay {
                     new DeltaConflict(delta.resourceId(), position, entry.resource.getVersion(), delta.version())));
             return;
         }
+        long previousBytes = entry.resource.getContentBytes();
         entry.resource.apply(delta);
+        entry.isChanged = true;
+        loadedBytes += Math.max(0, entry.resource.getContentBytes() - previousBytes);
         for (Mutation mutation : delta.mutations()) {
             entry.hasChangedMachines |=
                     mutation instanceof Mutation.SetMachine || mutation instanceof Mutation.SetBlockUpdate;
         }
     }
 
-    private void loadResources(RowReader rows, List<DecodedRecord> records) throws IOException {
-        LongSortedSet missingKeys = new LongAVLTreeSet();
-        LongSortedSet customDataKeys = new LongAVLTreeSet();
-        for (DecodedRecord record : records) {
-            for (Step step : record.steps()) {
-                long key = step.delta().resourceId().value();
-                if (!entries.containsKey(key)) {
-                    missingKeys.add(key);
-                }
-                if (AppendedChanges.setsCustomData(step.delta())) {
-                    customDataKeys.add(key);
-                }
+    private boolean tryLoadResources(RowReader rows, DecodedRecord record, long maxHeapBytes) throws IOException {
+        for (Step step : record.steps()) {
+            ResourceId id = step.delta().resourceId();
+            if (!entries.containsKey(id.value())) {
+                byte[] state = rows.readValue(Table.STATE, partition.index, id.value());
+                loadEntry(rows, id, state, rows.readValue(Table.CHANGES, partition.index, id.value()));
+            }
+            if (AppendedChanges.setsCustomData(step.delta())) {
+                loadCustomData(rows, entries.get(id.value()));
+            }
+            if (estimateHeapBytes() > maxHeapBytes) {
+                return false;
             }
         }
-        long[] keys = missingKeys.toLongArray();
-        int[] partitions = new int[keys.length];
-        Arrays.fill(partitions, partition.index);
-        List<byte[]> states = rows.readValues(Table.STATE, partitions, keys);
-        List<byte[]> changes = rows.readValues(Table.CHANGES, partitions, keys);
-        for (int index = 0; index < keys.length; index++) {
-            loadEntry(rows, new ResourceId(keys[index]), states.get(index), changes.get(index));
-        }
-        for (long key : customDataKeys) {
-            loadCustomData(rows, entries.get(key));
-        }
+        return true;
     }
 
     private void loadEntry(RowReader rows, ResourceId id, byte[] state, byte[] changes) throws IOException {

@@ -1,5 +1,7 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowStore;
@@ -54,6 +56,7 @@ final class Scrubber {
     private record Plan(List<Step> steps, long fileBytes) {}
 
     private final StoreContext context;
+    private final Consumer<Damage> damageListener;
     private final BlockingExecutor executor;
     private final Metrics.Counter scrubbedBytes;
     private final Metrics.Counter passes;
@@ -63,8 +66,9 @@ final class Scrubber {
     private long passStartNanos;
     private long unrecordedBytes;
 
-    Scrubber(StoreContext context) {
+    Scrubber(StoreContext context, Consumer<Damage> damageListener) {
         this.context = context;
+        this.damageListener = damageListener;
         executor = context.getLoop().createBackgroundExecutor("store-scrub");
         scrubbedBytes = context.getMetrics().getCounter("store_scrubbed_bytes_total", "Bytes verified by the scrub");
         passes = context.getMetrics().getCounter("store_scrub_passes_total", "Completed passes of the scrub");
@@ -119,12 +123,23 @@ final class Scrubber {
                         byteCount -> finishStep(startNanos, byteCount));
             case AuditStep(long id, Table table, int partition, long startKey) ->
                 submitRead(rows -> rows.scanRows(table, partition, startKey, PAGE_BYTES), page -> {
+                    reportMalformedBlocks(table, partition, page);
                     long byteCount = countBytes(page);
                     Optional<Long> nextKey =
                             byteCount < PAGE_BYTES ? Optional.empty() : PartitionScanner.findNextKey(page);
                     nextKey.ifPresent(key -> steps.addFirst(new AuditStep(id, table, partition, key)));
                     finishStep(startNanos, byteCount);
                 });
+        }
+    }
+
+    private void reportMalformedBlocks(Table table, int partition, List<Row> page) {
+        List<Row> rows =
+                page.stream().filter(row -> AuditBlock.tryDecode(row).isEmpty()).toList();
+        if (!rows.isEmpty()) {
+            // Every pass finds this again, so it needs no row.
+            damageListener.accept(new Damage.AuditRange(
+                    partition, table, rows.getFirst().key(), rows.getLast().key(), "a block cannot be decoded"));
         }
     }
 

@@ -53,12 +53,12 @@ class AuditPageReaderTest {
 
         reader.readPage(peer, afterPosition, responses::add);
         sendResponse(1, createPage(30, false));
-        sendResponse(2, new PeerProtocol.BrokenTrail());
+        sendResponse(2, new PeerProtocol.BrokenTrail(1));
 
         assertThat(requests).hasSize(3);
         assertThat(requests.getLast().peer()).isEqualTo(peer);
         assertThat(requests.getLast().afterPosition()).isEqualTo(afterPosition);
-        assertThat(responses).containsExactly(new PeerProtocol.BrokenTrail());
+        assertThat(responses).containsExactly(new PeerProtocol.BrokenTrail(1));
     }
 
     private void sendResponse(int requestIndex, Response response) {

@@ -16,6 +16,7 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
@@ -170,10 +171,15 @@ class CatchUpTest {
         cluster.flushAndTruncateLog();
         missEdits(2500);
         int partition = StoreCluster.WORLD.getPartition(ResourceId.ofPlayer(1));
+        // Peers end their blocks at different positions, and a replay can bridge gaps that do not overlap.
+        long lostPosition = readBlocks(peers.getFirst(), table, partition)
+                .reversed()
+                .get(indexFromEnd)
+                .key();
         for (StoreCluster.Store peer : peers.subList(0, damagedPeerCount)) {
-            long key = readBlocks(peer, table, partition)
-                    .reversed()
-                    .get(indexFromEnd)
+            long key = peer.rows
+                    .scanRows(table, partition, lostPosition, 1)
+                    .getFirst()
                     .key();
             peer.rows.writeChanges(List.of(new RowChange.Put(table, partition, key, new byte[0])));
             assertThat(cluster.awaitResult(
@@ -227,6 +233,67 @@ class CatchUpTest {
         assertThat(cluster.readAuditPositions(store, AuditQuery.ofPositions(0, 3000)))
                 .isEqualTo(LongStream.rangeClosed(1, 3000).boxed().toList());
         assertThat(store.getMetric(COPY_COUNT)).isZero();
+    }
+
+    @Test
+    void undecodableBlockStopsNoPeer() throws IOException {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        missEdits(300);
+        for (StoreCluster.Store peer : peers) {
+            truncateBlocks(peer);
+        }
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        peers.forEach(cluster::assertMatchesLog);
+    }
+
+    @Test
+    void scrubFetchesUndecodableBlocksFromPeer() throws IOException {
+        cluster.commitRandomEdits(1500);
+        cluster.flushAndTruncateLog();
+        truncateBlocks(store);
+
+        store.restartOn(store.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.readAuditPositions(store, AuditQuery.ALL)).hasSize(1500);
+    }
+
+    @Test
+    void fetchesRestOfGapWhoseStartNoPeerHas() throws IOException {
+        cluster.commitRandomEdits(1500);
+        cluster.flushAndTruncateLog();
+        int partition = StoreCluster.WORLD.getPartition(ResourceId.ofPlayer(1));
+        long firstKey =
+                readBlocks(peers.getFirst(), Table.AUDIT, partition).getFirst().key();
+        for (StoreCluster.Store peer : peers) {
+            long key = readBlocks(peer, Table.AUDIT, partition).getFirst().key();
+            peer.rows.writeChanges(List.of(new RowChange.DeleteBelow(Table.AUDIT, partition, key + 1)));
+            firstKey = Math.min(firstKey, key);
+        }
+        store.getMemoryRows().corruptRows(Table.AUDIT, partition);
+
+        store.restartOn(store.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(cluster.readAuditPositions(store, AuditQuery.ofPositions(firstKey, 1500)))
+                .containsAll(cluster.readAuditPositions(peers.getFirst(), AuditQuery.ofPositions(firstKey, 1500)));
+        assertThat(cluster.awaitResult(
+                        cluster.admin.readAuditTrail(store.node.getId(), partition, AuditQuery.ALL, _ -> {})))
+                .as("reported end of the missing records")
+                .isEqualTo(firstKey);
+    }
+
+    /** Removes the last byte of each audit block in the partition of player 1. */
+    private static void truncateBlocks(StoreCluster.Store target) throws IOException {
+        int partition = StoreCluster.WORLD.getPartition(ResourceId.ofPlayer(1));
+        for (Row row : readBlocks(target, Table.AUDIT, partition)) {
+            byte[] value = Arrays.copyOf(row.value(), row.value().length - 1);
+            target.rows.writeChanges(List.of(new RowChange.Put(Table.AUDIT, partition, row.key(), value)));
+        }
     }
 
     private static Mutation createMutation(boolean setsCustomData, String key) {

@@ -1,11 +1,13 @@
 package dev.wildhearth.chunkstore.audit;
 
+import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One row of an audit table. Its key is the position of its last record.
@@ -38,6 +40,18 @@ public record AuditBlock(long previousPosition, List<AuditRecord> records) {
             records.add(AuditRecord.CODEC.read(reader));
         }
         return new AuditBlock(previousPosition, records);
+    }
+
+    /** Returns nothing if {@code row} is malformed or lacks its last records. Readers treat such a block as missing. */
+    public static Optional<AuditBlock> tryDecode(Row row) {
+        try {
+            return Optional.of(decode(row.value()))
+                    .filter(block -> block.previousPosition == UNLINKED
+                            || (!block.records.isEmpty()
+                                    && block.records.getLast().position() == row.key()));
+        } catch (DecodingException _) {
+            return Optional.empty();
+        }
     }
 
     public byte[] encode() {

@@ -70,7 +70,7 @@ public record AuditReader(RowReader rows, int partition, long headerPosition, Au
                 position = missingPosition;
             }
             for (Row row : blocks) {
-                AuditBlock block = AuditBlock.decode(row.value());
+                AuditBlock block = decodeBlock(row);
                 isLinked &= block.previousPosition() != AuditBlock.UNLINKED;
                 if (block.previousPosition() > position) {
                     missingPosition = block.previousPosition();
@@ -102,7 +102,7 @@ public record AuditReader(RowReader rows, int partition, long headerPosition, Au
                 return Optional.of(new Gap(position, chain.getLastPosition()));
             }
             for (Row row : blocks) {
-                long previousPosition = AuditBlock.decode(row.value()).previousPosition();
+                long previousPosition = decodeBlock(row).previousPosition();
                 if (previousPosition > position) {
                     return Optional.of(new Gap(position, previousPosition));
                 }
@@ -110,5 +110,10 @@ public record AuditReader(RowReader rows, int partition, long headerPosition, Au
             }
         }
         return Optional.empty();
+    }
+
+    /** A malformed block is equivalent to a gap that ends at its key. */
+    private static AuditBlock decodeBlock(Row row) {
+        return AuditBlock.tryDecode(row).orElseGet(() -> new AuditBlock(row.key(), List.of()));
     }
 }
