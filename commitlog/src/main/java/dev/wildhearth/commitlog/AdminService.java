@@ -24,12 +24,19 @@ final class AdminService extends LeaderService<LogAdminRequest> {
     private final EventLoop loop;
     private final Topology topology;
     private final StoreLiveness liveness;
+    private final HistoryCheck historyCheck;
 
-    AdminService(Leadership leadership, LogStateMachine state, NodeContext context, StoreLiveness liveness) {
+    AdminService(
+            Leadership leadership,
+            LogStateMachine state,
+            NodeContext context,
+            StoreLiveness liveness,
+            HistoryCheck historyCheck) {
         super(leadership, state);
         loop = context.loop();
         topology = context.topology();
         this.liveness = liveness;
+        this.historyCheck = historyCheck;
     }
 
     @Override
@@ -59,7 +66,7 @@ final class AdminService extends LeaderService<LogAdminRequest> {
             case LogAdminRequest.FetchHead(long requestId) -> {
                 // Read before the confirmation, because a newer leader may save edits at any later time.
                 long wallClockMillis = loop.getWallClockMillis();
-                leadership.confirmLeadership(() -> connection.send(new LeaderMessage.HeadFetched(
+                leadership.confirmHistory(() -> connection.send(new LeaderMessage.HeadFetched(
                         requestId,
                         new LogHead(
                                 state.getPartitions().getPosition(),
@@ -106,7 +113,8 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                 partitionsByStore.entrySet().stream()
                         .map(entry -> createStoreStatus(entry.getKey(), entry.getValue()))
                         .toList(),
-                state.getHistories().listStoppedPartitions());
+                state.getHistories().listStoppedPartitions(),
+                historyCheck.findWaitReason());
     }
 
     private LogStatus.Store createStoreStatus(NodeId store, List<Partition> partitions) {

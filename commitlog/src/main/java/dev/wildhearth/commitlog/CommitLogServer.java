@@ -25,6 +25,8 @@ public final class CommitLogServer implements Server {
     private final LogStateMachine state;
     private final Replica replica;
     private final Leadership leadership;
+    private final RollbackAcceptance acceptance;
+    private final HistoryCheck historyCheck;
     private final StoreLiveness liveness;
     private final PartitionController controller;
     private final FeedService feedService;
@@ -54,6 +56,7 @@ public final class CommitLogServer implements Server {
             PlacementView placement,
             GuardPolicy guardPolicy) {
         StorePositionGuard.requireNoMarker(context.disk());
+        acceptance = new RollbackAcceptance(context.disk());
         this.placement = placement;
         random = context.random();
         metrics = new LogMetrics(context.metrics(), settings.retentionBudgetBytes());
@@ -63,12 +66,14 @@ public final class CommitLogServer implements Server {
         liveness = new StoreLiveness(context.topology(), settings.storeReplacementTimeout());
         controller = new PartitionController(
                 leadership, state.getPartitions(), context.topology(), liveness, settings.maxConcurrentMoves());
-        var positionGuard = new StorePositionGuard(context, leadership, state);
+        var positionGuard = new StorePositionGuard(context, leadership, state, acceptance);
         feedService = new FeedService(context, replica, state, positionGuard);
-        commitService = new CommitService(leadership, state);
-        progressService = new ProgressService(leadership, state, liveness, positionGuard);
-        mapService = new PartitionMapService(leadership, state);
-        adminService = new AdminService(leadership, state, context, liveness);
+        commitService = new CommitService(leadership, state, positionGuard);
+        historyCheck = new HistoryCheck(
+                context, leadership, state.getPartitions(), positionGuard, acceptance, commitService::broadcastEpoch);
+        progressService = new ProgressService(leadership, state, liveness, historyCheck);
+        mapService = new PartitionMapService(leadership, state, positionGuard);
+        adminService = new AdminService(leadership, state, context, liveness, historyCheck);
         leaderServices = List.of(commitService, progressService, mapService, adminService);
 
         context.network().listen(LogProtocols.FEED, feedService::acceptConnection);
@@ -112,6 +117,7 @@ public final class CommitLogServer implements Server {
         if (leadership.isLeader()) {
             progressService.proposeProgress();
             progressService.publishPosition();
+            mapService.publishPosition();
             publishChanges();
             evictEndedSessions();
         }
@@ -159,6 +165,7 @@ public final class CommitLogServer implements Server {
         @Override
         public void onLeadershipGained() {
             progressService.clearReports();
+            historyCheck.onLeadershipGained();
             controller.onLeadershipGained();
             leadership.onLeadershipGained(random.nextLong());
             updateGauges();
@@ -189,7 +196,19 @@ public final class CommitLogServer implements Server {
         }
 
         @Override
+        public void onRollbackAccepted(int term) {
+            // A replay may contain the acceptance of an earlier rollback.
+            if (term == replica.getTerm()) {
+                acceptance.clearRequest();
+            }
+        }
+
+        @Override
         public void onBatchAccepted(int byteCount) {
+            if (acceptance.isRequested() && replica.getState() == State.SERVING) {
+                // The group saves edits, so this replica has missed the acceptance, or none was needed.
+                acceptance.clearRequest();
+            }
             feedService.requestSend();
             if (leadership.isLeader()) {
                 metrics.countAcceptedBatch(byteCount);

@@ -2,9 +2,11 @@ package dev.wildhearth.commitlog;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.Submission;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.DecodingException;
@@ -28,14 +30,29 @@ final class CommitService extends LeaderService<CommitRequest> {
     private LeaderMessage.BlockedPartitions blockedPartitions =
             new LeaderMessage.BlockedPartitions(List.of(), List.of());
 
-    CommitService(Leadership leadership, LogStateMachine state) {
+    private final StorePositionGuard positionGuard;
+
+    CommitService(Leadership leadership, LogStateMachine state, StorePositionGuard positionGuard) {
         super(leadership, state);
+        this.positionGuard = positionGuard;
+    }
+
+    @Override
+    boolean isAnnouncing() {
+        return super.isAnnouncing() && leadership.isHistoryConfirmed();
     }
 
     @Override
     void handleRequest(Connection<LeaderMessage> connection, CommitRequest request) {
         switch (request) {
             case CommitRequest.SubmitBatch(byte[] submission) -> handleSubmission(connection, submission);
+            case CommitRequest.ExpectHistory(LogWitness witness) ->
+                positionGuard.checkClient(connection.getPeer(), witness);
+            case CommitRequest.RecordLockWitness(LockWitness witness) -> handleLockWitness(connection, witness);
+            case CommitRequest.ClaimSession claim -> {
+                bindSession(connection, claim.sessionId());
+                leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.ClaimSession(claim)));
+            }
             case CommitRequest.UpdateFences update -> {
                 bindSession(connection, update.sessionId());
                 leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.UpdateFences(update)));
@@ -58,7 +75,10 @@ final class CommitService extends LeaderService<CommitRequest> {
     }
 
     void sendAnswer(SessionId sessionId, LeaderMessage answer) {
-        connectionsBySession.getOrDefault(sessionId, List.of()).forEach(connection -> connection.send(answer));
+        LeaderMessage message = answer instanceof LeaderMessage.StreamStatus status
+                ? new LeaderMessage.StreamAnswer(status, state.getIncarnations().getIncarnation(status.position()))
+                : answer;
+        connectionsBySession.getOrDefault(sessionId, List.of()).forEach(connection -> connection.send(message));
     }
 
     void publishBlockedPartitions() {
@@ -71,6 +91,15 @@ final class CommitService extends LeaderService<CommitRequest> {
             }
             blockedPartitions = message;
             broadcastMessage(message);
+        }
+    }
+
+    private void handleLockWitness(Connection<LeaderMessage> connection, LockWitness witness) {
+        LockWitness storedWitness = state.getLockWitness();
+        if (witness.conflictsWith(storedWitness)) {
+            connection.send(new LeaderMessage.LockWitnessConflict(storedWitness));
+        } else if (!storedWitness.includesWitness(witness)) {
+            leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.RecordLockWitness(witness)));
         }
     }
 

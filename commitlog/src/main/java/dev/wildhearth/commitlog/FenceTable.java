@@ -153,6 +153,13 @@ final class FenceTable {
         }
     }
 
+    /** Treats every resource without an entry as written at {@code position}, the log's last. */
+    void raiseWritePositions(long position) {
+        for (int floorKey = 0; floorKey < FLOOR_COUNT; floorKey++) {
+            floors.setValue(floors.insertRow(floorKey), WRITE_POSITION_COLUMN, position);
+        }
+    }
+
     List<Supplier<byte[]>> captureEntries() {
         return entries.takeSnapshot();
     }

@@ -13,6 +13,9 @@ final class IncarnationTable {
     /** Stands for the incarnation of a position that precedes the table. */
     private static final long UNKNOWN_INCARNATION = 0;
 
+    /** Stands for the incarnations of positions that the log has lost, and that only stores have. */
+    private static final long LOST_INCARNATION = 1;
+
     private static final int MAX_INCARNATION_COUNT = 4096;
     private static final Codec<List<LogWitness>> CODEC = Codecs.createListCodec(Codecs.derive(LogWitness.class));
 
@@ -26,16 +29,26 @@ final class IncarnationTable {
         }
     }
 
+    void startLostRange(long firstPosition) {
+        startIncarnation(firstPosition, LOST_INCARNATION);
+    }
+
     /** Requires that the log has reached {@code position}. */
     long getIncarnation(long position) {
         Map.Entry<Long, Long> entry = incarnationsByFirstPosition.floorEntry(position);
         return entry == null ? UNKNOWN_INCARNATION : entry.getValue();
     }
 
+    LogWitness createWitness(long position) {
+        return new LogWitness(position, getIncarnation(position));
+    }
+
     /** Requires that the log has reached the position of {@code witness}. */
     boolean contradictsWitness(LogWitness witness) {
         long incarnation = getIncarnation(witness.position());
-        return incarnation != UNKNOWN_INCARNATION && incarnation != witness.incarnation();
+        return incarnation != UNKNOWN_INCARNATION
+                && incarnation != LOST_INCARNATION
+                && incarnation != witness.incarnation();
     }
 
     /** Returns the first position of each incarnation, in ascending order. */

@@ -25,6 +25,11 @@ abstract class LeaderService<Q> {
         return Optional.empty();
     }
 
+    /** Returns whether clients are told of the current epoch. */
+    boolean isAnnouncing() {
+        return leadership.isAccepting();
+    }
+
     void onConnect(Connection<LeaderMessage> connection) {}
 
     void onDisconnect(Connection<LeaderMessage> connection) {}
@@ -32,7 +37,7 @@ abstract class LeaderService<Q> {
     final ConnectionHandler<Q> acceptConnection(Connection<LeaderMessage> connection) {
         onConnect(connection);
         connections.add(connection);
-        if (leadership.isAccepting()) {
+        if (isAnnouncing()) {
             announceEpoch(connection);
         }
         return new ConnectionHandler<>() {
@@ -55,7 +60,9 @@ abstract class LeaderService<Q> {
     }
 
     final void broadcastEpoch() {
-        connections.forEach(this::announceEpoch);
+        if (isAnnouncing()) {
+            connections.forEach(this::announceEpoch);
+        }
     }
 
     final void broadcastMessage(LeaderMessage message) {

@@ -7,12 +7,16 @@ import dev.wildhearth.consensus.Replica;
  *
  * <p>Clients resend in each epoch, so epochs also implement backpressure: an overloaded leader drops requests and starts
  * another epoch. That command applies once the backlog has been answered, and clients resend only what was dropped.
+ *
+ * <p>A new leader also drops requests until the {@link HistoryCheck} of its term has passed.
  */
 final class Leadership {
     private final Replica replica;
     private final long retentionBudgetBytes;
     private boolean isLeader;
     private boolean isAccepting;
+    private boolean isHistoryConfirmed;
+    private boolean hasDroppedRequest;
 
     Leadership(Replica replica, long retentionBudgetBytes) {
         this.replica = replica;
@@ -24,8 +28,23 @@ final class Leadership {
         return isLeader;
     }
 
+    int getTerm() {
+        return replica.getTerm();
+    }
+
     boolean isAccepting() {
         return isAccepting;
+    }
+
+    boolean isHistoryConfirmed() {
+        return isHistoryConfirmed;
+    }
+
+    void setHistoryConfirmed(boolean isConfirmed) {
+        isHistoryConfirmed = isConfirmed;
+        if (isConfirmed && hasDroppedRequest) {
+            proposeEpoch();
+        }
     }
 
     /** {@code incarnation} is random, and precedes every position that this leader assigns. */
@@ -37,6 +56,7 @@ final class Leadership {
 
     void onLeadershipLost() {
         isLeader = false;
+        isHistoryConfirmed = false;
         isAccepting = false;
     }
 
@@ -46,6 +66,10 @@ final class Leadership {
 
     /** Proposes a client's command, or drops it until the client resends it in the next epoch. */
     void proposeRequest(byte[] command) {
+        if (!isHistoryConfirmed) {
+            hasDroppedRequest = true;
+            return;
+        }
         if (isAccepting && replica.isOverloaded()) {
             proposeEpoch();
         }
@@ -65,7 +89,17 @@ final class Leadership {
         }
     }
 
+    /** Like {@link #confirmLeadership}, for a client's request whose answer a rollback would make wrong. */
+    void confirmHistory(Runnable onConfirmed) {
+        if (isHistoryConfirmed) {
+            confirmLeadership(onConfirmed);
+        } else {
+            hasDroppedRequest = true;
+        }
+    }
+
     private void proposeEpoch() {
+        hasDroppedRequest = false;
         isAccepting = false;
         proposeCommand(new LogCommand.StartEpoch(retentionBudgetBytes));
     }

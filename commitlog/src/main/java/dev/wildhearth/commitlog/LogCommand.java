@@ -1,5 +1,6 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LogAdminRequest;
@@ -65,6 +66,24 @@ sealed interface LogCommand {
     /** Gives the following positions a new {@linkplain dev.wildhearth.cluster.log.LogWitness incarnation}. */
     @Tag(40)
     record StartIncarnation(long incarnation) implements LogCommand {}
+
+    @Tag(60)
+    record ClaimSession(CommitRequest.ClaimSession request) implements LogCommand {}
+
+    /** Replaces the stored witness if {@code witness} includes it. */
+    @Tag(61)
+    record RecordLockWitness(LockWitness witness) implements LogCommand {}
+
+    /**
+     * Continues a rolled-back log from the stores' copies, and ends all sessions.
+     *
+     * @param term the proposer's Raft term
+     * @param lastLostPosition at least every position that the lost history has assigned
+     * @param copyPositions by partition, the position of its most advanced copy, or the log's if that is higher
+     */
+    @Tag(62)
+    record AcceptRollback(int term, long incarnation, long lastLostPosition, long[] copyPositions)
+            implements LogCommand {}
 
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}

@@ -1,5 +1,6 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
@@ -31,16 +32,22 @@ import org.jspecify.annotations.Nullable;
  * flushed them, so a snapshot preserves the verdicts and the Raft log can be truncated at any time.
  */
 final class LogStateMachine implements DecidingStateMachine {
-    private static final int SNAPSHOT_FORMAT_VERSION = 2;
+    private static final int SNAPSHOT_FORMAT_VERSION = 3;
+
+    /** The first version in which a {@link LockSnapshot} follows the incarnations. */
+    private static final int LOCK_FORMAT_VERSION = 3;
 
     /** The first version whose header is followed by the partitions' histories and the incarnations. */
     private static final int HISTORY_FORMAT_VERSION = 2;
 
     private static final Codec<SnapshotHeader> SNAPSHOT_HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
+    private static final Codec<LockSnapshot> LOCK_SNAPSHOT_CODEC = Codecs.derive(LockSnapshot.class);
 
     /** Receives the results of commands, on every replica and again in a replay. */
     interface Listener {
         default void onEpochStarted() {}
+
+        default void onRollbackAccepted(int term) {}
 
         default void onSessionAnswered(SessionId sessionId, LeaderMessage answer) {}
 
@@ -63,6 +70,8 @@ final class LogStateMachine implements DecidingStateMachine {
             int entryPartCount,
             int floorPartCount) {}
 
+    private record LockSnapshot(LockWitness witness, List<SessionTable.Claim> claims) {}
+
     private record Refusal(String reason, boolean isStaleWrite) {}
 
     private final WorldSettings world;
@@ -73,6 +82,7 @@ final class LogStateMachine implements DecidingStateMachine {
     private final IncarnationTable incarnations = new IncarnationTable();
     private final FenceTable fences;
     private final PartitionTable partitions;
+    private LockWitness lockWitness = LockWitness.NONE;
     private long epoch;
 
     /** What the current command has answered or moved. */
@@ -88,6 +98,10 @@ final class LogStateMachine implements DecidingStateMachine {
 
     long getEpoch() {
         return epoch;
+    }
+
+    LockWitness getLockWitness() {
+        return lockWitness;
     }
 
     int getFenceEntryCount() {
@@ -144,6 +158,9 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.TransferFences(var request) ->
                 answerFences(request.sessionId(), request.requestNumber(), request.transfers(), fences::applyTransfer);
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
+            case LogCommand.ClaimSession(var request) -> applyClaim(request);
+            case LogCommand.RecordLockWitness(var witness) -> recordLockWitness(witness);
+            case LogCommand.AcceptRollback acceptance -> acceptRollback(acceptance);
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
                 partitions.appendMarker(0, world.partitionCount());
@@ -180,6 +197,7 @@ final class LogStateMachine implements DecidingStateMachine {
                 floorParts.size());
         byte[] encodedHistories = histories.takeSnapshot();
         byte[] encodedIncarnations = incarnations.takeSnapshot();
+        var lockSnapshot = new LockSnapshot(lockWitness, sessions.listClaims());
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> {
             var writer = new ByteWriter();
@@ -187,6 +205,7 @@ final class LogStateMachine implements DecidingStateMachine {
             SNAPSHOT_HEADER_CODEC.write(writer, header);
             writer.writeBytes(encodedHistories);
             writer.writeBytes(encodedIncarnations);
+            LOCK_SNAPSHOT_CODEC.write(writer, lockSnapshot);
             return writer.toByteArray();
         });
         parts.addAll(entryParts);
@@ -202,6 +221,11 @@ final class LogStateMachine implements DecidingStateMachine {
         SnapshotHeader header = readSnapshotHeader(reader, formatVersion);
         histories.restoreSnapshot(formatVersion < HISTORY_FORMAT_VERSION ? new byte[0] : reader.readBytes());
         incarnations.restoreSnapshot(reader.hasRemaining() ? reader.readBytes() : new byte[0]);
+        LockSnapshot lockSnapshot = formatVersion < LOCK_FORMAT_VERSION
+                ? new LockSnapshot(LockWitness.NONE, List.of())
+                : LOCK_SNAPSHOT_CODEC.read(reader);
+        lockWitness = lockSnapshot.witness();
+        sessions.replaceClaims(lockSnapshot.claims());
         int floorStartIndex = 1 + header.entryPartCount();
         int recordStartIndex = floorStartIndex + header.floorPartCount();
         epoch = header.epoch();
@@ -223,6 +247,36 @@ final class LogStateMachine implements DecidingStateMachine {
                             .formatted(header.generation(), partitionCount, world));
         }
         return header;
+    }
+
+    private void applyClaim(CommitRequest.ClaimSession request) {
+        var claim = new SessionTable.Claim(request.sessionId(), request.clientId());
+        request.witness().filter(witness -> !witness.conflictsWith(lockWitness)).ifPresent(witness -> {
+            recordLockWitness(witness);
+            sessions.claimSession(claim);
+        });
+        boolean isAccepted = sessions.hasClaim(claim);
+        verdict.add(isAccepted ? 1 : 0);
+        listener.onSessionAnswered(
+                claim.sessionId(), new LeaderMessage.ClaimResult(claim.sessionId(), claim.clientId(), isAccepted));
+    }
+
+    private void recordLockWitness(LockWitness witness) {
+        if (witness.includesWitness(lockWitness)) {
+            lockWitness = witness;
+        }
+        verdict.add(lockWitness.lastToken());
+    }
+
+    private void acceptRollback(LogCommand.AcceptRollback command) {
+        incarnations.startLostRange(partitions.getPosition() + 1);
+        partitions.skipToPosition(command.lastLostPosition() + 1, command.copyPositions());
+        incarnations.startIncarnation(partitions.getPosition(), command.incarnation());
+        fences.evictEntries(_ -> true);
+        fences.raiseWritePositions(partitions.getPosition());
+        sessions.streamOpenSessions().toList().forEach(sessions::endSession);
+        sessions.replaceClaims(List.of());
+        listener.onRollbackAccepted(command.term());
     }
 
     private void applyMove(int index, Consumer<Partition> step) {

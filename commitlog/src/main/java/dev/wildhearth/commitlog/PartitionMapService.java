@@ -1,7 +1,7 @@
 package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.log.LeaderMessage;
-import dev.wildhearth.cluster.log.LogProtocols;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.runtime.Connection;
 import java.util.List;
@@ -9,25 +9,37 @@ import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Pushes the partition map to workers, gateways and stores. */
-final class PartitionMapService extends LeaderService<LogProtocols.NoRequest> {
+/** Pushes the partition map to workers, gateways and stores, and the position that each returns to later leaders. */
+final class PartitionMapService extends LeaderService<LogWitness> {
     private static final Logger LOGGER = LoggerFactory.getLogger(PartitionMapService.class);
 
     private LeaderMessage.MapChanged publishedMap =
             new LeaderMessage.MapChanged(new PartitionMap(List.of()), List.of());
 
-    PartitionMapService(Leadership leadership, LogStateMachine state) {
+    private final StorePositionGuard positionGuard;
+    private long publishedPosition;
+
+    PartitionMapService(Leadership leadership, LogStateMachine state, StorePositionGuard positionGuard) {
         super(leadership, state);
+        this.positionGuard = positionGuard;
     }
 
     @Override
-    void handleRequest(Connection<LeaderMessage> connection, LogProtocols.NoRequest request) {
-        closeConnection(connection);
+    void handleRequest(Connection<LeaderMessage> connection, LogWitness witness) {
+        positionGuard.checkClient(connection.getPeer(), witness);
     }
 
     @Override
     Optional<LeaderMessage> getInitialMessage() {
         return Optional.of(publishedMap);
+    }
+
+    void publishPosition() {
+        if (publishedPosition != state.getPartitions().getPosition()) {
+            publishedPosition = state.getPartitions().getPosition();
+            broadcastMessage(
+                    new LeaderMessage.LeaderPosition(state.getIncarnations().createWitness(publishedPosition)));
+        }
     }
 
     void publishMap() {

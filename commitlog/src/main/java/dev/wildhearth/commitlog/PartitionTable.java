@@ -121,6 +121,18 @@ final class PartitionTable {
         appendRecord(index, encodedStep, 0, encodedStep.length);
     }
 
+    /** Continues at {@code newPosition}. A copy behind its element of {@code copyPositions} must catch up from a peer. */
+    void skipToPosition(long newPosition, long[] copyPositions) {
+        for (int index = 0; index < partitions.length; index++) {
+            if (copyPositions[index] > position) {
+                retainedBytes -= partitions[index].getRetainedBytes();
+                partitions[index].getRecords().skipThrough(copyPositions[index]);
+            }
+        }
+        position = newPosition;
+        Arrays.fill(maxRecordPositions, position);
+    }
+
     /** Returns whether batches that write to the partition must be refused. */
     boolean isAtHardLimit(int index) {
         return partitions[index].getRetainedBytes() > HARD_LIMIT_FACTOR * (budgetBytes - retainedBytes);

@@ -20,16 +20,15 @@ import java.util.TreeMap;
  */
 final class ProgressService extends LeaderService<ProgressReport> {
     private final StoreLiveness liveness;
-    private final StorePositionGuard positionGuard;
+    private final HistoryCheck historyCheck;
     private final Map<NodeId, Connection<LeaderMessage>> connectionsByStore = new HashMap<>();
     private final Set<NodeId> withdrawnStores = new HashSet<>();
     private final Map<NodeId, LogCommand.StoreProgress> unproposedProgress = new TreeMap<>();
 
-    ProgressService(
-            Leadership leadership, LogStateMachine state, StoreLiveness liveness, StorePositionGuard positionGuard) {
+    ProgressService(Leadership leadership, LogStateMachine state, StoreLiveness liveness, HistoryCheck historyCheck) {
         super(leadership, state);
         this.liveness = liveness;
-        this.positionGuard = positionGuard;
+        this.historyCheck = historyCheck;
     }
 
     @Override
@@ -50,12 +49,12 @@ final class ProgressService extends LeaderService<ProgressReport> {
     void handleRequest(Connection<LeaderMessage> connection, ProgressReport report) {
         if (report.entries().size() > state.getPartitions().getPartitionCount()) {
             closeConnection(connection);
-        } else if (leadership.isAccepting()
-                && report.epoch() == state.getEpoch()
-                && positionGuard.checkReport(connection.getPeer(), report)) {
+        } else if (leadership.isAccepting() && report.epoch() == state.getEpoch()) {
             liveness.recordReport(connection.getPeer());
-            withdrawnStores.remove(connection.getPeer());
-            replaceEntries(connection.getPeer(), report.entries());
+            if (historyCheck.checkReport(connection.getPeer(), report)) {
+                withdrawnStores.remove(connection.getPeer());
+                replaceEntries(connection.getPeer(), report.entries());
+            }
         }
     }
 
@@ -83,7 +82,8 @@ final class ProgressService extends LeaderService<ProgressReport> {
     }
 
     void publishPosition() {
-        broadcastMessage(new LeaderMessage.LeaderPosition(state.getPartitions().getPosition()));
+        broadcastMessage(new LeaderMessage.LeaderPosition(
+                state.getIncarnations().createWitness(state.getPartitions().getPosition())));
     }
 
     private void withdrawStore(NodeId store) {

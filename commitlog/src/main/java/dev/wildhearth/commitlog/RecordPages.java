@@ -89,6 +89,12 @@ final class RecordPages {
         droppedPages.clear();
     }
 
+    /** Treats all records up to {@code position}, which is beyond the last one, as dropped. */
+    void skipThrough(long position) {
+        truncateThrough(position);
+        truncatedPosition = position;
+    }
+
     boolean isTruncatedAfter(Cursor cursor) {
         return cursor.position < truncatedPosition;
     }

@@ -26,6 +26,11 @@ final class SessionTable {
 
     record Snapshot(List<StreamStatus> streams, List<Tombstone> tombstones, long sweptBucketCount) {}
 
+    record Claim(SessionId sessionId, long clientId) {}
+
+    /** Each key is also in {@code streams}. */
+    private final Map<SessionId, Claim> claims = new LinkedHashMap<>();
+
     private final Map<SessionId, StreamStatus> streams = new LinkedHashMap<>();
 
     /** In the order in which the sessions ended. Each key is also in {@code streams}. */
@@ -36,6 +41,27 @@ final class SessionTable {
     /** Returns the session's latest stream, which has number 0 if the session is new. */
     StreamStatus registerSession(SessionId sessionId) {
         return streams.computeIfAbsent(sessionId, id -> new StreamStatus(id, 0, 0, 0, Optional.empty()));
+    }
+
+    /** Does nothing if any client has used the session, or if it has ended. */
+    void claimSession(Claim claim) {
+        if (!streams.containsKey(claim.sessionId())) {
+            registerSession(claim.sessionId());
+            claims.put(claim.sessionId(), claim);
+        }
+    }
+
+    boolean hasClaim(Claim claim) {
+        return claim.equals(claims.get(claim.sessionId()));
+    }
+
+    List<Claim> listClaims() {
+        return List.copyOf(claims.values());
+    }
+
+    void replaceClaims(List<Claim> newClaims) {
+        claims.clear();
+        newClaims.forEach(claim -> claims.put(claim.sessionId(), claim));
     }
 
     void putStream(StreamStatus stream) {
@@ -65,7 +91,9 @@ final class SessionTable {
         }
         while (tombstones.size() > MAX_TOMBSTONE_COUNT
                 && tombstones.firstEntry().getValue().sweepTarget() <= sweptBucketCount) {
-            streams.remove(tombstones.pollFirstEntry().getKey());
+            SessionId sessionId = tombstones.pollFirstEntry().getKey();
+            streams.remove(sessionId);
+            claims.remove(sessionId);
         }
     }
 

@@ -102,6 +102,7 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
 
     private List<String> listPartitionFailures(LogStatus status) {
         var reasons = new ArrayList<String>();
+        status.waitReason().ifPresent(reasons::add);
         status.describeStops().forEach(stop -> reasons.add(stop + "; see `world branches`"));
         Set<NodeId> answeringStores = streamStatuses(Role.CHUNKSTORE)
                 .filter(NodeStatus::hasAnswered)

@@ -65,8 +65,12 @@ final class LeaderEndpoint<Q, R> {
         }
 
         void startServing(Function<Connection<R>, ConnectionHandler<Q>> leaderAcceptor) {
-            handler = leaderAcceptor.apply(this);
-            connection.send(new LeaderMessage.TermStarted<>(replica.getTerm()));
+            replica.confirmLeadership(() -> {
+                if (clients.contains(this)) {
+                    handler = leaderAcceptor.apply(this);
+                    connection.send(new LeaderMessage.TermStarted<>(replica.getTerm()));
+                }
+            });
         }
 
         void stopServing() {

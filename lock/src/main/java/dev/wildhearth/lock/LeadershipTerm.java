@@ -20,6 +20,8 @@ final class LeadershipTerm {
 
     LeadershipTerm(ReplicaContext context) {
         this.context = context;
+        context.proposeCommand(
+                new LockCommand.StartIncarnation(context.node().random().nextLong()));
         placement = new PlacementService(context);
         sessions = new SessionService(context, placement);
         leases = new LeaseService(context, placement);

@@ -206,6 +206,12 @@ final class LeaseService implements LockState.Observer {
                     .sessions
                     .findOwnSession(resume.sessionId(), connection.getPeer(), resume.processId())
                     .orElse(null);
+            if (session != null
+                    && (resume.receivedEventBatch() > session.outbox.getLastNumber()
+                            || resume.appliedRequestBatch() > session.appliedRequestBatch)) {
+                session = null;
+                context.reportLostState(0);
+            }
             if (session != null) {
                 sentEventBatch = resume.receivedEventBatch();
                 receivedRequestBatch = session.appliedRequestBatch;

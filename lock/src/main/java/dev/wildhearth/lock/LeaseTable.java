@@ -120,6 +120,10 @@ final class LeaseTable {
         return lastToken;
     }
 
+    void setLastToken(long token) {
+        lastToken = token;
+    }
+
     List<Session> getWaiters(long resourceId) {
         return waiters.getSessionIds(resourceId).stream()
                 .flatMap(sessionId -> sessions.findSession(sessionId).stream())

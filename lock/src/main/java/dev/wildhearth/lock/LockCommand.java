@@ -1,6 +1,7 @@
 package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -48,4 +49,12 @@ sealed interface LockCommand {
 
     @Tag(51)
     record AcknowledgeRollout(long number, SessionId sessionId) implements LockCommand {}
+
+    /** A leader's first command, with a random {@code id}. */
+    @Tag(90)
+    record StartIncarnation(long id) implements LockCommand {}
+
+    /** If the history lacks {@code witness}, ends all sessions, raises the counters past it and restores its rollout. */
+    @Tag(91)
+    record RestoreWitness(LockWitness witness) implements LockCommand {}
 }

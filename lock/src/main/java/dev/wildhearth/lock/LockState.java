@@ -2,6 +2,7 @@ package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LeaseEvent;
 import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
@@ -45,6 +46,9 @@ final class LockState implements DecidingStateMachine {
 
         default void onPlacementChanged(PlacementProtocol.Update update) {}
 
+        /** The state lacked {@code witness}, and has been raised past it. */
+        default void onWitnessRestored(LockWitness witness) {}
+
         /** The last callback for {@code command}, whether or not it had an effect. */
         default void onCommandApplied(LockCommand command) {}
     }
@@ -73,6 +77,15 @@ final class LockState implements DecidingStateMachine {
     @Tag(50)
     record HeaderWithRollout(Header header, Regions regions, PluginRollout rollout) implements SnapshotHeader {}
 
+    @Tag(90)
+    record HeaderWithHistory(HeaderWithRollout header, List<LockWitness.Incarnation> incarnations)
+            implements SnapshotHeader {}
+
+    // A lost history may have continued after its witness, so a restore skips this many values.
+    private static final long SKIPPED_SESSION_COUNT = 1 << 10;
+    private static final long SKIPPED_TOKEN_COUNT = 1L << 30;
+    private static final long SKIPPED_PLACEMENT_VERSION_COUNT = 1 << 20;
+
     private static final Codec<SnapshotHeader> HEADER_CODEC = Codecs.derive(SnapshotHeader.class);
     private static final Codec<List<LeaseProtocol.EventBatch>> EVENTS_CODEC =
             Codecs.createListCodec(Codecs.derive(LeaseProtocol.EventBatch.class));
@@ -84,6 +97,7 @@ final class LockState implements DecidingStateMachine {
     final LeaseTable leases;
     final PlacementTable placement;
 
+    private final IncarnationHistory history = new IncarnationHistory();
     private final EventRecorder recorder;
     private final List<Observer> observers = new ArrayList<>();
 
@@ -107,6 +121,15 @@ final class LockState implements DecidingStateMachine {
 
     PluginRollout getRollout() {
         return rollout;
+    }
+
+    LockWitness createWitness() {
+        return new LockWitness(
+                history.listLatest(),
+                sessions.getLastSessionId(),
+                leases.getLastToken(),
+                placement.getVersion(),
+                rollout);
     }
 
     void addObserver(Observer observer) {
@@ -150,16 +173,23 @@ final class LockState implements DecidingStateMachine {
                         .ifPresent(session -> applyRequests(session, requests.batch()));
             case LockCommand.ActivatePlugins command -> activatePlugins(command);
             case LockCommand.AcknowledgeRollout command -> acknowledgeRollout(command);
+            case LockCommand.StartIncarnation start -> history.startIncarnation(start.id());
+            case LockCommand.RestoreWitness restore -> {
+                restoreWitness(restore.witness());
+                previousToken = leases.getLastToken();
+            }
             case LockCommand.SweepLeases _ -> leases.sweepEndedRows();
             case LockCommand.ChangePlacement command -> changePlacement(command.change());
             case LockCommand.ChangeRegions command -> publishPlacement(placement.applyRegions(command.regions()));
         }
+        history.countCommand();
         for (Session session : notifiedSessions) {
             session.outbox.closeBatch();
             observers.forEach(observer -> observer.onOutboxExtended(session));
         }
         notifiedSessions.clear();
-        observers.forEach(observer -> observer.onLeasesGranted(leases.getLastToken() - previousToken));
+        long grantCount = leases.getLastToken() - previousToken;
+        observers.forEach(observer -> observer.onLeasesGranted(grantCount));
         observers.forEach(observer -> observer.onCommandApplied(proposal.command()));
     }
 
@@ -173,9 +203,8 @@ final class LockState implements DecidingStateMachine {
                 sessions.toImage(),
                 leases.toImage(),
                 tableParts.stream().map(List::size).toList());
-        SnapshotHeader fullHeader = rollout.number() == 0
-                ? new HeaderWithRegions(header, placement.getRegions())
-                : new HeaderWithRollout(header, placement.getRegions(), rollout);
+        var fullHeader = new HeaderWithHistory(
+                new HeaderWithRollout(header, placement.getRegions(), rollout), history.toImage());
         List<Supplier<byte[]>> parts = new ArrayList<>();
         parts.add(() -> HEADER_CODEC.encode(fullHeader));
         tableParts.forEach(parts::addAll);
@@ -188,11 +217,16 @@ final class LockState implements DecidingStateMachine {
 
     @Override
     public void restoreSnapshot(List<byte[]> parts) {
+        history.restoreImage(List.of());
         HeaderWithRollout fullHeader = switch (HEADER_CODEC.decode(parts.getFirst())) {
             case Header released -> new HeaderWithRollout(released, Regions.EMPTY, PluginRollout.NONE);
             case HeaderWithRegions earlier ->
                 new HeaderWithRollout(earlier.header(), earlier.regions(), PluginRollout.NONE);
-            case HeaderWithRollout current -> current;
+            case HeaderWithRollout earlier -> earlier;
+            case HeaderWithHistory current -> {
+                history.restoreImage(current.incarnations());
+                yield current.header();
+            }
         };
         Header header = fullHeader.header();
         Iterator<Integer> partCounts = header.partCounts().iterator();
@@ -243,6 +277,31 @@ final class LockState implements DecidingStateMachine {
         observers.forEach(observer -> observer.onSessionEnded(session.getId(), reason));
         leases.transferContendedLeases(session);
         changePlacement(PlacementChange.EMPTY);
+    }
+
+    private void restoreWitness(LockWitness witness) {
+        if (!history.includesWitness(witness)) {
+            leases.setLastToken(Math.max(leases.getLastToken(), witness.lastToken()) + SKIPPED_TOKEN_COUNT);
+            List.copyOf(sessions.getSessions()).forEach(session -> endSession(session, SessionEndReason.REPLACED));
+            sessions.skipIds(
+                    Math.max(0, witness.lastSessionId() - sessions.getLastSessionId()) + SKIPPED_SESSION_COUNT);
+            restoreRollout(witness.rollout());
+            placement.restoreVersion(
+                    Math.max(placement.getVersion(), witness.placementVersion()) + SKIPPED_PLACEMENT_VERSION_COUNT,
+                    placement.getRegions());
+            placement.getUpdatesAfter(0).forEach(this::publishPlacement);
+            observers.forEach(observer -> observer.onWitnessRestored(witness));
+        }
+        history.addWitness(witness);
+    }
+
+    /** Workers load only a rollout with a higher number than their own, so one that both histories have used is skipped. */
+    private void restoreRollout(PluginRollout lost) {
+        if (lost.number() > rollout.number()
+                || (lost.number() == rollout.number() && !lost.version().equals(rollout.version()))) {
+            rollout = new PluginRollout(
+                    Math.max(lost.number(), rollout.number() + 1), lost.version(), lost.previousVersion(), List.of());
+        }
     }
 
     private void activatePlugins(LockCommand.ActivatePlugins command) {

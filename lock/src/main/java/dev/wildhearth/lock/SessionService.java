@@ -1,5 +1,6 @@
 package dev.wildhearth.lock;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.lock.SessionProtocol;
@@ -70,7 +71,19 @@ final class SessionService implements LockState.Observer {
             answerOpen(open);
         } else if (command instanceof LockCommand.CloseSession close) {
             sendToProcess(close.worker(), close.processId(), new SessionProtocol.Closed());
+        } else if (command instanceof LockCommand.ActivatePlugins) {
+            var response = new SessionProtocol.WitnessChanged(context.state().createWitness());
+            clients.forEach(client -> client.connection.send(response));
         }
+    }
+
+    @Override
+    public void onWitnessRestored(LockWitness witness) {
+        LOGGER.error(
+                "most disks of the lock service were rolled back; ended all sessions, raised the counters and restored the plug-in version: lastSessionId={} lastToken={} version={}",
+                witness.lastSessionId(),
+                witness.lastToken(),
+                context.state().getRollout().version());
     }
 
     private void answerOpen(LockCommand.OpenSession open) {
@@ -86,7 +99,10 @@ final class SessionService implements LockState.Observer {
                 open.worker(),
                 open.processId(),
                 session.processId == open.processId()
-                        ? new SessionProtocol.Opened(session.getId(), session.termMillis)
+                        ? new SessionProtocol.Opened(
+                                session.getId(),
+                                session.termMillis,
+                                context.state().createWitness())
                         : new SessionProtocol.Superseded(session.getId()));
     }
 
@@ -111,6 +127,9 @@ final class SessionService implements LockState.Observer {
             switch (request) {
                 case SessionProtocol.Open open -> {
                     processId = open.processId();
+                    open.formerProcessIds()
+                            .forEach(formerId -> context.proposeCommand(
+                                    new LockCommand.CloseSession(connection.getPeer(), formerId)));
                     context.proposeCommand(new LockCommand.OpenSession(
                             connection.getPeer(),
                             processId,
@@ -120,6 +139,8 @@ final class SessionService implements LockState.Observer {
                             placement.getInitialShare()));
                 }
                 case SessionProtocol.Renew renew -> renewSession(renew);
+                case SessionProtocol.RestoreWitness restore ->
+                    context.proposeCommand(new LockCommand.RestoreWitness(restore.witness()));
                 case SessionProtocol.Close close -> {
                     processId = close.processId();
                     context.proposeCommand(new LockCommand.CloseSession(connection.getPeer(), processId));
@@ -153,7 +174,8 @@ final class SessionService implements LockState.Observer {
                 context.replica().confirmLeadership(() -> {
                     if (sessions.findSession(sessionId).isPresent()) {
                         context.journal().recordRenewal(sessionId, receivedAtMillis);
-                        connection.send(new SessionProtocol.Renewed(sessionId, renew.sentAtNanos()));
+                        connection.send(new SessionProtocol.Renewed(
+                                sessionId, renew.sentAtNanos(), context.state().createWitness()));
                     }
                 });
             } else {

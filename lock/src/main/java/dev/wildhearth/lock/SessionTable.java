@@ -34,6 +34,10 @@ final class SessionTable {
         return session;
     }
 
+    void skipIds(long idCount) {
+        openedCount = Math.min(openedCount + idCount, SessionId.MAX_COUNTER);
+    }
+
     void removeSession(Session session) {
         sessionsById.remove(session.getId().value());
     }

@@ -184,6 +184,20 @@ class LeaseTest {
     }
 
     @Test
+    void olderProcessThatReplacesItsSessionDoesNotFenceNewer() {
+        first.tickTimer.cancel();
+        var newer = new RecordingWorker(cluster.getNode(first).getContext());
+        cluster.waitUntil(() -> !first.isOpen);
+
+        first.session.replaceSession();
+        cluster.runMillis(5000);
+
+        assertThat(first.isOpen).isFalse();
+        assertThat(newer.session.isValid()).isTrue();
+        assertThat(newer.sessionIds).hasSize(1);
+    }
+
+    @Test
     void drainingKeepsLeasesAndClosingEndsThem() {
         cluster.acquireLease(first, CHUNK);
         second.acquireLease(CHUNK);

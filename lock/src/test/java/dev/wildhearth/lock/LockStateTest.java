@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.cluster.lock.LeaseProtocol;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.GatewayPlan;
 import dev.wildhearth.cluster.placement.PluginRollout;
@@ -52,11 +53,39 @@ class LockStateTest {
         assertThat(copy.placement.getRegions()).isEqualTo(regions);
 
         Codec<LockState.SnapshotHeader> codec = Codecs.derive(LockState.SnapshotHeader.class);
-        parts.set(0, codec.encode(((LockState.HeaderWithRegions) codec.decode(parts.getFirst())).header()));
+        parts.set(
+                0,
+                codec.encode(((LockState.HeaderWithHistory) codec.decode(parts.getFirst()))
+                        .header()
+                        .header()));
         copy.restoreSnapshot(parts);
 
         assertThat(copy.placement.getRegions()).isEqualTo(Regions.EMPTY);
         assertThat(copy.placement.getUpdatesAfter(0).getFirst().sessions()).contains(List.of(session.placement));
+    }
+
+    @Test
+    void restoresLostWitnessOnceAcrossSnapshot() {
+        applyCommand(state, new LockCommand.StartIncarnation(1));
+        var oldSnapshot = encodeSnapshot(state);
+        Session lostSession = openSession();
+        applyCommand(state, new LockCommand.ActivatePlugins(1, "new", "old"));
+        LockWitness witness = state.createWitness();
+        state.restoreSnapshot(oldSnapshot);
+        applyCommand(state, new LockCommand.StartIncarnation(2));
+        assertThat(state.createWitness().conflictsWith(witness)).isTrue();
+
+        applyCommand(state, new LockCommand.RestoreWitness(witness));
+        Session session = openSession();
+        LongStream.range(3, 30).forEach(id -> applyCommand(state, new LockCommand.StartIncarnation(id)));
+        var copy = new LockState(WorldSettings.DEFAULTS, (_, _, _) -> {});
+        copy.restoreSnapshot(encodeSnapshot(state));
+        applyCommand(copy, new LockCommand.RestoreWitness(witness));
+
+        assertThat(session.getId().value()).isGreaterThan(lostSession.getId().value());
+        assertThat(copy.sessions.findSession(session.getId())).isPresent();
+        assertThat(copy.getRollout().version()).isEqualTo("new");
+        assertThat(copy.createWitness().includesWitness(witness)).isTrue();
     }
 
     @Test

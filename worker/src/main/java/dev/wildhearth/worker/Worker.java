@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.CarriedImage;
 import dev.wildhearth.cluster.lock.LockSession;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitStream;
 import dev.wildhearth.engine.Engine;
@@ -213,6 +214,11 @@ public final class Worker implements Server {
 
     private final class LockEvents implements LockSession.Listener {
         @Override
+        public void onWitnessReceived(LockWitness witness) {
+            worker.commitStream().recordLockWitness(witness);
+        }
+
+        @Override
         public void onSessionOpened(SessionId sessionId) {
             if (!isClosed) {
                 worker.commitStream().startSession(sessionId);
@@ -272,6 +278,19 @@ public final class Worker implements Server {
                 current.pipeline.onBatchAccepted(position);
                 current.scheduler.resumeExecution();
             });
+        }
+
+        @Override
+        public void onSessionRefused() {
+            withSession(current -> {
+                LOGGER.warn("commit log refused the session; opening another: sessionId={}", current.sessionId.value());
+                replaceSession();
+            });
+        }
+
+        @Override
+        public void onLockWitnessConflict(LockWitness storedWitness) {
+            worker.lockSession().restoreWitness(storedWitness);
         }
 
         @Override

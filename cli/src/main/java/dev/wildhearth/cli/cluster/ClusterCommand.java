@@ -19,5 +19,6 @@ import picocli.CommandLine.Command;
             RemoveCommand.class,
             TransferLeadershipCommand.class,
             ForceRejoinCommand.class,
+            AcceptRollbackCommand.class,
         })
 public final class ClusterCommand {}

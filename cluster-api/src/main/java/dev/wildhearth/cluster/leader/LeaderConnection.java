@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class LeaderConnection<Q, R> {
     /**
      * A message whose sender now accepts requests, and may have dropped earlier ones. The replica that announced the
-     * highest epoch is the latest leader.
+     * highest epoch is the latest leader. The sender has confirmed its leadership since it accepted the connection.
      */
     public interface Announcement {
         long epoch();
@@ -119,6 +119,9 @@ public final class LeaderConnection<Q, R> {
         private int timeoutCount;
         private boolean hasAnswered;
 
+        /** The epoch when the connection was opened. Only a group whose disks were rolled back announces a lower one. */
+        private long minExpectedEpoch;
+
         ReplicaLink(NodeId replica) {
             this.replica = replica;
         }
@@ -129,6 +132,11 @@ public final class LeaderConnection<Q, R> {
             timeoutCount = 0;
             hasAnswered = true;
             if (message instanceof Announcement announcement) {
+                if (announcement.epoch() < minExpectedEpoch) {
+                    // The group learns of its rollback from this client's requests.
+                    epoch = 0;
+                    links.values().forEach(link -> link.minExpectedEpoch = 0);
+                }
                 if (announcement.epoch() > epoch || (announcement.epoch() == epoch && leaderLink == null)) {
                     epoch = announcement.epoch();
                     leaderLink = this;
@@ -157,6 +165,7 @@ public final class LeaderConnection<Q, R> {
         void ensureConnected() {
             if (connection == null) {
                 silentCheckCount = 0;
+                minExpectedEpoch = epoch;
                 connection = context.network().connect(replica, protocol, this);
             }
         }

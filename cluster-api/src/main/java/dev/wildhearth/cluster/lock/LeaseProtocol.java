@@ -13,7 +13,7 @@ import java.util.List;
 @SuppressWarnings("ArrayRecordComponent") // Batches are immutable primitive arrays, and are never compared.
 public final class LeaseProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-lease", 3, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-lease", 4, Request.class, Response.class, Role.WORKER);
     public static final int MAX_BATCH_REQUESTS = 2048;
     public static final int MAX_UNAPPLIED_BATCHES = 16;
 
@@ -31,7 +31,8 @@ public final class LeaseProtocol {
 
     /** Binds the connection to a session, and asks for the event batches after {@code receivedEventBatch}. */
     @Tag(1)
-    public record Resume(long processId, SessionId sessionId, long receivedEventBatch) implements Request {}
+    public record Resume(long processId, SessionId sessionId, long receivedEventBatch, long appliedRequestBatch)
+            implements Request {}
 
     /**
      * Requests that apply in order. Request {@code i} releases {@code tokens[i]}, unless that is {@link #ACQUIRE_TOKEN}.

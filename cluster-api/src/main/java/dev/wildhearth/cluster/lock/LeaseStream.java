@@ -76,7 +76,8 @@ final class LeaseStream {
     }
 
     void resumeSession() {
-        sender.accept(new LeaseProtocol.Resume(processId, sessionId, receivedEventBatch));
+        sender.accept(new LeaseProtocol.Resume(
+                processId, sessionId, receivedEventBatch, lastRequestBatch - unappliedBatches.size()));
         unappliedBatches.forEach(sender);
     }
 

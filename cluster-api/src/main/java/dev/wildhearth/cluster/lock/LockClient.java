@@ -39,9 +39,13 @@ public final class LockClient implements LockSession {
     private Optional<LeaseStream> stream = Optional.empty();
 
     private final List<Runnable> closeCallbacks = new ArrayList<>();
+    /** The values of {@link #processId} that may still have a session. */
+    private final List<Long> formerProcessIds = new ArrayList<>();
+
+    private LockWitness latestWitness = LockWitness.NONE;
     private long processId;
 
-    /** Whether no session has been opened under {@link #processId}. The first one ends the node's previous one. */
+    /** Whether this process has had no session. The first one ends the node's previous one. */
     private boolean isFirstSession = true;
 
     private long termNanos;
@@ -144,14 +148,19 @@ public final class LockClient implements LockSession {
         isDraining = false;
     }
 
-    /** To the lock service, this is a restart of the process, so a superseded process must not do it. */
+    @Override
+    public void restoreWitness(LockWitness witness) {
+        sessionConnection.send(new SessionProtocol.RestoreWitness(witness));
+    }
+
+    /** Ends only this process's own session, because another process may have superseded it unnoticed. */
     @Override
     public void replaceSession() {
         if (isSuperseded) {
             return;
         }
+        formerProcessIds.add(processId);
         processId = context.random().nextLong();
-        isFirstSession = true;
         discardSession();
         sendSessionRequest();
     }
@@ -189,7 +198,8 @@ public final class LockClient implements LockSession {
                     processId, stream.get().getSessionId(), nowNanos, isDraining, isStorageReachable));
         } else if (isStorageReachable) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
-            sessionConnection.send(new SessionProtocol.Open(processId, isFirstSession, isDraining));
+            sessionConnection.send(
+                    new SessionProtocol.Open(processId, List.copyOf(formerProcessIds), isFirstSession, isDraining));
         }
     }
 
@@ -212,19 +222,41 @@ public final class LockClient implements LockSession {
         switch (response) {
             case SessionProtocol.Opened opened -> startSession(opened);
             case SessionProtocol.Renewed renewed -> extendSession(renewed);
+            case SessionProtocol.WitnessChanged changed -> checkWitness(changed.witness());
             case SessionProtocol.RenewalRefused _ -> isRenewalUnanswered = false;
             case SessionProtocol.Ended ended -> endSession(ended.sessionId());
             case SessionProtocol.Superseded superseded -> logSuperseded(superseded.successorId());
-            case SessionProtocol.Closed _ -> finishClosing();
+            case SessionProtocol.Closed _ -> {
+                if (isClosing) {
+                    finishClosing();
+                }
+            }
         }
     }
 
+    /** Returns whether {@code witness} belongs to the history that this process knows, and restores that one if not. */
+    private boolean checkWitness(LockWitness witness) {
+        if (witness.conflictsWith(latestWitness)) {
+            restoreWitness(latestWitness);
+            return false;
+        }
+        if (witness.includesWitness(latestWitness)) {
+            latestWitness = witness;
+        }
+        listener.onWitnessReceived(latestWitness);
+        return true;
+    }
+
     private void startSession(SessionProtocol.Opened opened) {
-        if (isClosing || stream.isPresent() || opened.sessionId().value() <= lastSessionId) {
+        if (isClosing
+                || !checkWitness(opened.witness())
+                || stream.isPresent()
+                || opened.sessionId().value() <= lastSessionId) {
             return;
         }
         lastSessionId = opened.sessionId().value();
         isFirstSession = false;
+        formerProcessIds.clear();
         isSuperseded = false;
         termNanos = TimeUnit.MILLISECONDS.toNanos(opened.termMillis());
         stream = Optional.of(new LeaseStream(processId, opened.sessionId(), leaseConnection::send, listener));
@@ -237,6 +269,9 @@ public final class LockClient implements LockSession {
     private void extendSession(SessionProtocol.Renewed renewed) {
         if (isCurrent(renewed.sessionId())) {
             isRenewalUnanswered = false;
+            if (!checkWitness(renewed.witness())) {
+                return;
+            }
             prober.recordRenewal(isValid());
             validUntilNanos = Math.max(validUntilNanos, renewed.sentAtNanos() + termNanos * VALID_TERM_PERCENT / 100);
             listener.onSessionRenewed();

@@ -11,6 +11,9 @@ import dev.wildhearth.world.ResourceId;
 public interface LockSession {
     /** Receives session and lease events. */
     interface Listener {
+        /** Precedes each {@link #onSessionOpened}, with a state that has the new session, and each renewal. */
+        default void onWitnessReceived(LockWitness witness) {}
+
         void onSessionOpened(SessionId sessionId);
 
         /** All leases and pending requests of the session have ended. */
@@ -63,6 +66,9 @@ public interface LockSession {
      * @return the probe number, which is the previous one plus 1, also across sessions
      */
     long sendProbe();
+
+    /** Asks the lock service to include {@code witness} in its history. If it has lost that state, all sessions end. */
+    default void restoreWitness(LockWitness witness) {}
 
     /** Sends best-effort input to the placement planner. */
     void reportLoad(LoadReport report);

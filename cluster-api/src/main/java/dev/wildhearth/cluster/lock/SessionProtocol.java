@@ -4,6 +4,7 @@ import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
+import java.util.List;
 
 /**
  * Opens, renews and closes sessions, on a connection that carries no bulk traffic. A {@code processId} is random, and
@@ -11,16 +12,21 @@ import dev.wildhearth.runtime.Role;
  */
 public final class SessionProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-session", 2, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-session", 3, Request.class, Response.class, Role.WORKER);
 
     private SessionProtocol() {}
 
     /** A message from a worker. */
     public sealed interface Request {}
 
-    /** Asks for the process's session. Only a process that never had a session replaces another process's. */
+    /**
+     * Asks for the process's session. Only a process that never had a session replaces another process's.
+     *
+     * @param formerProcessIds earlier ids of the same process, whose sessions end first
+     */
     @Tag(1)
-    public record Open(long processId, boolean isFirstSession, boolean isDraining) implements Request {}
+    public record Open(long processId, List<Long> formerProcessIds, boolean isFirstSession, boolean isDraining)
+            implements Request {}
 
     /** {@code sentAtNanos} is a reading of the worker's clock, which the leader only echoes. */
     @Tag(2)
@@ -32,16 +38,20 @@ public final class SessionProtocol {
     @Tag(3)
     public record Close(long processId) implements Request, Idempotent {}
 
+    /** Makes the history include {@code witness}, which conflicts with one that a leader has sent. */
+    @Tag(4)
+    public record RestoreWitness(LockWitness witness) implements Request, Idempotent {}
+
     /** A message from the leader. */
     public sealed interface Response {}
 
     /** The session is committed. It is not valid before its first renewal. */
     @Tag(1)
-    public record Opened(SessionId sessionId, int termMillis) implements Response {}
+    public record Opened(SessionId sessionId, int termMillis, LockWitness witness) implements Response {}
 
     /** The session does not expire within one term of the leader's receipt of the renewal. */
     @Tag(2)
-    public record Renewed(SessionId sessionId, long sentAtNanos) implements Response {}
+    public record Renewed(SessionId sessionId, long sentAtNanos, LockWitness witness) implements Response {}
 
     /** The end of the session is committed. */
     @Tag(3)
@@ -58,4 +68,8 @@ public final class SessionProtocol {
     /** The session is open, but the renewal did not extend it. */
     @Tag(6)
     public record RenewalRefused() implements Response {}
+
+    /** Sent when a rollout starts, so that its edits do not precede the witness of the next renewal. */
+    @Tag(7)
+    public record WitnessChanged(LockWitness witness) implements Response {}
 }

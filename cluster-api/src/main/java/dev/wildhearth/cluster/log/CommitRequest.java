@@ -1,11 +1,13 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
+import java.util.Optional;
 
 /** A worker's request to the leader. */
 public sealed interface CommitRequest extends Idempotent {
@@ -45,6 +47,23 @@ public sealed interface CommitRequest extends Idempotent {
             UpdateFences.checkFenceCount(transfers.size());
         }
     }
+
+    /**
+     * Reserves a session for the client with the random {@code clientId}. A lock service whose disks were rolled back can
+     * issue a session id twice, and the second user would take the first one's answers for its own.
+     *
+     * @param witness a state of the lock service that has the session; empty to check only that the reservation exists
+     */
+    @Tag(10)
+    record ClaimSession(SessionId sessionId, long clientId, Optional<LockWitness> witness) implements CommitRequest {}
+
+    /** Stores {@code witness} in the log, unless that has a later or a conflicting one. */
+    @Tag(11)
+    record RecordLockWitness(LockWitness witness) implements CommitRequest {}
+
+    /** Precedes the other requests of each epoch. */
+    @Tag(12)
+    record ExpectHistory(LogWitness witness) implements CommitRequest {}
 
     /** A fence whose holder uses the image that the lease with {@code previousToken} ended with. */
     record Transfer(Fence fence, FencingToken previousToken) {}

@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
@@ -28,7 +29,16 @@ public interface CommitStream {
          * {@link #submitBatch} starts a new stream in the same session.
          */
         void onBatchRefused(String reason);
+
+        /** The log accepts nothing under the current session, so the worker needs another. */
+        default void onSessionRefused() {}
+
+        /** The lock service may have lost {@code storedWitness}. The log refuses new sessions until it is restored. */
+        default void onLockWitnessConflict(LockWitness storedWitness) {}
     }
+
+    /** Sends {@code witness} once. The next {@link #startSession} requires one that has its session. */
+    default void recordLockWitness(LockWitness witness) {}
 
     /** Abandons all unanswered requests, which may still land, and sends later ones under {@code sessionId}. */
     void startSession(SessionId sessionId);

@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.log;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
@@ -39,6 +40,7 @@ public final class CommitStreamClient implements CommitStream {
     private record FenceRequest(CommitRequest message, SessionId sessionId, List<Fence> fences) {}
 
     private final Listener listener;
+    private final long clientId;
     private final LeaderConnection<CommitRequest, LeaderMessage> leader;
     private final Pacer fencePacer;
     private final EventLoop.Timer retirementTimer;
@@ -56,6 +58,12 @@ public final class CommitStreamClient implements CommitStream {
 
     private Optional<NodeId> epochLeader = Optional.empty();
 
+    private LogWitness logWitness = LogWitness.NONE;
+    private LockWitness lockWitness = LockWitness.NONE;
+
+    /** Present until the log has accepted the session's claim. Until then, the session sends and receives nothing else. */
+    private Optional<LockWitness> claimWitness = Optional.empty();
+
     private @Nullable SessionId sessionId;
     private long streamNumber;
     private long acceptedCount;
@@ -66,12 +74,19 @@ public final class CommitStreamClient implements CommitStream {
 
     public CommitStreamClient(NodeContext context, Listener listener) {
         this.listener = listener;
+        clientId = context.random().nextLong();
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
-        unansweredBatches = new BatchWindow(leader::send);
+        unansweredBatches = new BatchWindow(this::sendIfClaimed);
         fencePacer = new Pacer(context.loop(), LeaderConnection.REQUEST_INTERVAL, this::sendFences)
                 .withName("lease_request");
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
+    }
+
+    @Override
+    public void recordLockWitness(LockWitness witness) {
+        lockWitness = witness;
+        leader.send(new CommitRequest.RecordLockWitness(witness));
     }
 
     @Override
@@ -81,6 +96,8 @@ public final class CommitStreamClient implements CommitStream {
         unsentTransfers.clear();
         unansweredFences.clear();
         startStream();
+        claimWitness = Optional.of(lockWitness);
+        sendClaim();
     }
 
     @Override
@@ -177,24 +194,48 @@ public final class CommitStreamClient implements CommitStream {
     /** {@code message} has the request number {@link #lastRequestNumber}. */
     private void sendFenceRequest(CommitRequest message, List<Fence> fences) {
         unansweredFences.put(lastRequestNumber, new FenceRequest(message, getSessionId(), fences));
-        leader.send(message);
+        sendIfClaimed(message);
+    }
+
+    private void sendClaim() {
+        leader.send(new CommitRequest.ClaimSession(getSessionId(), clientId, claimWitness));
+    }
+
+    private void sendIfClaimed(CommitRequest request) {
+        if (claimWitness.isEmpty()) {
+            leader.send(request);
+        }
     }
 
     private void resendRequests() {
-        // A batch may depend on a transfer.
-        unansweredFences.values().forEach(request -> leader.send(request.message()));
+        leader.send(new CommitRequest.ExpectHistory(logWitness));
+        if (sessionId != null) {
+            sendClaim();
+        }
         // A leader that starts a second epoch was overloaded.
         if (leader.findLeader().equals(epochLeader)) {
             unansweredBatches.shrinkWindow();
         }
         epochLeader = leader.findLeader();
+        sendUnansweredRequests();
+    }
+
+    private void sendUnansweredRequests() {
+        // A batch may depend on a transfer.
+        unansweredFences.values().forEach(request -> sendIfClaimed(request.message()));
         unansweredBatches.resendBatches();
     }
 
     private void handleMessage(LeaderMessage message) {
-        if (message instanceof LeaderMessage.StreamStatus status) {
+        if (message instanceof LeaderMessage.ClaimResult result) {
+            handleClaimResult(result);
+        } else if (message instanceof LeaderMessage.LockWitnessConflict(LockWitness storedWitness)) {
+            listener.onLockWitnessConflict(storedWitness);
+        } else if (message instanceof LeaderMessage.StreamAnswer(var status, long incarnation)
+                && claimWitness.isEmpty()) {
+            logWitness = logWitness.selectLater(new LogWitness(status.position(), incarnation));
             handleStreamStatus(status);
-        } else if (message instanceof LeaderMessage.FenceResults results) {
+        } else if (message instanceof LeaderMessage.FenceResults results && claimWitness.isEmpty()) {
             handleFenceResults(results);
         } else if (message instanceof LeaderMessage.BlockedPartitions blocked) {
             blockedPartitions.clear();
@@ -204,6 +245,18 @@ public final class CommitStreamClient implements CommitStream {
                 blockedPartitions.set(entry.partition());
                 stoppedPartitions.put(entry.partition(), entry.history());
             }
+        }
+    }
+
+    private void handleClaimResult(LeaderMessage.ClaimResult result) {
+        if (!result.sessionId().equals(sessionId) || result.clientId() != clientId) {
+            return;
+        }
+        if (!result.isAccepted()) {
+            listener.onSessionRefused();
+        } else if (claimWitness.isPresent()) {
+            claimWitness = Optional.empty();
+            sendUnansweredRequests();
         }
     }
 

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
@@ -52,9 +53,9 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(5)
     record MapChanged(PartitionMap partitionMap, List<PartitionHistory.Entry> histories) implements LeaderMessage {}
 
-    /** Lets a store detect that the replica that feeds it is behind the leader. */
+    /** Lets a store detect that the replica that feeds it is behind the leader, and any client that the log was rolled back. */
     @Tag(6)
-    record LeaderPosition(long position) implements LeaderMessage {}
+    record LeaderPosition(LogWitness witness) implements LeaderMessage {}
 
     /** Answers {@link LogAdminRequest.AppendMarker} and {@link LogAdminRequest.ChangePartition}. */
     @Tag(7)
@@ -71,4 +72,16 @@ public sealed interface LeaderMessage extends Idempotent {
     /** Answers {@link LogAdminRequest.FetchHead}. */
     @Tag(30)
     record HeadFetched(long requestId, LogHead head) implements LeaderMessage {}
+
+    /** Answers {@link CommitRequest.ClaimSession}. */
+    @Tag(40)
+    record ClaimResult(SessionId sessionId, long clientId, boolean isAccepted) implements LeaderMessage {}
+
+    /** Answers a {@link CommitRequest.RecordLockWitness} that conflicts with {@code storedWitness}. */
+    @Tag(41)
+    record LockWitnessConflict(LockWitness storedWitness) implements LeaderMessage {}
+
+    /** Carries {@code status} to a worker, with the {@linkplain LogWitness incarnation} that assigned its position. */
+    @Tag(42)
+    record StreamAnswer(StreamStatus status, long incarnation) implements LeaderMessage {}
 }

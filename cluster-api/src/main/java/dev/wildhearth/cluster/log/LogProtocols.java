@@ -6,18 +6,18 @@ import dev.wildhearth.runtime.Role;
 /** The commit log's wire protocols. Every replica accepts them all, but only the feed is answered by followers. */
 public final class LogProtocols {
     public static final Protocol<CommitRequest, LeaderMessage> COMMIT =
-            Protocol.of("log-commit", 3, CommitRequest.class, LeaderMessage.class, Role.WORKER);
+            Protocol.of("log-commit", 4, CommitRequest.class, LeaderMessage.class, Role.WORKER);
 
     public static final Protocol<FeedRequest, FeedMessage> FEED =
             Protocol.of("log-feed", 3, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
 
     public static final Protocol<ProgressReport, LeaderMessage> PROGRESS =
-            Protocol.of("log-progress", 1, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
+            Protocol.of("log-progress", 2, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
 
-    public static final Protocol<NoRequest, LeaderMessage> PARTITIONS = Protocol.of(
+    public static final Protocol<LogWitness, LeaderMessage> PARTITIONS = Protocol.of(
             "log-partitions",
-            2,
-            NoRequest.class,
+            3,
+            LogWitness.class,
             LeaderMessage.class,
             Role.WORKER,
             Role.GATEWAY,
@@ -26,9 +26,6 @@ public final class LogProtocols {
 
     public static final Protocol<LogAdminRequest, LeaderMessage> ADMIN =
             Protocol.of("log-admin", 2, LogAdminRequest.class, LeaderMessage.class, Role.ADMIN, Role.CHUNKSTORE);
-
-    /** The request type of a protocol whose clients only listen. */
-    public record NoRequest() {}
 
     private LogProtocols() {}
 }

@@ -10,6 +10,7 @@ import java.util.Optional;
  * @param retainedBytes size of the accepted records that the log still holds for stores
  * @param underReplicatedPartitionCount partitions that have fewer complete serving copies than they should
  * @param partitionsWithoutCopy partitions whose reporting stores all lack an intact copy that can follow the log
+ * @param waitReason why the leader assigns no position yet
  */
 public record LogStatus(
         long position,
@@ -21,7 +22,8 @@ public record LogStatus(
         List<Integer> partitionsWithoutCopy,
         PartitionMap partitionMap,
         List<Store> stores,
-        List<PartitionHistory.Entry> stoppedPartitions) {
+        List<PartitionHistory.Entry> stoppedPartitions,
+        Optional<String> waitReason) {
     /**
      * One chunk store's progress.
      *

@@ -7,4 +7,8 @@ package dev.wildhearth.cluster.log;
 public record LogWitness(long position, long incarnation) {
     /** Every log agrees with this witness. */
     public static final LogWitness NONE = new LogWitness(0, 0);
+
+    public LogWitness selectLater(LogWitness other) {
+        return other.position > position ? other : this;
+    }
 }

@@ -9,14 +9,15 @@ import java.util.List;
 
 /** Receives the partition map from the leader, and keeps the last one while there is no leader. */
 public final class PartitionViewClient implements PartitionView {
-    private final LeaderConnection<LogProtocols.NoRequest, LeaderMessage> leader;
+    private final LeaderConnection<LogWitness, LeaderMessage> leader;
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
     private List<PartitionHistory.Entry> histories = List.of();
+    private LogWitness witness = LogWitness.NONE;
 
     public PartitionViewClient(NodeContext context) {
-        leader =
-                new LeaderConnection<>(context, Role.COMMITLOG, LogProtocols.PARTITIONS, () -> {}, this::handleMessage);
+        leader = new LeaderConnection<>(
+                context, Role.COMMITLOG, LogProtocols.PARTITIONS, this::sendWitness, this::handleMessage);
     }
 
     @Override
@@ -52,7 +53,14 @@ public final class PartitionViewClient implements PartitionView {
         return assignments.isEmpty() ? PartitionMap.Assignment.EMPTY : assignments.get(partition);
     }
 
+    private void sendWitness() {
+        leader.send(witness);
+    }
+
     private void handleMessage(LeaderMessage message) {
+        if (message instanceof LeaderMessage.LeaderPosition(LogWitness received)) {
+            witness = witness.selectLater(received);
+        }
         if (message instanceof LeaderMessage.MapChanged(PartitionMap map, var newHistories)
                 && !(map.assignments().equals(assignments) && newHistories.equals(histories))) {
             assignments = map.assignments();

@@ -7,8 +7,10 @@ import java.util.List;
  * whatever it no longer has.
  *
  * @param epoch the leader ignores a report of another epoch, which a later report may have overtaken
+ * @param witness the last position that the store has received
+ * @param isFlushed whether no copy has received a position beyond that of its entry
  */
-public record ProgressReport(long epoch, List<Entry> entries) {
+public record ProgressReport(long epoch, LogWitness witness, boolean isFlushed, List<Entry> entries) {
     /** What a store says about one copy. */
     public enum Kind {
         /** The copy is complete and durable up to the entry's position. */
@@ -27,4 +29,9 @@ public record ProgressReport(long epoch, List<Entry> entries) {
 
     /** One copy. {@code position} is 0 unless {@code kind} is {@code FLUSHED} or {@code UNVERIFIED}. */
     public record Entry(int partition, Kind kind, long position) {}
+
+    /** Returns the highest position that the store knows to be committed. */
+    public long getLastPosition() {
+        return entries.stream().mapToLong(Entry::position).reduce(witness.position(), Math::max);
+    }
 }

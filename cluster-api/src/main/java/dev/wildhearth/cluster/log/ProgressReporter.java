@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.IntToLongFunction;
 
 /** Sends a store's progress to the leader, after changes and periodically as its sign of liveness. */
 final class ProgressReporter {
@@ -19,11 +20,16 @@ final class ProgressReporter {
 
     private final Map<Integer, ProgressReport.Entry> entriesByPartition = new TreeMap<>();
     private final LeaderConnection<ProgressReport, LeaderMessage> leader;
+    private final WitnessFile witnessFile;
+    private final IntToLongFunction receivedPositions;
     private final Pacer pacer;
     private final EventLoop.Timer timer;
     private long leaderPosition = -1;
 
-    ProgressReporter(NodeContext context) {
+    /** {@code receivedPositions} returns the position up to which the feed has delivered a partition, or 0. */
+    ProgressReporter(NodeContext context, WitnessFile witnessFile, IntToLongFunction receivedPositions) {
+        this.witnessFile = witnessFile;
+        this.receivedPositions = receivedPositions;
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.PROGRESS, this::sendReport, this::handleMessage);
         pacer = new Pacer(context.loop(), MIN_REPORT_INTERVAL, this::sendReport);
@@ -60,15 +66,18 @@ final class ProgressReporter {
     }
 
     private void sendReport() {
-        leader.send(new ProgressReport(leader.getEpoch(), List.copyOf(entriesByPartition.values())));
+        List<ProgressReport.Entry> entries = List.copyOf(entriesByPartition.values());
+        boolean isFlushed = entries.stream()
+                .allMatch(entry -> receivedPositions.applyAsLong(entry.partition()) <= entry.position());
+        leader.send(new ProgressReport(leader.getEpoch(), witnessFile.getWitness(), isFlushed, entries));
         entriesByPartition.replaceAll((partition, entry) -> entry.kind() == ProgressReport.Kind.COPY_STARTED
                 ? new ProgressReport.Entry(partition, ProgressReport.Kind.COPYING, 0)
                 : entry);
     }
 
     private void handleMessage(LeaderMessage message) {
-        if (message instanceof LeaderMessage.LeaderPosition(long position)) {
-            leaderPosition = position;
+        if (message instanceof LeaderMessage.LeaderPosition(LogWitness witness)) {
+            leaderPosition = witness.position();
         }
     }
 }

@@ -65,8 +65,8 @@ public final class RecordFeedClient implements RecordFeed {
     public RecordFeedClient(NodeContext context, Listener listener) {
         this.context = context;
         this.listener = listener;
-        reporter = new ProgressReporter(context);
         witnessFile = new WitnessFile(context);
+        reporter = new ProgressReporter(context, witnessFile, this::getReceivedPosition);
         comparisonLog = new LogAdminClient(context);
         selector = new FeedReplicaSelector(context.nodeId().index(), context.slowNodes());
         feed = new FailoverConnection<>(
@@ -132,6 +132,11 @@ public final class RecordFeedClient implements RecordFeed {
         List<NodeId> replicas = new ArrayList<>(context.topology().getNodes(Role.COMMITLOG));
         Collections.rotate(replicas, -context.nodeId().index());
         return replicas;
+    }
+
+    private long getReceivedPosition(int partition) {
+        Subscription subscription = subscriptions.get(partition);
+        return subscription == null ? 0 : subscription.position;
     }
 
     private void cancelSubscription(int partition) {
