@@ -10,5 +10,4 @@ found only after the pass, when its chests were gone. A pass now reverts such st
 | Before | 4, 32, 62, 64 |
 | After | 19, 32, 64 |
 
-**The remaining three are open,** and were not analysed. They report `CONTAINER_NOT_EMPTY`, `CHANGED_SINCE` and many `ITEMS_MISSING`.
-Keeping a restored machine suspended until the undo ends would remove all interleavings of this kind.
+The remaining three were [fixed later](bug-undo-12.md).

@@ -4,6 +4,8 @@ import dev.wildhearth.api.CustomData;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation.SetBlock;
 import dev.wildhearth.world.Mutation.SetBlockData;
+import dev.wildhearth.world.undo.UndoKeys;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
@@ -18,6 +20,7 @@ record BlockDataAccess(WorkingSet workingSet, Chunk chunk, int blockIndex) imple
     @Override
     public void setValue(String key, byte[] value) {
         CustomDataAccess.requireValidUnicode(key);
+        CustomDataAccess.rejectUndoKey(key);
         var change = new SetBlockData(blockIndex, key, value.clone());
         if (Arrays.equals(change.value(), getValue(key))) {
             return;
@@ -32,7 +35,9 @@ record BlockDataAccess(WorkingSet workingSet, Chunk chunk, int blockIndex) imple
     @Override
     public List<String> listKeys(String prefix) {
         workingSet.countAccess();
-        return chunk.getBlockData().listKeys(blockIndex, prefix);
+        var keys = new ArrayList<>(chunk.getBlockData().listKeys(blockIndex, prefix));
+        keys.removeIf(key -> key.startsWith(UndoKeys.PREFIX));
+        return keys;
     }
 
     /** The caller must set the block, as {@link SetBlockData} requires. */

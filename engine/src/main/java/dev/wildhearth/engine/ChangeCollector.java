@@ -14,6 +14,7 @@ import dev.wildhearth.world.Mutation.SetContainer;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Mutation.SetSlot;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.UndoKeys;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.ArrayList;
@@ -68,6 +69,7 @@ final class ChangeCollector {
     private void addOriginal(Chunk chunk, Mutation.Reversible original) {
         switch (original) {
             case SetBlock block when isFirstVisit(chunk, block.blockIndex(), block, "") -> addBlockChange(chunk, block);
+            case SetBlockData data when data.key().startsWith(UndoKeys.PREFIX) -> {}
             case SetBlockData data
             when isFirstVisit(chunk, data.blockIndex(), data, data.key()) -> addDataChange(chunk, data);
             case SetMachine machine

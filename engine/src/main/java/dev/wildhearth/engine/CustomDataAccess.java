@@ -7,6 +7,7 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.Teleport;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 
@@ -21,6 +22,7 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
     @Override
     public void setValue(String key, byte[] value) {
         requireValidUnicode(key);
+        rejectUndoKey(key);
         if (key.startsWith(QuotaLedger.KEY_PREFIX)) {
             throw new RejectionException("custom data key is reserved: prefix=" + QuotaLedger.KEY_PREFIX);
         }
@@ -42,9 +44,16 @@ record CustomDataAccess(WorkingSet workingSet, Resource resource) implements Cus
         workingSet.countAccess();
         List<String> keys = resource.listCustomKeys(prefix);
         keys.removeIf(key -> key.startsWith(Ban.KEY_PREFIX)
+                || key.startsWith(UndoKeys.PREFIX)
                 || key.equals(Teleport.DATA_KEY)
                 || key.startsWith(QuotaLedger.KEY_PREFIX));
         return keys;
+    }
+
+    static void rejectUndoKey(String key) {
+        if (key.startsWith(UndoKeys.PREFIX)) {
+            throw new RejectionException("custom data key is reserved: prefix=" + UndoKeys.PREFIX);
+        }
     }
 
     /** An unpaired surrogate would be stored as another key than the cached one. */

@@ -135,7 +135,7 @@ public final class Engine {
         return new BlockUpdate(world, rules, chunk, blockIndex);
     }
 
-    /** Returns an edit that runs no game rule or interceptor, and is charged to no quota. */
+    /** Returns an edit that runs no game rule or interceptor, and that no quota refuses. */
     public PreparedEdit prepareUndoStep(UndoStep step) {
         var rule = new UndoRule(step);
         return prepareEdit(JournalEntry.RESOURCE_ID, QuotaLedger.NO_PAYER, resources -> {
@@ -180,7 +180,10 @@ public final class Engine {
                 if (rules.hasBlockRules()) {
                     new BlockEvents(workingSet).notifyBlocks();
                 }
-                new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
+                // An undo step settles each installation as it restores it.
+                if (!edit.isUndoStep()) {
+                    new QuotaLedger(quotas, workingSet, edit.getPayerId()).settleInstallations();
+                }
                 return workingSet.commit();
             }
         } catch (OutOfMemoryError e) {
@@ -276,13 +279,16 @@ public final class Engine {
             OptionalLong ownerId = rule.findOwner(payload);
             return workingSet -> {
                 T transaction = transactionFactory.apply(workingSet);
-                workingSet.machineOwnerId = ownerId.orElseGet(() -> QuotaLedger.findMachinePayer(
-                        workingSet, ((MachineTransaction) transaction).getMachinePosition()));
+                BlockPosition position = ((MachineTransaction) transaction).getMachinePosition();
+                workingSet.machineOwnerId = ownerId.orElseGet(() -> QuotaLedger.findMachinePayer(workingSet, position));
                 if (workingSet.machineOwnerId != 0
                         && workingSet.environment.isOwnerSuspended(workingSet.machineOwnerId)) {
                     throw new RuleNotReadyException();
                 }
+                var stops = new MachineStops(workingSet);
+                stops.requireRunning(position);
                 rule.apply(payload, transaction);
+                stops.recordPosition(position);
             };
         } catch (IOException | DecodingException e) {
             throw new RuleFaultException("malformed payload: " + e.getMessage());

@@ -5,44 +5,59 @@ import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Claim;
-import dev.wildhearth.world.undo.ClaimTable;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect.ItemChange;
 import dev.wildhearth.world.undo.EditEffect.SlotChange;
 import dev.wildhearth.world.undo.Holding;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reverts the item changes of one edit. A container receives only what was withdrawn, or what the edit destroyed. */
 final class ItemReverter {
     private final WorkingSet workingSet;
-    private final ClaimTable claims;
     private final Map<ItemStack, Long> createdItems;
+    private final Set<Holding> withheldHoldings;
 
     /** The items that are in no container at present. A count is negative until created items are withdrawn. */
     private final Map<ItemStack, Long> balances = new HashMap<>();
 
-    /** The source of a withdrawal is its own holding unless a claim was used. */
+    /** What the edit took from each holding, and has not returned yet. */
+    private final Map<Holding, Long> owedCounts = new HashMap<>();
+
+    private final List<Holding> unpaidHoldings = new ArrayList<>();
+
+    /** The used claims whose items are already in the holding that they must return to. */
+    private final List<Claim> offsets = new ArrayList<>();
+
     private final List<Claim> withdrawals = new ArrayList<>();
 
     private final List<Conflict> conflicts = new ArrayList<>();
     private long depositedCount;
 
-    /** {@code createdItems} is the result of {@code EditEffect.sumCreatedItems}. */
-    ItemReverter(WorkingSet workingSet, ClaimTable claims, Map<ItemStack, Long> createdItems) {
+    /** {@code createdItems} is the result of {@code EditEffect.sumCreatedItems}. {@code withheldHoldings} lose nothing. */
+    ItemReverter(WorkingSet workingSet, Map<ItemStack, Long> createdItems, Set<Holding> withheldHoldings) {
         this.workingSet = workingSet;
-        this.claims = claims;
+        this.withheldHoldings = withheldHoldings;
         this.createdItems = createdItems;
         createdItems.forEach((item, count) -> balances.put(item, -count));
     }
 
-    /** Returns whether every balance is 0. Otherwise the caller must discard the mutations. */
+    /**
+     * Repays holdings in the order of {@code changes}, and returns whether every balance is 0. Otherwise the caller must
+     * discard the mutations.
+     */
     boolean revertChanges(List<ItemChange> changes) {
+        changes.forEach(change -> owedCounts.put(change.holding(), Math.max(0, -change.sumAddedCount())));
         changes.stream().filter(change -> change.sumAddedCount() > 0).forEach(this::withdrawAddedItems);
         changes.stream().filter(change -> change.sumAddedCount() < 0).forEach(this::depositRemovedItems);
+        // Later holders are the first to get back what had no room.
+        withdrawals.sort(Comparator.comparing(ItemReverter::usesClaim));
         for (int index = withdrawals.size() - 1; index >= 0; index--) {
             Claim withdrawal = withdrawals.get(index);
             long surplusCount = Math.clamp(getBalance(withdrawal.source()), 0, withdrawal.count());
@@ -57,9 +72,14 @@ final class ItemReverter {
         return conflicts;
     }
 
+    /** Returns the holdings that did not get back all that the edit took. */
+    List<Holding> getUnpaidHoldings() {
+        return unpaidHoldings;
+    }
+
     List<Claim> listUsedClaims() {
-        return withdrawals.stream()
-                .filter(claim -> claim.count() > 0 && !claim.source().equals(claim.holding()))
+        return Stream.concat(withdrawals.stream(), offsets.stream())
+                .filter(claim -> claim.count() > 0 && usesClaim(claim))
                 .toList();
     }
 
@@ -76,25 +96,52 @@ final class ItemReverter {
     private void withdrawAddedItems(ItemChange change) {
         Holding holding = change.holding();
         long missingCount = change.sumAddedCount();
-        if (!change.isContainerReplaced()) {
-            missingCount -= withdrawItems(new Claim(holding, holding, missingCount), change.slots());
+        if (withheldHoldings.contains(holding)) {
+            conflicts.add(Conflict.ofItems(Conflict.Kind.NOT_REPAID, holding, missingCount));
+            return;
         }
-        for (Claim claim : claims.listClaims(holding)) {
+        missingCount -= withdrawOwnItems(change, missingCount, change.claims().isEmpty() ? 0 : change.reservedCount());
+        for (Claim claim : change.claims()) {
             if (missingCount > 0) {
-                missingCount -= withdrawItems(claim.withCount(Math.min(missingCount, claim.count())), List.of());
+                missingCount -= useClaim(claim.withCount(Math.min(missingCount, claim.count())));
             }
         }
+        missingCount -= withdrawOwnItems(change, missingCount, 0);
         if (missingCount > 0) {
             conflicts.add(Conflict.ofItems(Conflict.Kind.ITEMS_MISSING, holding, missingCount));
         }
     }
 
+    /** Removes up to {@code count} items but leaves {@code keptCount}, and returns how many it removed. */
+    private long withdrawOwnItems(ItemChange change, long count, long keptCount) {
+        Holding holding = change.holding();
+        Inventory container = count == 0 || change.isContainerReplaced() ? null : findContainer(holding);
+        if (container == null) {
+            return 0;
+        }
+        long availableCount = Math.clamp(container.countItems(holding.item()) - keptCount, 0, count);
+        return withdrawItems(new Claim(holding, holding, availableCount, List.of()), change.slots());
+    }
+
+    /** Returns how many items {@code claim} supplied. */
+    private long useClaim(Claim claim) {
+        long offsetCount = Math.min(claim.count(), owedCounts.getOrDefault(claim.source(), 0L));
+        owedCounts.merge(claim.source(), -offsetCount, Long::sum);
+        depositedCount += offsetCount;
+        offsets.add(new Claim(claim.holding(), claim.holding(), offsetCount, claim.path()));
+        return offsetCount + withdrawItems(claim.withCount(claim.count() - offsetCount), List.of());
+    }
+
     private void depositRemovedItems(ItemChange change) {
-        long availableCount = Math.clamp(getBalance(change.holding()), 0, -change.sumAddedCount());
+        long owedCount = owedCounts.getOrDefault(change.holding(), 0L);
+        long availableCount = Math.clamp(getBalance(change.holding()), 0, owedCount);
         long addedCount = change.isContainerReplaced() ? 0 : addItems(change.holding(), availableCount, change.slots());
         depositedCount += addedCount;
         if (addedCount < availableCount) {
             conflicts.add(Conflict.ofItems(Conflict.Kind.NO_ROOM, change.holding(), availableCount - addedCount));
+        }
+        if (addedCount < owedCount) {
+            unpaidHoldings.add(change.holding());
         }
     }
 
@@ -133,7 +180,7 @@ final class ItemReverter {
         long remainingCount = count;
         for (SlotChange slot : slots) {
             int presentCount = countInSlot(container, slot, item);
-            int freeCount = presentCount < 0 ? 0 : container.getSpec().stackLimit() - presentCount;
+            int freeCount = presentCount < 0 ? 0 : container.getStackLimit(item.type()) - presentCount;
             int addedCount = (int) Math.min(remainingCount, Math.min(freeCount, -slot.addedCount()));
             if (addedCount > 0) {
                 container.setSlot(slot.slotIndex(), item.withCount(presentCount + addedCount));
@@ -151,6 +198,11 @@ final class ItemReverter {
         }
         balances.merge(item, remainingCount - count, Long::sum);
         return count - remainingCount;
+    }
+
+    private static boolean usesClaim(Claim withdrawal) {
+        return !withdrawal.source().equals(withdrawal.holding())
+                || !withdrawal.path().isEmpty();
     }
 
     /** Returns -1 if the slot no longer exists or has another item. */

@@ -1,10 +1,11 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NamedResource;
-import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.ChangeCounts;
@@ -12,15 +13,13 @@ import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect.LocationChange;
 import dev.wildhearth.world.undo.EditEffect.ValueChange;
 import dev.wildhearth.world.undo.Location;
-import java.util.ArrayDeque;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.Set;
-import java.util.function.Function;
 
 /** Restores the blocks, containers, machines and data that one edit changed, except where they have changed since. */
 final class LocationReverter {
@@ -33,20 +32,17 @@ final class LocationReverter {
     private int machineCount;
     private int dataCount;
 
-    /** Finds the locations that have changed since, and mutates nothing. */
-    LocationReverter(WorkingSet workingSet, List<LocationChange> changes) {
+    /** Finds the locations that have changed since, and mutates nothing. {@code withheldLocations} are not restored. */
+    LocationReverter(WorkingSet workingSet, List<LocationChange> changes, Set<Location> withheldLocations) {
         this.workingSet = workingSet;
-        var keptChanges = new ArrayDeque<LocationChange>();
         for (LocationChange change : changes) {
-            if (isUnchangedSince(change)) {
-                pendingChanges.put(change.location(), change);
-            } else {
-                keptChanges.add(change);
+            if (!isUnchangedSince(change)) {
                 conflicts.add(Conflict.ofLocation(Conflict.Kind.CHANGED_SINCE, change.location()));
+            } else if (withheldLocations.contains(change.location())) {
+                conflicts.add(Conflict.ofLocation(Conflict.Kind.NOT_REPAID, change.location()));
+            } else {
+                pendingChanges.put(change.location(), change);
             }
-        }
-        if (!keptChanges.isEmpty()) {
-            excludeMovedBlocks(keptChanges);
         }
     }
 
@@ -60,13 +56,22 @@ final class LocationReverter {
     }
 
     void restoreRemainingLocations() {
+        for (LocationChange change : pendingChanges.values()) {
+            for (ValueChange value : change.values()) {
+                if (value.oldValue() instanceof Mutation.SetContainer set) {
+                    set.spec()
+                            .ifPresent(spec -> shrinkContainer(
+                                    new ContainerAccess(workingSet, getResource(change), set.containerKey()), spec));
+                }
+            }
+        }
         restoreFittingLocations();
         pendingChanges
                 .keySet()
                 .forEach(location -> conflicts.add(Conflict.ofLocation(Conflict.Kind.CONTAINER_NOT_EMPTY, location)));
         for (NamedResource record : restoredRecords) {
             // No rule could reach the contents of a record without a name.
-            if (record.findName().isEmpty() && record.getContentBytes() > 0) {
+            if (record.findName().isEmpty() && hasContents(record)) {
                 conflicts.add(Conflict.ofLocation(Conflict.Kind.CHANGED_SINCE, Location.ofBlock(record.getId(), 0)));
             }
         }
@@ -84,37 +89,15 @@ final class LocationReverter {
         Resource resource = getResource(change);
         return !change.isOverwritten()
                 && change.values().stream()
+                        // A machine that an undo with a journal of format 1 has restored lacks its charge.
+                        .filter(value -> change.location().dataKey().isPresent()
+                                || !(value.newValue() instanceof Mutation.SetCustomData))
                         .allMatch(value -> value.hasNewValue(resource.computeInverse(value.newValue())));
     }
 
-    /** For each block that the edit set and that cannot be removed, one block of that type is not restored. */
-    private void excludeMovedBlocks(ArrayDeque<LocationChange> keptChanges) {
-        var changesByOldType = new HashMap<Integer, ArrayDeque<LocationChange>>();
-        for (LocationChange change : pendingChanges.values()) {
-            changesByOldType
-                    .computeIfAbsent(findBlockType(change, ValueChange::oldValue), _ -> new ArrayDeque<>())
-                    .add(change);
-        }
-        changesByOldType.remove(NaturalBlocks.AIR);
-        while (!keptChanges.isEmpty()) {
-            ArrayDeque<LocationChange> origins =
-                    changesByOldType.get(findBlockType(keptChanges.remove(), ValueChange::newValue));
-            if (origins != null && !origins.isEmpty()) {
-                LocationChange origin = origins.remove();
-                pendingChanges.remove(origin.location());
-                keptChanges.add(origin);
-                conflicts.add(Conflict.ofLocation(Conflict.Kind.BLOCK_MOVED, origin.location()));
-            }
-        }
-    }
-
-    private static int findBlockType(LocationChange change, Function<ValueChange, Mutation> valueSelector) {
-        for (ValueChange value : change.values()) {
-            if (valueSelector.apply(value) instanceof Mutation.SetBlock set) {
-                return set.blockType();
-            }
-        }
-        return NaturalBlocks.AIR;
+    private static boolean hasContents(NamedResource record) {
+        return !record.getContainers().isEmpty()
+                || record.listCustomKeys("").stream().anyMatch(key -> !key.startsWith(UndoKeys.PREFIX));
     }
 
     private boolean tryRestoreLocation(LocationChange change) {
@@ -127,16 +110,48 @@ final class LocationReverter {
         if (resource instanceof NamedResource record) {
             restoredRecords.add(record);
         }
-        for (ValueChange value : change.values()) {
-            workingSet.applyMutation(resource, value.oldValue());
-            switch (value.oldValue()) {
-                case Mutation.SetBlock _ -> blockCount++;
-                case Mutation.SetContainer _ -> containerCount++;
-                case Mutation.SetMachine _ -> machineCount++;
-                default -> dataCount++;
+        change.values().forEach(value -> restoreValue(resource, change.location(), value.oldValue()));
+        return true;
+    }
+
+    private void restoreValue(Resource resource, Location location, Mutation.Reversible oldValue) {
+        QuotaLedger ledger = QuotaLedger.createForUndo(workingSet);
+        switch (oldValue) {
+            case Mutation.SetBlock _ -> blockCount++;
+            case Mutation.SetContainer set -> {
+                ledger.settleRestoredContainer(resource, set);
+                containerCount++;
+            }
+            case Mutation.SetMachine set -> {
+                if (set.machine().isEmpty()) {
+                    new MachineStops(workingSet).clearStops((Chunk) resource, set.blockIndex());
+                }
+                machineCount++;
+            }
+            case Mutation.SetCustomData set
+            when location.dataKey().isEmpty() ->
+                ledger.settleRestoredCharge((Chunk) resource, location.blockIndex(), set.value());
+            default -> dataCount++;
+        }
+        workingSet.applyMutation(resource, oldValue);
+    }
+
+    /** Moves the stacks that {@code spec} cannot hold to other slots. It changes nothing unless all of them fit. */
+    private void shrinkContainer(ContainerAccess container, ContainerSpec spec) {
+        WorkingSet.Savepoint savepoint = workingSet.createSavepoint();
+        var displacedStacks = new ArrayList<ItemStack>();
+        for (int slotIndex = container.getUsedSlotCount() - 1; slotIndex >= 0; slotIndex--) {
+            ItemStack stack = container.getSlot(slotIndex);
+            if (!stack.isEmpty() && (slotIndex >= spec.slotCount() || stack.count() > spec.stackLimit())) {
+                displacedStacks.add(stack);
+                container.setSlot(slotIndex, ItemStack.EMPTY);
             }
         }
-        return true;
+        container.setSpec(new ContainerSpec(
+                spec.slotCount(), spec.stackLimit(), container.getSpec().ownerId()));
+        if (!displacedStacks.stream().allMatch(container::tryAddItems)) {
+            workingSet.rollBackTo(savepoint);
+        }
     }
 
     private static boolean canHoldContents(Mutation.SetContainer replacement, Resource resource) {

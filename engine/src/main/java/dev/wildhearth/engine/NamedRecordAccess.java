@@ -11,6 +11,7 @@ import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.UndoKeys;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -48,7 +49,9 @@ record NamedRecordAccess(WorkingSet workingSet, NamedResource resource, String n
     List<ItemStack> removeRecord() {
         var contents = new ArrayList<ItemStack>();
         listContainers().forEach(containerName -> contents.addAll(removeContainer(containerName)));
-        resource.listCustomKeys("").reversed().forEach(key -> writeEntry(key, ABSENT));
+        resource.listCustomKeys("").reversed().stream()
+                .filter(key -> !key.startsWith(UndoKeys.PREFIX))
+                .forEach(key -> writeEntry(key, ABSENT));
         return contents;
     }
 

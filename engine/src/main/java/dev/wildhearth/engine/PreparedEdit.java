@@ -1,5 +1,7 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.JournalEntry;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -43,6 +45,24 @@ public final class PreparedEdit {
         if (rules != null && !rules.equals(workingSet.rules)) {
             throw new RuleNotReadyException();
         }
-        body.accept(workingSet);
+        ResourceId ownId = resources.getOwnResourceId();
+        if (isUndoStep()) {
+            body.accept(workingSet);
+            return;
+        }
+        var pauses = new UndoPauses(workingSet);
+        if (ownId.isChunk()) {
+            pauses.requireUnpaused(workingSet.getResource(ownId, false));
+            body.accept(workingSet);
+            pauses.requireUnpausedChanges();
+        } else {
+            body.accept(workingSet);
+            pauses.recordWrites();
+        }
+        new MachineStops(workingSet).clearReplacedStops();
+    }
+
+    boolean isUndoStep() {
+        return resources.getOwnResourceId().equals(JournalEntry.RESOURCE_ID);
     }
 }

@@ -14,6 +14,7 @@ import dev.wildhearth.world.Mutation.SetCustomData;
 import dev.wildhearth.world.Mutation.SetMachine;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.List;
@@ -35,7 +36,7 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
 
     private static final String STEPS_KEY = KEY_PREFIX + "steps";
     private static final String CONTAINERS_KEY = KEY_PREFIX + "containers";
-    private static final String MACHINE_KEY_PREFIX = KEY_PREFIX + "machine/";
+    private static final String MACHINE_KEY_PREFIX = UndoKeys.MACHINE_CHARGE_PREFIX;
     private static final int TICKS_PER_MINUTE = (int) Duration.ofMinutes(1).dividedBy(Machine.Schedule.TICK_DURATION);
 
     /** A slower machine counts as this many, which bounds the number of machines. */
@@ -53,6 +54,32 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
         return encodedCharge.length == 0
                 ? NO_PAYER
                 : CHARGE_CODEC.decode(encodedCharge).payerId();
+    }
+
+    /** An undo updates the totals, but no quota refuses what it restores. */
+    static QuotaLedger createForUndo(WorkingSet workingSet) {
+        return new QuotaLedger(Quotas.DEFAULTS, workingSet, NO_PAYER);
+    }
+
+    /** Updates the totals before an undo applies {@code restored}. */
+    void settleRestoredContainer(Resource resource, SetContainer restored) {
+        if (resource instanceof Chunk chunk && hasNewOwner(chunk, restored)) {
+            Container container = chunk.getContainer(restored.containerKey());
+            if (container != null) {
+                refundContainer(container.getSpec().ownerId());
+            }
+            restored.spec().ifPresent(spec -> addToContainerCount(spec.ownerId(), 1));
+        }
+    }
+
+    /** Updates the totals before an undo restores {@code encodedCharge}, which may be empty. */
+    void settleRestoredCharge(Chunk chunk, int blockIndex, byte[] encodedCharge) {
+        refundMachine(chunk, blockIndex);
+        if (encodedCharge.length > 0) {
+            MachineCharge charge = CHARGE_CODEC.decode(encodedCharge);
+            addToTotal(ResourceId.ofPlayer(charge.payerId()), STEPS_KEY, charge.stepsPerMinute());
+            addToTotal(getAreaChunkId(chunk), STEPS_KEY, charge.stepsPerMinute());
+        }
     }
 
     /** Refunds come first, so that a player at the quota can move a machine or container. */
@@ -157,8 +184,12 @@ record QuotaLedger(Quotas quotas, WorkingSet workingSet, long payerId) {
     }
 
     private void refundContainer(long ownerId) {
+        addToContainerCount(ownerId, -1);
+    }
+
+    private void addToContainerCount(long ownerId, int amount) {
         if (ownerId >= 1 && ownerId <= ResourceId.MAX_PLAYER_ID) {
-            addToTotal(ResourceId.ofPlayer(ownerId), CONTAINERS_KEY, -1);
+            addToTotal(ResourceId.ofPlayer(ownerId), CONTAINERS_KEY, amount);
         }
     }
 

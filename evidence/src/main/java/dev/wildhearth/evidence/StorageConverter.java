@@ -29,6 +29,7 @@ import dev.wildhearth.world.WorldSettings;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Reversal;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -154,6 +155,9 @@ final class StorageConverter {
                     writes.add(new Write.DataWrite(key, encodeRevertedIds(JournalEntry.decode(value))));
                 // Only an operator writes these keys, so no recorded edit explains them.
                 case SetCustomData set when set.key().startsWith(Ban.KEY_PREFIX) -> {}
+                // The engine keeps an undo's pauses under these keys, which no rule can write.
+                case SetCustomData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
+                case Mutation.SetBlockData set when set.key().startsWith(UndoKeys.PREFIX) -> {}
                 case SetCustomData(String key, byte[] value) ->
                     writes.add(new Write.DataWrite(key, abbreviateData(value)));
                 case RecordOutcome(long sequenceNumber, Outcome outcome) ->

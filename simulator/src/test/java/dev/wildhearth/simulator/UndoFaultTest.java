@@ -96,7 +96,9 @@ class UndoFaultTest {
     }
 
     static LongStream listSeeds() {
-        return LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 4));
+        return LongStream.concat(
+                        LongStream.rangeClosed(1, Long.getLong("undo.seedCount", 4)), LongStream.of(19, 32, 64))
+                .distinct();
     }
 
     private static void runInterruptibleUndo(UndoOperator operator, UndoSelection selection, Choices choices) {

@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 final class UndoOperator {
     final Undo undo;
 
-    private final UndoClients clients;
+    final UndoClients clients;
 
     UndoOperator(SimulatedCluster cluster) {
         clients = new UndoClients(

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
-/** The net changes of one delta that has old values. */
+/** The net changes of one delta that has old values. {@code locations} includes writes of an equal value. */
 record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, List<SlotChange>> items) {
     /** Names one value. {@code element} distinguishes those of one kind at a location. */
     private record ValueKey(Location location, Class<?> kind, Object element) {}
@@ -43,9 +43,6 @@ record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, Lis
                         .add(value);
             }
         });
-        effects.locations
-                .values()
-                .removeIf(changes -> changes.stream().allMatch(value -> value.hasNewValue(value.oldValue())));
         effects.items.values().removeIf(slots -> sumAddedCount(slots) == 0);
         return effects;
     }

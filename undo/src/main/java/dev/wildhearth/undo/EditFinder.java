@@ -2,12 +2,12 @@ package dev.wildhearth.undo;
 
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditScan;
+import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.undo.EditId;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** Reads the edits of a selection from the audit trail. */
@@ -16,9 +16,6 @@ final class EditFinder {
     private static final long HEAP_BYTES_PER_MUTATION = 1024;
 
     private static final long MAX_MUTATION_COUNT = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MUTATION;
-
-    /** {@code edits} is in execution order. */
-    record Result(List<RecordedEdit> edits, Optional<Long> trimmedUntilMillis) {}
 
     private final History history;
     private final UndoSelection selection;
@@ -30,11 +27,12 @@ final class EditFinder {
         this.selection = selection;
     }
 
-    static Result findEdits(History history, UndoSelection selection) {
+    /** Returns the edits in execution order. */
+    static List<RecordedEdit> findEdits(History history, UndoSelection selection) {
         return new EditFinder(history, selection).readEdits();
     }
 
-    private Result readEdits() {
+    private List<RecordedEdit> readEdits() {
         AuditQuery query = selection.query();
         AuditScan.Coverage coverage = history.clients()
                 .scanAuditTrail(
@@ -55,13 +53,16 @@ final class EditFinder {
                 UndoProgress.Phase.SEARCHING,
                 this::addDelta);
         edits.values().removeIf(edit -> edit.deltas().values().stream().noneMatch(this::hasRevertedMutation));
-        return new Result(RecordedEdit.sortByExecution(edits.values()), coverage.trimmedUntilMillis());
+        coverage.trimmedUntilMillis().ifPresent(history.onTrimming()::accept);
+        return RecordedEdit.sortByExecution(edits.values());
     }
 
-    /** An edit that only records its outcome in a selected resource has not changed that resource's contents. */
+    /** An outcome, a quota total or a scheduled block update does not change a selected resource's contents. */
     private boolean selectsEdit(ResourceDelta delta) {
         ResourceDelta.Cause cause = delta.cause();
-        boolean selectsResource = selection.query().filter().resourceIds().length > 0;
+        DeltaFilter filter = selection.query().filter();
+        boolean selectsResource =
+                filter.resourceIds().length > 0 || filter.rectangle().isPresent();
         return !cause.isUndoStep()
                 && (selection.getPlayerIds().isEmpty()
                         || selection.getPlayerIds().contains(cause.getAuthorId()))

@@ -1,22 +1,26 @@
 package dev.wildhearth.undo;
 
 import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditId;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
+import java.util.function.LongConsumer;
 
 /**
  * The audit trail up to {@code endPosition}.
  *
- * @param isReverted whether an undo has reverted an edit, or is about to attempt it
+ * @param onTrimming receives the time up to which a read may have missed records
  */
-record History(UndoClients clients, long endPosition, Predicate<EditId> isReverted, Consumer<UndoProgress> onProgress) {
+record History(UndoClients clients, long endPosition, LongConsumer onTrimming, Consumer<UndoProgress> onProgress) {
     /** Each page's request and response repeat the positions of a query. */
     private static final int MAX_QUERY_POSITIONS = 20_000;
 
@@ -39,14 +43,53 @@ record History(UndoClients clients, long endPosition, Predicate<EditId> isRevert
         }
     }
 
-    /** Reads the changes of {@code resourceIds} from {@code startPosition}, except reverted edits and their undos. */
-    void readChanges(Set<ResourceId> resourceIds, long startPosition, BiConsumer<EditId, ResourceDelta> consumer) {
-        AuditQuery query = AuditQuery.ofPositions(startPosition - 1, endPosition)
-                .withFilter(DeltaFilter.ALL.withResources(resourceIds));
-        clients.scanAuditTrail(query, UndoProgress.Phase.TRACING, onProgress, (editId, delta) -> {
-            if (!delta.cause().isUndoStep() && !isReverted.test(editId)) {
+    /**
+     * Reads the changes of {@code resourceIds} from {@code startPosition}. If retention has reached that range, it returns
+     * each resource's highest version that was not read.
+     */
+    Map<ResourceId, Long> readChanges(
+            Set<ResourceId> resourceIds, long startPosition, BiConsumer<EditId, ResourceDelta> consumer) {
+        if (resourceIds.isEmpty()) {
+            return Map.of();
+        }
+        var lastVersions = new HashMap<ResourceId, Long>();
+        var lostVersions = new HashMap<ResourceId, Long>();
+        BiConsumer<ResourceId, Long> onVersion = (resourceId, version) -> {
+            if (version - 1 > lastVersions.getOrDefault(resourceId, 0L)) {
+                lostVersions.put(resourceId, version - 1);
+            }
+            lastVersions.put(resourceId, version);
+        };
+        AuditScan.Coverage coverage = scanResources(resourceIds, startPosition - 1, endPosition, (editId, delta) -> {
+            onVersion.accept(delta.resourceId(), delta.version());
+            if (!delta.cause().isUndoStep()) {
                 consumer.accept(editId, delta);
             }
         });
+        if (coverage.trimmedPosition() == 0) {
+            return Map.of();
+        }
+        coverage.trimmedUntilMillis().ifPresent(onTrimming::accept);
+        // Only the present versions show whether the last changes in the range are missing.
+        var presentVersions = new HashMap<ResourceId, Long>();
+        clients.readResources(
+                new TreeSet<>(resourceIds), resource -> presentVersions.put(resource.getId(), resource.getVersion()));
+        scanResources(
+                resourceIds,
+                endPosition,
+                clients.fetchLogPosition(),
+                (_, delta) -> onVersion.accept(delta.resourceId(), delta.version()));
+        presentVersions.forEach((resourceId, version) -> onVersion.accept(resourceId, version + 1));
+        return lostVersions;
+    }
+
+    private AuditScan.Coverage scanResources(
+            Set<ResourceId> resourceIds,
+            long afterPosition,
+            long lastPosition,
+            BiConsumer<EditId, ResourceDelta> consumer) {
+        AuditQuery query = AuditQuery.ofPositions(afterPosition, lastPosition)
+                .withFilter(DeltaFilter.ALL.withResources(resourceIds));
+        return clients.scanAuditTrail(query, UndoProgress.Phase.TRACING, onProgress, consumer);
     }
 }

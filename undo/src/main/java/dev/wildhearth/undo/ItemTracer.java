@@ -2,246 +2,349 @@ package dev.wildhearth.undo;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.undo.TransferLog.Transfer;
+import dev.wildhearth.undo.TransferWalker.TransferKey;
 import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
-import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Claim;
-import dev.wildhearth.world.undo.ClaimTable;
+import dev.wildhearth.world.undo.Claim.Hop;
 import dev.wildhearth.world.undo.EditEffect;
+import dev.wildhearth.world.undo.EditEffect.ItemChange;
+import dev.wildhearth.world.undo.EditEffect.LocationChange;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Holding;
+import dev.wildhearth.world.undo.Location;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.function.BiConsumer;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
- * Follows items that the selected edits put into a container, and that other edits have moved on. Of interchangeable
- * items, it follows only as many as the container now lacks, and assumes that they were the first to leave.
+ * Finds the claims of one pass: where the items are that the selected edits put into a container which now lacks them.
+ * Nobody loses items only to repay a selected player.
  */
 final class ItemTracer {
-    private static final int MAX_HOP_COUNT = 16;
+    /** What an older selected edit put into a container. A newer one that takes it out again owes nobody for it. */
+    private record Credit(EditEffect effect, ItemChange deposit) {}
 
-    /** {@code count} items, which the undo needs at {@code origin}, reached {@code holder} at {@code position}. */
-    private record Trace(Holding origin, Holding holder, long position, long count) {}
+    /** {@code party} is the owner of the credits' source, or its location if it has no owner. */
+    private record CreditKey(Holding holding, Object party) {}
 
-    /** An edit's change to one holding. {@code count} is the part that no trace has used. */
-    private static final class Transfer {
-        final EditId editId;
-        final Holding holding;
-        long count;
+    private record ReturnableCredit(Credit credit, ItemChange source) {}
 
-        Transfer(EditId editId, Holding holding, long count) {
-            this.editId = editId;
-            this.holding = holding;
-            this.count = count;
-        }
+    private final TransferLog log;
+    private final UndoSelection selection;
+    private final Map<EditId, RecordedEdit> edits;
+    private final boolean expectsReversals;
+    private final TransferWalker walker;
+
+    /** The items that no edit or claim of this pass will take. */
+    private final Map<Holding, Long> availableCounts = new HashMap<>();
+
+    /** The part of each selected deposit that its own container supplies. */
+    private final Map<TransferKey, Long> suppliedCounts = new HashMap<>();
+
+    private final Map<Holding, ArrayDeque<Credit>> creditsByHolding = new HashMap<>();
+    private final Map<CreditKey, ArrayDeque<ReturnableCredit>> creditsByParty = new HashMap<>();
+
+    /** The edits that consumed items which an older edit owes. */
+    private final Set<EditId> requiredIds = new HashSet<>();
+
+    /** Where the latest edit so far left a selected player's own property. */
+    private final Set<Location> selectedPlayersLocations = new HashSet<>();
+
+    /** Where a reversal may restore a container. */
+    private final Set<Location> restorableLocations = new HashSet<>();
+
+    private ItemTracer(
+            TransferLog log, UndoSelection selection, Map<EditId, RecordedEdit> edits, boolean expectsReversals) {
+        this.log = log;
+        this.selection = selection;
+        this.edits = edits;
+        this.expectsReversals = expectsReversals;
+        walker = new TransferWalker(log, editId -> expectsReversals && edits.containsKey(editId));
     }
 
-    private record Departure(Holding origin, EditId editId, long count) {}
-
-    private final History history;
-    private final UndoTarget target;
-    private final List<Long> playerIds;
-    private final ClaimTable claims = new ClaimTable();
-
-    /** The net change by the selected edits, plus the claims so far: what a holding must give up. */
-    private final Map<Holding, Long> requiredCounts = new LinkedHashMap<>();
-
-    private final Map<Holding, Long> presentCounts = new HashMap<>();
-    private final Set<Holding> selectedPlayersHoldings = new HashSet<>();
-    private final Map<Holding, List<Transfer>> withdrawalsByHolding = new HashMap<>();
-    private final Map<EditId, List<Transfer>> depositsByEdit = new HashMap<>();
-
-    private ItemTracer(History history, UndoTarget target, List<Long> playerIds) {
-        this.history = history;
-        this.target = target;
-        this.playerIds = playerIds;
+    /**
+     * Returns {@code effects} with their claims.
+     *
+     * @param effects those of {@code edits}, in execution order
+     * @param expectsReversals whether the edits count as about to return what they took, and not as transfers
+     */
+    static List<EditEffect> addClaims(
+            TransferLog log,
+            UndoSelection selection,
+            Map<EditId, RecordedEdit> edits,
+            List<EditEffect> effects,
+            boolean expectsReversals) {
+        return log.computeResult(() -> new ItemTracer(log, selection, edits, expectsReversals).traceEffects(effects));
     }
 
-    /** {@code effects} is in execution order, and {@code playerIds} are the selected players. */
-    static ClaimTable findClaims(History history, UndoTarget target, List<EditEffect> effects, List<Long> playerIds) {
-        var tracer = new ItemTracer(history, target, playerIds);
-        List<Trace> traces = tracer.findMissingItems(effects);
-        for (int hopCount = 0; hopCount < MAX_HOP_COUNT && !traces.isEmpty(); hopCount++) {
-            traces = tracer.claimItems(tracer.findArrivals(
-                    tracer.findDepartures(traces, effects.getFirst().id().position())));
-        }
-        return tracer.claims;
-    }
-
-    private List<Trace> findMissingItems(List<EditEffect> effects) {
-        var arrivalPositions = new LinkedHashMap<Holding, Long>();
+    private List<EditEffect> traceEffects(List<EditEffect> effects) {
         for (EditEffect effect : effects) {
-            for (EditEffect.ItemChange change : effect.items()) {
-                requiredCounts.merge(change.holding(), change.sumAddedCount(), Long::sum);
-                if (change.sumAddedCount() > 0) {
-                    arrivalPositions.putIfAbsent(change.holding(), effect.id().position());
-                }
-                if (change.isContainerReplaced()) {
-                    presentCounts.put(change.holding(), 0L);
-                }
+            effect.locations().stream()
+                    .filter(change -> change.replacesContainer() && !change.isOverwritten())
+                    .forEach(change -> restorableLocations.add(change.location()));
+            if (expectsReversals) {
+                listWithdrawals(effect).forEach(change -> addAvailableCount(change.holding(), -change.sumAddedCount()));
             }
         }
-        readCounts(requiredCounts.keySet());
-        Map<ItemStack, Long> owedCounts = sumOwedItems();
-        requiredCounts.values().removeIf(count -> count < 0);
-        var traces = new ArrayList<Trace>();
-        arrivalPositions.forEach((holding, position) -> {
-            long count = Math.min(-computeSurplus(holding), owedCounts.getOrDefault(holding.item(), 0L));
-            if (count > 0) {
-                owedCounts.merge(holding.item(), -count, Long::sum);
-                traces.add(new Trace(holding, holding, position, count));
+        // What left a container arrived before it left, so the newest edits get the items that are still there.
+        for (EditEffect effect : effects.reversed()) {
+            for (ItemChange deposit : listDeposits(effect)) {
+                suppliedCounts.put(
+                        new TransferKey(effect.id(), deposit.holding()),
+                        takeAvailableItems(
+                                deposit.holding(), deposit.isContainerReplaced() ? 0 : deposit.sumAddedCount()));
             }
-        });
-        return traces;
+        }
+        var tracedEffects = new ArrayList<EditEffect>();
+        effects.forEach(effect -> tracedEffects.add(traceEffect(effect)));
+        return tracedEffects;
     }
 
-    /** Returns what the edits created or took from others. Nobody loses items only to repay a selected player. */
-    private Map<ItemStack, Long> sumOwedItems() {
-        var owedCounts = new HashMap<ItemStack, Long>();
-        requiredCounts.forEach((holding, count) -> owedCounts.merge(holding.item(), count, Long::sum));
-        owedCounts.values().removeIf(createdCount -> createdCount < 0);
-        requiredCounts.forEach((holding, count) -> {
-            if (count < 0 && !selectedPlayersHoldings.contains(holding)) {
-                owedCounts.merge(holding.item(), -count, Long::sum);
+    private EditEffect traceEffect(EditEffect effect) {
+        var claims = new ArrayList<Claim>();
+        boolean repaysOnlySelectedPlayers = repaysOnlySelectedPlayers(effect);
+        Map<ItemStack, Long> owedCounts = repaysOnlySelectedPlayers ? new HashMap<>() : sumOwedItems(effect, claims);
+        for (ItemChange deposit : listDeposits(effect)) {
+            owedCounts.merge(deposit.holding().item(), -getSuppliedCount(effect.id(), deposit.holding()), Long::sum);
+        }
+        for (ItemChange deposit : listDeposits(effect)) {
+            Holding holding = deposit.holding();
+            if (selection.followsItems()) {
+                long followedCount = walker.followItems(
+                        holding,
+                        requireNonNull(edits.get(effect.id())).getVersion(holding.resourceId()),
+                        Math.min(getMissingCount(effect, deposit), owedCounts.getOrDefault(holding.item(), 0L)),
+                        new ClaimCollector(effect, holding, claims));
+                walker.addUsedCount(effect.id(), holding, followedCount);
+                owedCounts.merge(holding.item(), -followedCount, Long::sum);
             }
-        });
+            if (!deposit.isContainerReplaced() && !isExchange(effect)) {
+                addCredit(new Credit(effect, deposit));
+            }
+        }
+        effect.locations().stream()
+                .map(LocationChange::location)
+                .forEach(repaysOnlySelectedPlayers ? selectedPlayersLocations::add : selectedPlayersLocations::remove);
+        return effect.withItems(effect.items().stream()
+                .map(change -> change.withClaims(claims.stream()
+                        .filter(claim -> claim.holding().equals(change.holding()))
+                        .toList()))
+                .toList());
+    }
+
+    private boolean repaysOnlySelectedPlayers(EditEffect effect) {
+        if (requiredIds.contains(effect.id())) {
+            return false;
+        }
+        List<ItemChange> withdrawals = listWithdrawals(effect);
+        return withdrawals.isEmpty()
+                ? !effect.locations().isEmpty()
+                        && effect.locations().stream()
+                                .allMatch(change -> selectedPlayersLocations.contains(change.location()))
+                : withdrawals.stream().allMatch(change -> belongsToSelectedPlayer(effect, change));
+    }
+
+    /** Returns what the edit created or took from others. Adds to {@code claims} those that take nothing. */
+    private Map<ItemStack, Long> sumOwedItems(EditEffect effect, List<Claim> claims) {
+        Map<ItemStack, Long> owedCounts = effect.sumCreatedItems();
+        owedCounts.values().removeIf(createdCount -> createdCount < 0);
+        List<ItemChange> withdrawals = listWithdrawals(effect);
+        // A selected player would receive the claimed items for which others have no room.
+        boolean requiresRoom = withdrawals.stream().anyMatch(change -> belongsToSelectedPlayer(effect, change));
+        for (ItemChange withdrawal : withdrawals) {
+            if (!belongsToSelectedPlayer(effect, withdrawal) && (!requiresRoom || hasRoom(effect, withdrawal))) {
+                if (!expectsReversals) {
+                    listDeposits(effect).stream()
+                            .filter(deposit -> deposit.holding()
+                                    .item()
+                                    .equals(withdrawal.holding().item()))
+                            .forEach(deposit -> offsetCredits(effect, withdrawal, deposit, claims));
+                }
+                useCredits(effect, withdrawal);
+                owedCounts.merge(withdrawal.holding().item(), getUnusedCount(effect, withdrawal), Long::sum);
+            }
+        }
         return owedCounts;
     }
 
-    private List<Departure> findDepartures(List<Trace> traces, long startPosition) {
-        Set<Holding> unreadHoldings = traces.stream()
-                .map(Trace::holder)
-                .filter(holder -> !withdrawalsByHolding.containsKey(holder))
-                .collect(Collectors.toSet());
-        unreadHoldings.forEach(holding -> withdrawalsByHolding.put(holding, new ArrayList<>()));
-        if (!unreadHoldings.isEmpty()) {
-            history.readChanges(
-                    unreadHoldings.stream().map(Holding::resourceId).collect(Collectors.toSet()),
-                    startPosition,
-                    (editId, delta) -> DeltaEffects.forEachItemChange(delta, (holding, addedCount) -> {
-                        if (addedCount < 0 && unreadHoldings.contains(holding)) {
-                            requireNonNull(withdrawalsByHolding.get(holding))
-                                    .add(new Transfer(editId, holding, -addedCount));
-                        }
-                    }));
+    private void addCredit(Credit credit) {
+        Holding holding = credit.deposit().holding();
+        creditsByHolding.computeIfAbsent(holding, _ -> new ArrayDeque<>()).add(credit);
+        for (ItemChange source : listWithdrawals(credit.effect())) {
+            creditsByParty
+                    .computeIfAbsent(
+                            new CreditKey(holding, identifyParty(credit.effect(), source)), _ -> new ArrayDeque<>())
+                    .add(new ReturnableCredit(credit, source));
         }
-        var departures = new ArrayList<Departure>();
-        for (Trace trace : traces) {
-            allocateCount(
-                    trace.count(),
-                    requireNonNull(withdrawalsByHolding.get(trace.holder())),
-                    withdrawal -> withdrawal.editId.position() >= trace.position(),
-                    (withdrawal, count) -> departures.add(new Departure(trace.origin(), withdrawal.editId, count)));
-        }
-        return departures;
     }
 
-    /** Items that an edit consumed arrive nowhere. */
-    private List<Trace> findArrivals(List<Departure> departures) {
-        Set<EditId> unreadIds = departures.stream()
-                .map(Departure::editId)
-                .filter(editId -> !depositsByEdit.containsKey(editId))
-                .collect(Collectors.toSet());
-        unreadIds.forEach(editId -> depositsByEdit.put(editId, new ArrayList<>()));
-        history.readEdits(
-                unreadIds,
-                DeltaFilter.ALL,
-                UndoProgress.Phase.TRACING,
-                (editId, delta) -> DeltaEffects.forEachItemChange(delta, (holding, addedCount) -> {
-                    if (addedCount > 0) {
-                        requireNonNull(depositsByEdit.get(editId)).add(new Transfer(editId, holding, addedCount));
-                    }
-                }));
-        var arrivals = new LinkedHashMap<List<Holding>, Trace>();
-        for (Departure departure : departures) {
-            Holding origin = departure.origin();
-            allocateCount(
-                    departure.count(),
-                    requireNonNull(depositsByEdit.get(departure.editId())),
-                    deposit -> deposit.holding.item().equals(origin.item()),
-                    (deposit, count) -> arrivals.merge(
-                            List.of(origin, deposit.holding),
-                            new Trace(origin, deposit.holding, deposit.editId.position(), count),
-                            ItemTracer::mergeTraces));
-        }
-        return List.copyOf(arrivals.values());
-    }
-
-    private static Trace mergeTraces(Trace first, Trace second) {
-        return new Trace(
-                first.origin(),
-                first.holder(),
-                Math.min(first.position(), second.position()),
-                first.count() + second.count());
-    }
-
-    /** Claims what the holders of {@code arrivals} still have, and returns the traces of the rest. */
-    private List<Trace> claimItems(List<Trace> arrivals) {
-        readCounts(arrivals.stream().map(Trace::holder).toList());
-        var traces = new ArrayList<Trace>();
-        for (Trace arrival : arrivals) {
-            long claimedCount = Math.clamp(computeSurplus(arrival.holder()), 0, arrival.count());
-            requiredCounts.merge(arrival.holder(), claimedCount, Long::sum);
-            claims.addClaim(new Claim(arrival.origin(), arrival.holder(), claimedCount));
-            if (claimedCount < arrival.count()) {
-                traces.add(new Trace(
-                        arrival.origin(), arrival.holder(), arrival.position(), arrival.count() - claimedCount));
-            }
-        }
-        return traces;
-    }
-
-    /** Subtracts up to {@code totalCount} from the first eligible {@code transfers}, and reports each share. */
-    private static void allocateCount(
-            long totalCount,
-            List<Transfer> transfers,
-            Predicate<Transfer> isEligible,
-            BiConsumer<Transfer, Long> consumer) {
-        long remainingCount = totalCount;
-        for (Transfer transfer : transfers) {
-            long count = Math.min(remainingCount, transfer.count);
-            if (count > 0 && isEligible.test(transfer)) {
-                transfer.count -= count;
-                remainingCount -= count;
-                consumer.accept(transfer, count);
+    private void useCredits(EditEffect effect, ItemChange withdrawal) {
+        ArrayDeque<Credit> credits = creditsByHolding.getOrDefault(withdrawal.holding(), new ArrayDeque<>());
+        while (!credits.isEmpty() && getUnusedCount(effect, withdrawal) > 0) {
+            if (useCredit(effect, withdrawal, credits.getFirst(), Long.MAX_VALUE) == 0) {
+                credits.remove();
             }
         }
     }
 
-    private long computeSurplus(Holding holding) {
-        return presentCounts.getOrDefault(holding, 0L) - requiredCounts.getOrDefault(holding, 0L);
-    }
-
-    private void readCounts(Collection<Holding> holdings) {
-        Map<ResourceId, List<Holding>> unreadHoldings = holdings.stream()
-                .filter(holding -> !presentCounts.containsKey(holding))
-                .collect(Collectors.groupingBy(Holding::resourceId, TreeMap::new, Collectors.toList()));
-        target.readResources(unreadHoldings.keySet(), resource -> {
-            for (Holding holding : requireNonNull(unreadHoldings.get(resource.getId()))) {
-                Container container = resource.getContainer(holding.containerKey());
-                List<ItemStack> slots = container == null ? List.of() : container.getSlots();
-                presentCounts.put(
+    /**
+     * Cancels the missing items of {@code deposit} against opposite transfers from the same party. To revert only those
+     * would repay that party twice.
+     */
+    private void offsetCredits(EditEffect effect, ItemChange withdrawal, ItemChange deposit, List<Claim> claims) {
+        Holding holding = withdrawal.holding();
+        ArrayDeque<ReturnableCredit> credits =
+                creditsByParty.getOrDefault(new CreditKey(holding, identifyParty(effect, deposit)), new ArrayDeque<>());
+        while (!credits.isEmpty() && getUnusedCount(effect, withdrawal) > 0 && getMissingCount(effect, deposit) > 0) {
+            Credit credit = credits.getFirst().credit();
+            ItemChange source = credits.getFirst().source();
+            long count = useCredit(
+                    effect,
+                    withdrawal,
+                    credit,
+                    Math.min(getMissingCount(effect, deposit), getUnusedCount(credit.effect(), source)));
+            if (count == 0) {
+                credits.remove();
+            } else {
+                claims.add(new Claim(
+                        deposit.holding(),
                         holding,
-                        slots.stream()
-                                .filter(stack ->
-                                        !stack.isEmpty() && stack.withCount(1).equals(holding.item()))
-                                .mapToLong(ItemStack::count)
-                                .sum());
-                if (container != null && playerIds.contains(container.getSpec().ownerId())) {
-                    selectedPlayersHoldings.add(holding);
-                }
+                        count,
+                        List.of(new Hop(credit.effect().id(), source.holding(), holding))));
+                walker.addUsedCount(effect.id(), deposit.holding(), count);
+                walker.addUsedCount(credit.effect().id(), source.holding(), count);
             }
-        });
+        }
+    }
+
+    private long useCredit(EditEffect effect, ItemChange withdrawal, Credit credit, long maxCount) {
+        long count = Math.min(
+                maxCount,
+                Math.min(getUnusedCount(effect, withdrawal), getUnusedCount(credit.effect(), credit.deposit())));
+        walker.addUsedCount(effect.id(), withdrawal.holding(), count);
+        walker.addUsedCount(credit.effect().id(), withdrawal.holding(), count);
+        return count;
+    }
+
+    /** Claims what the later holders of one deposit's items still have. */
+    private final class ClaimCollector implements TransferWalker.Visitor {
+        private final EditEffect effect;
+        private final Holding origin;
+        private final List<Claim> claims;
+
+        ClaimCollector(EditEffect effect, Holding origin, List<Claim> claims) {
+            this.effect = effect;
+            this.origin = origin;
+            this.claims = claims;
+        }
+
+        @Override
+        public long visitArrival(Transfer deposit, long count, List<Hop> path) {
+            Holding holder = deposit.holding();
+            // A selected edit on the path no longer needs the items of its cancelled part.
+            long releasedCount = Math.min(count, getSuppliedCount(deposit.editId(), holder));
+            suppliedCounts.merge(new TransferKey(deposit.editId(), holder), -releasedCount, Long::sum);
+            addAvailableCount(holder, releasedCount);
+            long heldCount = takeAvailableItems(holder, log.isReplaced(deposit) ? 0 : count);
+            if (heldCount > 0 && log.isClaimable(deposit)) {
+                claims.add(new Claim(origin, holder, heldCount, path));
+            }
+            return count - heldCount;
+        }
+
+        /** A reversal of the consuming edit must not return more than its author then gives up. */
+        @Override
+        public void visitConsumption(Transfer withdrawal, long otherCount) {
+            if (otherCount <= countPresentItems(withdrawal.holding())
+                    && (effect.locations().isEmpty()
+                            || !effect.locations().stream().allMatch(LocationChange::isOverwritten))
+                    && listWithdrawals(effect).stream().allMatch(change -> hasRoom(effect, change))) {
+                requiredIds.add(withdrawal.editId());
+            }
+        }
+    }
+
+    private boolean hasRoom(EditEffect effect, ItemChange withdrawal) {
+        Holding holding = withdrawal.holding();
+        Container container = log.findContainer(holding);
+        if (withdrawal.isContainerReplaced() || container == null) {
+            return !withdrawal.isContainerReplaced() && restorableLocations.contains(holding.getLocation());
+        }
+        return container.getSlots().size() < container.getSpec().slotCount()
+                || container.getSlots().stream()
+                        .anyMatch(stack -> stack.isEmpty()
+                                || (stack.withCount(1).equals(holding.item())
+                                        && stack.count() < container.getSpec().stackLimit()))
+                || listDeposits(effect).stream()
+                        .anyMatch(deposit -> deposit.holding().getLocation().equals(holding.getLocation()));
+    }
+
+    private Object identifyParty(EditEffect effect, ItemChange change) {
+        long ownerId = effect.findOwnerId(change, log.findContainer(change.holding()));
+        return ownerId == ContainerSpec.NO_OWNER ? change.holding().getLocation() : ownerId;
+    }
+
+    private boolean belongsToSelectedPlayer(EditEffect effect, ItemChange change) {
+        return selection.getPlayerIds().contains(effect.findOwnerId(change, log.findContainer(change.holding())));
+    }
+
+    private long getMissingCount(EditEffect effect, ItemChange deposit) {
+        return getUnusedCount(effect, deposit) - getSuppliedCount(effect.id(), deposit.holding());
+    }
+
+    private long getUnusedCount(EditEffect effect, ItemChange change) {
+        return Math.max(0, Math.abs(change.sumAddedCount()) - walker.getUsedCount(effect.id(), change.holding()));
+    }
+
+    private long getSuppliedCount(EditId editId, Holding holding) {
+        return suppliedCounts.getOrDefault(new TransferKey(editId, holding), 0L);
+    }
+
+    private long takeAvailableItems(Holding holding, long maxCount) {
+        long count = Math.min(maxCount, availableCounts.computeIfAbsent(holding, this::countPresentItems));
+        addAvailableCount(holding, -count);
+        return count;
+    }
+
+    private void addAvailableCount(Holding holding, long count) {
+        availableCounts.put(holding, availableCounts.computeIfAbsent(holding, this::countPresentItems) + count);
+    }
+
+    private long countPresentItems(Holding holding) {
+        Container container = log.findContainer(holding);
+        List<ItemStack> slots = container == null ? List.of() : container.getSlots();
+        return slots.stream()
+                .filter(stack -> !stack.isEmpty() && stack.withCount(1).equals(holding.item()))
+                .mapToLong(ItemStack::count)
+                .sum();
+    }
+
+    /** Returns whether the edit's deposits may be payments for other items or for data. */
+    private static boolean isExchange(EditEffect effect) {
+        return !effect.locations().isEmpty()
+                || effect.items().stream()
+                                .map(change -> change.holding().item())
+                                .distinct()
+                                .count()
+                        > 1;
+    }
+
+    private static List<ItemChange> listDeposits(EditEffect effect) {
+        return effect.items().stream()
+                .filter(change -> change.sumAddedCount() > 0)
+                .toList();
+    }
+
+    private static List<ItemChange> listWithdrawals(EditEffect effect) {
+        return effect.items().stream()
+                .filter(change -> change.sumAddedCount() < 0)
+                .toList();
     }
 }

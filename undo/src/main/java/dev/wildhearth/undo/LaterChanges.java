@@ -2,13 +2,16 @@ package dev.wildhearth.undo;
 
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditEffect;
+import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Location;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -19,60 +22,72 @@ final class LaterChanges {
     private final Map<Location, Long> writeVersions = new HashMap<>();
     private final Map<Location, Long> containerReplacementVersions = new HashMap<>();
 
+    /** By resource: the highest version whose change retention may have deleted. */
+    private final Map<ResourceId, Long> lostVersions = new HashMap<>();
+
     private final Set<Location> locations = new HashSet<>();
     private final UndoSelection selection;
+    private final UndoJournal journal;
 
-    /** The first position at which the changes of {@link #locations} are not read yet. */
-    private long unreadPosition = Long.MAX_VALUE;
-
-    LaterChanges(UndoSelection selection) {
+    LaterChanges(UndoSelection selection, UndoJournal journal) {
         this.selection = selection;
+        this.journal = journal;
     }
 
-    void addEdit(RecordedEdit edit) {
-        edit.streamLocations().forEach(locations::add);
-        unreadPosition = Math.min(unreadPosition, edit.id().position());
+    /** Reads the writes of other edits than {@code edits}, which is in execution order and not empty. */
+    void readChanges(History history, Map<EditId, RecordedEdit> edits) {
+        edits.values().stream().flatMap(RecordedEdit::streamLocations).forEach(locations::add);
+        lostVersions.putAll(history.readChanges(
+                locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
+                edits.keySet().iterator().next().position(),
+                (editId, delta) -> {
+                    if (!edits.containsKey(editId)) {
+                        addDelta(editId, delta);
+                    }
+                }));
     }
 
-    /** Returns the effects of {@code edits}, which have all been added, without those that changed nothing. */
-    List<EditEffect> computeEffects(History history, List<RecordedEdit> edits) {
-        if (!edits.isEmpty() && unreadPosition <= history.endPosition()) {
-            history.readChanges(
-                    locations.stream().map(Location::resourceId).collect(Collectors.toSet()),
-                    unreadPosition,
-                    (_, delta) -> addDelta(delta));
-            unreadPosition = history.endPosition() + 1;
-        }
-        return edits.stream()
-                .map(this::computeEffect)
-                .filter(effect ->
-                        !effect.locations().isEmpty() || !effect.items().isEmpty())
-                .toList();
-    }
-
-    private void addDelta(ResourceDelta delta) {
+    /** Adds the writes of {@code delta} that no undo has reverted. */
+    void addDelta(EditId editId, ResourceDelta delta) {
         Predicate<Mutation> isRelevant = mutation -> mutation instanceof Mutation.Reversible reversible
                 && !(mutation instanceof Mutation.SetSlot)
                 && selection.revertsMutation(mutation)
-                && locations.contains(Location.of(delta.resourceId(), reversible));
+                && locations.contains(Location.of(delta.resourceId(), reversible))
+                && journal.keepsLocation(editId, Location.of(delta.resourceId(), reversible));
         if (delta.mutations().stream().anyMatch(isRelevant)) {
             DeltaEffects.computeEffects(delta, isRelevant).locations().forEach((location, values) -> {
-                writeVersions.put(location, delta.version());
-                if (values.stream().anyMatch(LaterChanges::createsOrRemovesContainer)) {
-                    containerReplacementVersions.put(location, delta.version());
+                writeVersions.merge(location, delta.version(), Math::max);
+                if (new EditEffect.LocationChange(location, values, false).replacesContainer()) {
+                    containerReplacementVersions.merge(location, delta.version(), Math::max);
                 }
             });
         }
     }
 
-    private static boolean createsOrRemovesContainer(EditEffect.ValueChange value) {
-        return value.oldValue() instanceof Mutation.SetContainer before
-                && value.newValue() instanceof Mutation.SetContainer after
-                && before.spec().isPresent() != after.spec().isPresent();
+    /**
+     * Returns a location of {@code edit} that a deleted change may have written. A removed block is exempt: it returns
+     * only in place of air, so no kept write is lost.
+     */
+    Optional<Location> findUnrecordedLocation(RecordedEdit edit) {
+        if (lostVersions.isEmpty()) {
+            return Optional.empty();
+        }
+        return computeEffect(edit).locations().stream()
+                .filter(change -> change.changesValue() && !change.isRemoval())
+                .map(EditEffect.LocationChange::location)
+                .filter(location ->
+                        lostVersions.getOrDefault(location.resourceId(), 0L) > edit.getVersion(location.resourceId()))
+                .findFirst();
     }
 
     EditEffect computeEffect(RecordedEdit edit) {
-        var effect = new EditEffect(edit.id(), new ArrayList<>(0), new ArrayList<>(0));
+        var effect = new EditEffect(
+                edit.id(),
+                edit.getCause().getAuthorId(),
+                new ArrayList<>(0),
+                new ArrayList<>(0),
+                selection.findStoppedMachine(edit),
+                false);
         for (ResourceDelta delta : edit.deltas().values()) {
             DeltaEffects effects = DeltaEffects.computeEffects(delta, selection::revertsMutation);
             effects.locations()
@@ -85,7 +100,9 @@ final class LaterChanges {
                                     holding,
                                     slots,
                                     containerReplacementVersions.getOrDefault(holding.getLocation(), 0L)
-                                            > delta.version())));
+                                            > delta.version(),
+                                    0,
+                                    List.of())));
         }
         return effect;
     }

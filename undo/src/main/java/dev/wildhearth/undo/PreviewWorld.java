@@ -2,12 +2,14 @@ package dev.wildhearth.undo;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.Environment;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.JournalEntry;
@@ -31,7 +33,12 @@ final class PreviewWorld implements UndoTarget, Environment {
     /** {@code stepNumber} is that of the journal's last entry. */
     PreviewWorld(UndoClients clients, long stepNumber) {
         this.clients = clients;
-        engine = new Engine(new RuleRegistry(List.of()), clients.getWorld(), Quotas.DEFAULTS);
+        GameContent content = clients.fetchContent();
+        GamePlugin definitions = registry -> {
+            content.getBlocks().forEach(registry::addBlock);
+            content.getItems().forEach(registry::addItem);
+        };
+        engine = new Engine(new RuleRegistry(List.of(definitions)), clients.getWorld(), Quotas.DEFAULTS);
         Resource journal = Resource.createInitial(JournalEntry.RESOURCE_ID);
         journal.apply(new JournalEntry(0, stepNumber, List.of()).toMutation());
         resources.put(journal.getId(), journal);

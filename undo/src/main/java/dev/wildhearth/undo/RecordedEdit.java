@@ -7,12 +7,14 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedCollection;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -36,14 +38,19 @@ record RecordedEdit(EditId id, SortedMap<ResourceId, ResourceDelta> deltas) {
         return deltas.values().stream().anyMatch(delta -> delta.oldValues().length > 0);
     }
 
-    boolean startsMachineWithoutItems() {
-        List<Mutation> mutations = deltas.values().stream()
-                .flatMap(delta -> delta.mutations().stream())
-                .toList();
-        return mutations.stream()
-                        .anyMatch(mutation -> mutation instanceof Mutation.SetMachine set
-                                && set.machine().isPresent())
-                && mutations.stream().noneMatch(Mutation.SetSlot.class::isInstance);
+    /** Returns the version of {@code resourceId} after the edit. */
+    long getVersion(ResourceId resourceId) {
+        return requireNonNull(deltas.get(resourceId)).version();
+    }
+
+    /** Returns the machine that made the edit, if the audit trail names one. */
+    Optional<Location> findMachine() {
+        return deltas.values().stream()
+                .flatMap(delta -> delta.listReversibleMutations().stream()
+                        .filter(mutation -> mutation instanceof Mutation.SetBlockData set
+                                && set.key().equals(UndoKeys.MACHINE_STEP))
+                        .map(mutation -> Location.of(delta.resourceId(), mutation)))
+                .findFirst();
     }
 
     Stream<Location> streamLocations() {

@@ -6,6 +6,8 @@ import dev.wildhearth.cluster.store.StoreCaller;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.GameContent;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.UndoStep;
 import java.io.IOException;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,7 +33,7 @@ final class StepSender {
     private final PlacementView placement;
 
     /** A connection is absent while a step uses it, because a worker may answer concurrent steps in any order. */
-    private final Map<NodeId, StoreCaller<UndoStep, UndoProtocol.Reply>> idleCallers = new HashMap<>();
+    private final Map<NodeId, StoreCaller<UndoProtocol.Request, UndoProtocol.Reply>> idleCallers = new HashMap<>();
 
     StepSender(NodeContext context, PlacementView placement) {
         this.context = context;
@@ -39,19 +42,46 @@ final class StepSender {
 
     /** See {@link UndoTarget#runStep}. */
     CompletableFuture<Optional<JournalEntry>> sendStep(UndoStep step) {
-        var request = new Request(step);
+        return startRequest(new UndoProtocol.RunStep(step), step.selectAnchorChunk(), reply -> {
+            if (reply instanceof UndoProtocol.Rejected(String reason)) {
+                if (step.effects().size() == 1) {
+                    LOGGER.warn(
+                            "an edit cannot be reverted: edit={} reason={}",
+                            step.effects().getFirst().id(),
+                            reason);
+                }
+                return Optional.empty();
+            }
+            return Optional.of(((UndoProtocol.Committed) reply).entry());
+        });
+    }
+
+    CompletableFuture<GameContent> fetchContent() {
+        return startRequest(
+                new UndoProtocol.ReadContent(),
+                ResourceId.ofChunk(0, 0),
+                reply -> ((UndoProtocol.Content) reply).content().toGameContent());
+    }
+
+    private <T> CompletableFuture<T> startRequest(
+            UndoProtocol.Request message, ResourceId anchorChunk, Function<UndoProtocol.Reply, T> replyDecoder) {
+        var request = new Request<>(message, anchorChunk, replyDecoder);
         request.sendRequest();
         return request.result;
     }
 
-    private final class Request {
-        final CompletableFuture<Optional<JournalEntry>> result = new CompletableFuture<>();
-        private final UndoStep step;
+    private final class Request<T> {
+        final CompletableFuture<T> result = new CompletableFuture<>();
+        private final UndoProtocol.Request message;
+        private final ResourceId anchorChunk;
+        private final Function<UndoProtocol.Reply, T> replyDecoder;
         private final long deadlineNanos = context.loop().getMonotonicNanos() + FAILOVER_TIMEOUT.toNanos();
         private int failureCount;
 
-        Request(UndoStep step) {
-            this.step = step;
+        Request(UndoProtocol.Request message, ResourceId anchorChunk, Function<UndoProtocol.Reply, T> replyDecoder) {
+            this.message = message;
+            this.anchorChunk = anchorChunk;
+            this.replyDecoder = replyDecoder;
         }
 
         void sendRequest() {
@@ -62,16 +92,16 @@ final class StepSender {
         private Optional<NodeId> selectWorker() {
             List<NodeId> workers = placement.getLiveWorkers();
             return failureCount % 2 == 0 || workers.isEmpty()
-                    ? placement.findOwner(AreaId.ofChunk(step.selectAnchorChunk()))
+                    ? placement.findOwner(AreaId.ofChunk(anchorChunk))
                     : Optional.of(workers.get(failureCount / 2 % workers.size()));
         }
 
         private void sendToWorker(NodeId worker) {
-            StoreCaller<UndoStep, UndoProtocol.Reply> caller = Objects.requireNonNullElseGet(
+            StoreCaller<UndoProtocol.Request, UndoProtocol.Reply> caller = Objects.requireNonNullElseGet(
                     idleCallers.remove(worker),
                     () -> new StoreCaller<>(context, worker, UndoProtocol.PROTOCOL, REPLY_TIMEOUT));
             caller.sendRequest(
-                    step,
+                    message,
                     reply -> {
                         if (idleCallers.putIfAbsent(worker, caller) != null) {
                             caller.close();
@@ -82,18 +112,10 @@ final class StepSender {
         }
 
         private void handleReply(UndoProtocol.Reply reply) {
-            switch (reply) {
-                case UndoProtocol.Committed(JournalEntry entry) -> result.complete(Optional.of(entry));
-                case UndoProtocol.Retry(String reason) -> retryRequest(reason);
-                case UndoProtocol.Rejected(String reason) -> {
-                    if (step.effects().size() == 1) {
-                        LOGGER.warn(
-                                "an edit cannot be reverted: edit={} reason={}",
-                                step.effects().getFirst().id(),
-                                reason);
-                    }
-                    result.complete(Optional.empty());
-                }
+            if (reply instanceof UndoProtocol.Retry(String reason)) {
+                retryRequest(reason);
+            } else {
+                result.complete(replyDecoder.apply(reply));
             }
         }
 
@@ -101,7 +123,7 @@ final class StepSender {
             failureCount++;
             if (context.loop().getMonotonicNanos() > deadlineNanos) {
                 result.completeExceptionally(
-                        new IOException("no worker confirmed an undo step: last_failure=" + failure));
+                        new IOException("no worker answered an undo request: last_failure=" + failure));
             } else if (!result.isDone()) {
                 context.loop().schedule(RETRY_DELAY, this::sendRequest);
             }

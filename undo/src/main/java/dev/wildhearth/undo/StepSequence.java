@@ -1,18 +1,24 @@
 package dev.wildhearth.undo;
 
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Claim;
-import dev.wildhearth.world.undo.ClaimTable;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.PassResults;
 import dev.wildhearth.world.undo.Reversal;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** Divides edits into consecutively numbered steps, and runs one step at a time. */
 final class StepSequence {
@@ -20,28 +26,60 @@ final class StepSequence {
     private static final int MAX_EDIT_COUNT = 128;
     private static final int MAX_RESOURCE_COUNT = 48;
     private static final int MAX_CHANGE_COUNT = 2048;
+    private static final int MAX_BYTES = 2 << 20;
+
+    private static final Codec<EditEffect> EFFECT_CODEC = Codecs.derive(EditEffect.class);
+    private static final long PAUSE_RENEWAL_NANOS = UndoStep.PAUSE_DURATION.toNanos() / 3;
 
     private final UndoTarget target;
     private final long runId;
     private final Consumer<UndoProgress> onProgress;
+    private final LongSupplier clockNanos;
+    private final Set<ResourceId> pausedIds = new TreeSet<>();
+    private long lastRenewalNanos;
     private long lastStepNumber;
 
-    StepSequence(UndoTarget target, long runId, long lastStepNumber, Consumer<UndoProgress> onProgress) {
+    StepSequence(
+            UndoTarget target,
+            long runId,
+            long lastStepNumber,
+            LongSupplier clockNanos,
+            Consumer<UndoProgress> onProgress) {
         this.target = target;
         this.runId = runId;
         this.lastStepNumber = lastStepNumber;
         this.onProgress = onProgress;
+        this.clockNanos = clockNanos;
+        lastRenewalNanos = clockNanos.getAsLong();
+    }
+
+    /** Returns whether any of {@code resourceIds} was not paused yet. */
+    boolean pauseResources(Set<ResourceId> resourceIds) {
+        List<ResourceId> newIds =
+                resourceIds.stream().filter(id -> !pausedIds.contains(id)).toList();
+        pausedIds.addAll(newIds);
+        setPauses(newIds, true);
+        return !newIds.isEmpty();
+    }
+
+    void resumeResources(Set<ResourceId> resourceIds) {
+        pausedIds.removeAll(resourceIds);
+        setPauses(List.copyOf(resourceIds), false);
     }
 
     /** Returns the result for each of {@code effects}, which are in the order of their reversal. */
-    List<Reversal> revertEffects(List<EditEffect> effects, ClaimTable claims, boolean allowsMissingItems) {
+    List<Reversal> revertEffects(List<EditEffect> effects) {
+        var results = new PassResults();
         var reversals = new ArrayList<Reversal>();
         int maxEditCount = MAX_EDIT_COUNT;
         while (reversals.size() < effects.size()) {
-            List<EditEffect> stepEffects = selectPrefix(
-                    effects.subList(reversals.size(), Math.min(effects.size(), reversals.size() + maxEditCount)));
-            var step = new UndoStep(
-                    runId, lastStepNumber + 1, stepEffects, selectClaims(stepEffects, claims), allowsMissingItems);
+            renewPauses();
+            List<EditEffect> stepEffects = selectPrefix(effects.subList(
+                            reversals.size(), Math.min(effects.size(), reversals.size() + maxEditCount)))
+                    .stream()
+                    .map(results::updateEffect)
+                    .toList();
+            var step = new UndoStep(runId, lastStepNumber + 1, stepEffects, List.of(), List.of());
             JournalEntry entry = target.runStep(step).orElse(null);
             if (entry == null && stepEffects.size() > 1) {
                 maxEditCount = stepEffects.size() / 2;
@@ -49,12 +87,48 @@ final class StepSequence {
             }
             // The entry may be that of a larger attempt with this number, which then began with the same edits.
             List<Reversal> stepReversals = entry == null ? skipEdit(stepEffects.getFirst()) : acceptEntry(entry);
-            stepReversals.forEach(reversal -> reversal.usedClaims().forEach(claims::subtractClaim));
-            reversals.addAll(stepReversals);
+            for (Reversal reversal : stepReversals) {
+                results.addResult(effects.get(reversals.size()), reversal);
+                reversals.add(reversal);
+            }
             maxEditCount = MAX_EDIT_COUNT;
             onProgress.accept(new UndoProgress(UndoProgress.Phase.REVERTING, reversals.size(), effects.size()));
         }
         return reversals;
+    }
+
+    private void renewPauses() {
+        long nowNanos = clockNanos.getAsLong();
+        if (nowNanos - lastRenewalNanos > PAUSE_RENEWAL_NANOS) {
+            lastRenewalNanos = nowNanos;
+            setPauses(List.copyOf(pausedIds), true);
+        }
+    }
+
+    /** A resource that is too full to store a pause gets none. */
+    private void setPauses(List<ResourceId> resourceIds, boolean isPaused) {
+        if (resourceIds.isEmpty()) {
+            return;
+        }
+        if (resourceIds.size() <= MAX_RESOURCE_COUNT) {
+            Optional<JournalEntry> entry = target.runStep(new UndoStep(
+                    runId,
+                    lastStepNumber + 1,
+                    List.of(),
+                    isPaused ? resourceIds : List.of(),
+                    isPaused ? List.of() : resourceIds));
+            var _ = acceptEntry(entry.orElseGet(this::runEmptyStep));
+            if (entry.isPresent() || resourceIds.size() == 1) {
+                return;
+            }
+        }
+        setPauses(resourceIds.subList(0, resourceIds.size() / 2), isPaused);
+        setPauses(resourceIds.subList(resourceIds.size() / 2, resourceIds.size()), isPaused);
+    }
+
+    private JournalEntry runEmptyStep() {
+        return target.runStep(new UndoStep(runId, lastStepNumber + 1, List.of(), List.of(), List.of()))
+                .orElseThrow(() -> new UndoException("a worker rejected an empty undo step"));
     }
 
     private List<Reversal> acceptEntry(JournalEntry entry) {
@@ -69,9 +143,7 @@ final class StepSequence {
 
     /** Saves an empty step, so that no delayed attempt at {@code effect} is taken for the next step. */
     private List<Reversal> skipEdit(EditEffect effect) {
-        List<Reversal> reversals =
-                acceptEntry(target.runStep(new UndoStep(runId, lastStepNumber + 1, List.of(), List.of(), false))
-                        .orElseThrow(() -> new UndoException("a worker rejected an empty undo step")));
+        List<Reversal> reversals = acceptEntry(runEmptyStep());
         Location location = effect.locations().isEmpty()
                 ? effect.items().getFirst().holding().getLocation()
                 : effect.locations().getFirst().location();
@@ -84,23 +156,23 @@ final class StepSequence {
     private static List<EditEffect> selectPrefix(List<EditEffect> effects) {
         var resourceIds = new HashSet<ResourceId>();
         int changeCount = 0;
+        long byteCount = 0;
         for (int index = 0; index < effects.size(); index++) {
             EditEffect effect = effects.get(index);
             resourceIds.addAll(effect.listResourceIds());
             changeCount += effect.locations().size() + effect.items().size();
-            if (index > 0 && (resourceIds.size() > MAX_RESOURCE_COUNT || changeCount > MAX_CHANGE_COUNT)) {
+            for (Claim claim : effect.listClaims()) {
+                resourceIds.add(claim.source().resourceId());
+                changeCount += claim.path().size();
+            }
+            byteCount += EFFECT_CODEC.encode(effect).length;
+            if (index > 0
+                    && (resourceIds.size() > MAX_RESOURCE_COUNT
+                            || changeCount > MAX_CHANGE_COUNT
+                            || byteCount > MAX_BYTES)) {
                 return effects.subList(0, index);
             }
         }
         return effects;
-    }
-
-    private static List<Claim> selectClaims(List<EditEffect> effects, ClaimTable claims) {
-        return effects.stream()
-                .flatMap(effect -> effect.items().stream())
-                .map(EditEffect.ItemChange::holding)
-                .distinct()
-                .flatMap(holding -> claims.listClaims(holding).stream())
-                .toList();
     }
 }

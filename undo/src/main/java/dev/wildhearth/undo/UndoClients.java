@@ -16,6 +16,7 @@ import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.cluster.store.StoreReadClient;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -93,6 +94,15 @@ public final class UndoClients implements UndoTarget {
 
     WorldSettings getWorld() {
         return world;
+    }
+
+    /** Returns the blocks and items of the deployed game. */
+    GameContent fetchContent() {
+        return awaitResult(callOnLoop(stepSender::fetchContent));
+    }
+
+    long readMonotonicNanos() {
+        return callOnLoop(context.loop()::getMonotonicNanos);
     }
 
     long drawRunId() {

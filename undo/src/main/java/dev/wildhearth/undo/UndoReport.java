@@ -3,6 +3,7 @@ package dev.wildhearth.undo;
 import dev.wildhearth.world.undo.ChangeCounts;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.Holding;
+import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.Reversal;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param skippedEditCount the edits of which nothing is reverted; a later command attempts them again
  * @param recoveries the items that were taken from holders to which others had moved them
  * @param conflicts what was not reverted, by kind and location
- * @param trimmedUntil the time up to which retention may have deleted selected edits; null if it has deleted none
+ * @param stoppedMachines the locations of the machines that stay stopped until a rule sets them again
+ * @param trimmedUntil the time up to which the audit trail may lack selected or later edits; null if it lacks none
  */
 public record UndoReport(
         boolean isPreview,
@@ -31,6 +33,7 @@ public record UndoReport(
         ChangeCounts changes,
         List<Recovery> recoveries,
         List<ConflictTotal> conflicts,
+        List<String> stoppedMachines,
         @Nullable String trimmedUntil) {
     /** Items that were taken from {@code location}. */
     public record Recovery(String location, int itemType, long uniqueId, long itemCount) {}
@@ -42,11 +45,14 @@ public record UndoReport(
             boolean isPreview,
             Collection<Reversal> reversals,
             long previouslyRevertedEditCount,
+            List<Location> stoppedMachines,
             Optional<Long> trimmedUntilMillis) {
         var recoveredCounts = new LinkedHashMap<Holding, Long>();
         var conflictCounts = new LinkedHashMap<Conflict, Long>();
         for (Reversal reversal : reversals) {
-            reversal.usedClaims().forEach(claim -> recoveredCounts.merge(claim.source(), claim.count(), Long::sum));
+            reversal.usedClaims().stream()
+                    .filter(claim -> !claim.source().equals(claim.holding()))
+                    .forEach(claim -> recoveredCounts.merge(claim.source(), claim.count(), Long::sum));
             for (Conflict conflict : reversal.conflicts()) {
                 conflictCounts.merge(
                         new Conflict(conflict.kind(), conflict.location(), conflict.item(), 0),
@@ -77,6 +83,7 @@ public record UndoReport(
                 reversals.stream().map(Reversal::changes).reduce(ChangeCounts.ZERO, ChangeCounts::add),
                 recoveries,
                 conflicts,
+                stoppedMachines.stream().map(Location::toString).toList(),
                 trimmedUntilMillis
                         .map(millis -> Instant.ofEpochMilli(millis).toString())
                         .orElse(null));

@@ -4,29 +4,44 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
-import dev.wildhearth.world.undo.ClaimTable;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.Conflict;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.Reversal;
-import java.util.HashMap;
-import java.util.HashSet;
+import dev.wildhearth.world.undo.UndoKeys;
+import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
- * One undo or preview, in three passes. The first stops the selected machines, which would otherwise move items while
- * their earlier steps are reverted. The second skips every edit whose items cannot all return, because reverting an
- * older edit may supply them. The third returns as many of the remaining items as it can.
+ * One undo or preview. It pauses the machines and block rules of the affected resources, and repeats passes over the
+ * selected edits, newest first, until none reverts anything.
  */
 final class UndoRun {
+    /** Each kind runs only if those before it revert nothing more. */
+    private enum Pass {
+        /** Follows only the items that would be missing even if every selected edit were reverted. */
+        WHOLE,
+        /** Also follows items through the selected edits that were skipped. */
+        THROUGH_SKIPPED_EDITS,
+        /** Also reverts divisible edits as far as possible, which is final. */
+        PARTIAL
+    }
+
     private final UndoClients clients;
     private final UndoSelection selection;
     private final boolean isPreview;
@@ -34,20 +49,18 @@ final class UndoRun {
 
     private final UndoTarget target;
     private final StepSequence steps;
+    private final UndoJournal journal = new UndoJournal();
     private final LaterChanges laterChanges;
 
     /** The last result for each selected edit. */
     private final Map<EditId, Reversal> reversals = new LinkedHashMap<>();
 
-    /** What earlier commands have reverted, whether or not it is selected. */
-    private final Map<EditId, Reversal> previousReversals = new HashMap<>();
-
-    private final Set<EditId> attemptedIds = new HashSet<>();
-
     /** The edits that no pass has reverted yet, in execution order. */
     private final Map<EditId, RecordedEdit> pendingEdits = new LinkedHashMap<>();
 
     private History history;
+    private Optional<Long> trimmedUntilMillis = Optional.empty();
+    private long previouslyRevertedEditCount;
 
     /** An edit before this position may have been reverted by a step that the audit trail no longer has. */
     private long journalTrimmedPosition;
@@ -57,42 +70,68 @@ final class UndoRun {
         this.selection = selection;
         this.isPreview = isPreview;
         this.onProgress = onProgress;
-        laterChanges = new LaterChanges(selection);
+        laterChanges = new LaterChanges(selection, journal);
         // The first step fails if any other follows this position, so the trail up to it names all reverted edits.
-        UndoClients.JournalState journal = clients.readJournalState();
-        history = openHistory(journal.position());
-        target = isPreview ? new PreviewWorld(clients, journal.stepNumber()) : clients;
-        steps = new StepSequence(target, clients.drawRunId(), journal.stepNumber(), onProgress);
+        UndoClients.JournalState journalState = clients.readJournalState();
+        history = new History(clients, journalState.position(), this::recordTrimming, onProgress);
+        target = isPreview ? new PreviewWorld(clients, journalState.stepNumber()) : clients;
+        steps = new StepSequence(
+                target, clients.drawRunId(), journalState.stepNumber(), clients::readMonotonicNanos, onProgress);
     }
 
     UndoReport runPasses() {
-        EditFinder.Result found = EditFinder.findEdits(history, selection);
-        if (!found.edits().isEmpty()) {
-            readJournal(found.edits().getFirst().id().position());
+        var edits = new ArrayList<>(EditFinder.findEdits(history, selection));
+        if (!edits.isEmpty()) {
+            readJournal(edits.getFirst().id().position());
         }
-        found.edits().forEach(this::addEdit);
-        runPass(
-                pendingEdits.values().stream()
-                        .filter(RecordedEdit::startsMachineWithoutItems)
-                        .toList(),
-                false);
-        runPass(List.copyOf(pendingEdits.values()), false);
-        runPass(List.copyOf(pendingEdits.values()), true);
+        edits.forEach(this::addEdit);
+        if (!isPreview) {
+            // A step that was saved before the pause may have changed further resources.
+            while (steps.pauseResources(listResourceIds(pendingEdits.values()))) {
+                List<RecordedEdit> machineSteps = findLastMachineSteps();
+                machineSteps.forEach(this::addEdit);
+                edits.addAll(machineSteps);
+            }
+        }
+        revertPendingEdits();
+        if (!isPreview) {
+            // These include the resources that an interrupted command has paused.
+            steps.resumeResources(listResourceIds(edits));
+        }
         return UndoReport.summarizeReversals(
                 isPreview,
-                reversals.values(),
-                reversals.keySet().stream()
-                        .filter(previousReversals::containsKey)
-                        .count(),
-                found.trimmedUntilMillis());
+                edits.stream()
+                        .map(RecordedEdit::id)
+                        .map(reversals::get)
+                        .filter(Objects::nonNull)
+                        .toList(),
+                previouslyRevertedEditCount,
+                listStoppedMachines(edits),
+                trimmedUntilMillis);
     }
 
-    private History openHistory(long endPosition) {
-        return new History(
-                clients,
-                endPosition,
-                editId -> attemptedIds.contains(editId) || previousReversals.containsKey(editId),
-                onProgress);
+    private void revertPendingEdits() {
+        if (pendingEdits.isEmpty()) {
+            return;
+        }
+        Format1Claims.reconstructPaths(history, journal, selection);
+        laterChanges.readChanges(history, pendingEdits);
+        for (RecordedEdit edit : List.copyOf(pendingEdits.values())) {
+            laterChanges.findUnrecordedLocation(edit).ifPresent(location -> skipUnrecordedEdit(edit, location));
+        }
+        boolean hasProgressed = true;
+        while (hasProgressed) {
+            hasProgressed = runPass(Pass.WHOLE) || runPass(Pass.THROUGH_SKIPPED_EDITS) || runPass(Pass.PARTIAL);
+        }
+    }
+
+    private void recordTrimming(long untilMillis) {
+        trimmedUntilMillis = Optional.of(Math.max(untilMillis, trimmedUntilMillis.orElse(untilMillis)));
+    }
+
+    private void extendHistory() {
+        history = new History(
+                clients, Math.max(history.endPosition(), clients.fetchLogPosition()), this::recordTrimming, onProgress);
     }
 
     private void readJournal(long afterPosition) {
@@ -104,7 +143,7 @@ final class UndoRun {
                                 && key.equals(JournalEntry.DATA_KEY)) {
                             JournalEntry.decode(value).reversals().stream()
                                     .filter(Reversal::isApplied)
-                                    .forEach(reversal -> previousReversals.put(reversal.editId(), reversal));
+                                    .forEach(journal::addReversal);
                         }
                     }
                 })
@@ -112,74 +151,91 @@ final class UndoRun {
     }
 
     private void addEdit(RecordedEdit edit) {
-        findFinalResult(edit).ifPresentOrElse(reversal -> reversals.put(edit.id(), reversal), () -> {
-            attemptedIds.add(edit.id());
-            laterChanges.addEdit(edit);
+        Optional<Reversal> previous = journal.findReversal(edit.id());
+        if (previous.isPresent()) {
+            reversals.put(edit.id(), previous.get());
+            previouslyRevertedEditCount++;
+        } else if (edit.hasAllDeltas() && edit.hasOldValues() && edit.id().position() >= journalTrimmedPosition) {
             pendingEdits.put(edit.id(), edit);
-        });
-    }
-
-    /** {@code edits} is in execution order. */
-    private void runPass(List<RecordedEdit> edits, boolean allowsMissingItems) {
-        List<EditEffect> effects = laterChanges.computeEffects(history, edits);
-        ClaimTable claims = selection.followsItems()
-                ? ItemTracer.findClaims(history, target, effects, selection.getPlayerIds())
-                : new ClaimTable();
-        // Reverting a removal restarts that machine until the edit that started it is reverted. Its new steps are
-        // reverted before any older edit, which could remove their containers.
-        int endIndex = effects.size();
-        for (int index = endIndex - 1; index > 0; index--) {
-            if (startsMachine(effects.get(index)) && !startsMachine(effects.get(index - 1))) {
-                if (revertEffects(effects.subList(index, endIndex), claims, allowsMissingItems)) {
-                    List<RecordedEdit> machineSteps = addLastMachineSteps();
-                    revertEffects(laterChanges.computeEffects(history, machineSteps), new ClaimTable(), false);
-                }
-                endIndex = index;
-            }
-        }
-        if (revertEffects(effects.subList(0, endIndex), claims, allowsMissingItems)) {
-            addLastMachineSteps();
+        } else {
+            skipUnrecordedEdit(edit, edit.streamLocations().findFirst().orElseThrow());
         }
     }
 
-    private boolean startsMachine(EditEffect effect) {
-        return requireNonNull(pendingEdits.get(effect.id())).startsMachineWithoutItems();
+    private void skipUnrecordedEdit(RecordedEdit edit, Location location) {
+        finishEdit(edit);
+        reversals.put(
+                edit.id(),
+                Reversal.ofSkipped(edit.id(), List.of(Conflict.ofLocation(Conflict.Kind.NOT_RECORDED, location))));
     }
 
-    /** {@code effects} is in execution order. Returns whether a machine of the running world has changed. */
-    private boolean revertEffects(List<EditEffect> effects, ClaimTable claims, boolean allowsMissingItems) {
-        boolean hasChangedMachines = false;
-        for (Reversal reversal : steps.revertEffects(effects.reversed(), claims, allowsMissingItems)) {
+    /** What remains of {@code edit} becomes a later change for the older edits. */
+    private void finishEdit(RecordedEdit edit) {
+        if (pendingEdits.remove(edit.id()) != null) {
+            edit.deltas().values().forEach(delta -> laterChanges.addDelta(edit.id(), delta));
+        }
+    }
+
+    /** Returns whether the pass reverted anything. */
+    private boolean runPass(Pass pass) {
+        boolean hasProgressed = false;
+        for (Reversal reversal : steps.revertEffects(planPass(pass).reversed())) {
             reversals.put(reversal.editId(), reversal);
-            hasChangedMachines |= reversal.changes().machineCount() > 0;
             if (reversal.isApplied()) {
-                pendingEdits.remove(reversal.editId());
+                hasProgressed = true;
+                journal.addReversal(reversal);
+                finishEdit(requireNonNull(pendingEdits.get(reversal.editId())));
             }
         }
-        return hasChangedMachines && !isPreview;
+        return hasProgressed;
     }
 
-    private List<RecordedEdit> addLastMachineSteps() {
+    /** Returns the effects in execution order. */
+    private List<EditEffect> planPass(Pass pass) {
+        // An edit that changed nothing, or that claims have cancelled, gets no new result.
+        pendingEdits.keySet().forEach(reversals::remove);
+        List<EditEffect> effects = pendingEdits.values().stream()
+                .map(edit -> journal.reduceEffect(laterChanges.computeEffect(edit))
+                        .withAllowsPartialReversal(pass == Pass.PARTIAL))
+                .filter(EditEffect::hasChanges)
+                .toList();
+        if (effects.isEmpty() || (pass == Pass.WHOLE && !selection.followsItems())) {
+            return effects;
+        }
+        extendHistory();
+        var log = new TransferLog(
+                history, journal, target, selection, effects.getFirst().id().position());
+        return ItemTracer.addClaims(log, selection, pendingEdits, effects, pass == Pass.WHOLE);
+    }
+
+    private List<RecordedEdit> findLastMachineSteps() {
         UndoSelection laterEdits = selection.withAfterPosition(history.endPosition());
-        history = openHistory(Math.max(history.endPosition(), clients.fetchLogPosition()));
-        List<RecordedEdit> machineSteps = EditFinder.findEdits(history, laterEdits).edits().stream()
+        extendHistory();
+        return EditFinder.findEdits(history, laterEdits).stream()
                 .filter(edit -> edit.getCause().isMachineStep())
                 .toList();
-        machineSteps.forEach(this::addEdit);
-        return machineSteps.stream()
-                .filter(edit -> pendingEdits.containsKey(edit.id()))
-                .toList();
     }
 
-    /** Returns the result for an edit that must not be attempted. */
-    private Optional<Reversal> findFinalResult(RecordedEdit edit) {
-        Reversal previous = previousReversals.get(edit.id());
-        if (previous != null
-                || (edit.hasAllDeltas() && edit.hasOldValues() && edit.id().position() >= journalTrimmedPosition)) {
-            return Optional.ofNullable(previous);
-        }
-        Location location = edit.streamLocations().findFirst().orElseThrow();
-        return Optional.of(
-                Reversal.ofSkipped(edit.id(), List.of(Conflict.ofLocation(Conflict.Kind.NOT_RECORDED, location))));
+    private List<Location> listStoppedMachines(List<RecordedEdit> edits) {
+        Map<ResourceId, List<Location>> locationsByChunk = edits.stream()
+                .flatMap(edit -> selection.findStoppedMachine(edit).stream())
+                .distinct()
+                .collect(Collectors.groupingBy(Location::resourceId, TreeMap::new, Collectors.toList()));
+        var locations = new ArrayList<Location>();
+        target.readResources(
+                locationsByChunk.keySet(),
+                chunk -> requireNonNull(locationsByChunk.get(chunk.getId())).stream()
+                        .filter(location -> !((Chunk) chunk)
+                                .getBlockData()
+                                .listKeys(location.blockIndex(), UndoKeys.MACHINE_STOP_PREFIX)
+                                .isEmpty())
+                        .forEach(locations::add));
+        return locations;
+    }
+
+    private static Set<ResourceId> listResourceIds(Collection<RecordedEdit> edits) {
+        return edits.stream()
+                .flatMap(edit -> edit.deltas().keySet().stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 }

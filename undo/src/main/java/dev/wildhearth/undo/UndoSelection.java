@@ -8,8 +8,11 @@ import dev.wildhearth.world.NamedResource;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,7 +95,15 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
         return query.filter().playerIds();
     }
 
+    /** Returns the machine that made {@code edit} if its owner is selected. It would otherwise repeat the step. */
+    Optional<Location> findStoppedMachine(RecordedEdit edit) {
+        return getPlayerIds().isEmpty() ? Optional.empty() : edit.findMachine();
+    }
+
     boolean revertsMutation(Mutation mutation) {
+        if (mutation instanceof Mutation.SetBlockData set) {
+            return !set.key().startsWith(UndoKeys.PREFIX);
+        }
         if (mutation instanceof Mutation.SetCustomData set) {
             return revertsData(set.key());
         }
@@ -101,7 +112,9 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
 
     private boolean revertsData(String key) {
         if (key.startsWith(RESERVED_KEY_PREFIX)) {
-            return key.startsWith(NamedResource.KEY_PREFIX) || key.equals(PlayerRecord.PUBLIC_STATE_KEY);
+            return key.startsWith(NamedResource.KEY_PREFIX)
+                    || key.startsWith(UndoKeys.MACHINE_CHARGE_PREFIX)
+                    || key.equals(PlayerRecord.PUBLIC_STATE_KEY);
         }
         return keptDataPrefixes.stream().noneMatch(key::startsWith);
     }

@@ -38,9 +38,7 @@ class PluginUndoTest {
         RecordedEdit push = setRow(NaturalBlocks.AIR, NaturalBlocks.STONE, NaturalBlocks.SAND);
         setRow(NaturalBlocks.AIR, NaturalBlocks.STONE, NaturalBlocks.AIR);
 
-        assertThat(world.revertEdit(push).conflicts())
-                .map(Conflict::kind)
-                .containsExactly(Conflict.Kind.CHANGED_SINCE, Conflict.Kind.BLOCK_MOVED, Conflict.Kind.BLOCK_MOVED);
+        assertThat(world.revertEdit(push).conflicts()).map(Conflict::kind).containsExactly(Conflict.Kind.CHANGED_SINCE);
 
         List<Integer> blockTypes = world.runQuery(
                 transaction -> ROW.stream().map(transaction::getBlock).toList());
@@ -70,7 +68,7 @@ class PluginUndoTest {
                 1,
                 List.of(RecordingWorld.computeEffect(world.runEdit(PluginUndoTest::destroyStone))),
                 List.of(),
-                true);
+                List.of());
 
         assertThat(world.runStep(step)).isEqualTo(world.runStep(step));
 

@@ -23,7 +23,6 @@ import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
-import dev.wildhearth.world.undo.ClaimTable;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.JournalEntry;
@@ -50,7 +49,7 @@ final class RecordingWorld implements Environment, UndoTarget {
             new RuleRegistry(List.<GamePlugin>of(registry -> registry.addAction(RULE_ID, new BodyRule()))),
             WorldSettings.DEFAULTS,
             Quotas.DEFAULTS);
-    private final StepSequence steps = new StepSequence(this, 1, 0, _ -> {});
+    private final StepSequence steps = new StepSequence(this, 1, 0, () -> 0, _ -> {});
     private Consumer<ActionTransaction> body = _ -> {};
     private long position;
 
@@ -98,19 +97,21 @@ final class RecordingWorld implements Environment, UndoTarget {
 
     /** Reads no later changes, so only the engine's comparison of values detects them. */
     Reversal revertEdit(RecordedEdit edit, String... keptDataPrefixes) {
-        return steps.revertEffects(List.of(computeEffect(edit, keptDataPrefixes)), new ClaimTable(), true)
+        return steps.revertEffects(List.of(computeEffect(edit, keptDataPrefixes)))
                 .getFirst();
     }
 
     List<Reversal> revertEdits(List<RecordedEdit> edits) {
         return steps.revertEffects(
-                edits.stream().map(RecordingWorld::computeEffect).toList(), new ClaimTable(), true);
+                edits.stream().map(RecordingWorld::computeEffect).toList());
     }
 
     static EditEffect computeEffect(RecordedEdit edit, String... keptDataPrefixes) {
         return new LaterChanges(
-                        UndoSelection.ofPlayers(List.of(PLAYER_ID)).withKeptDataPrefixes(List.of(keptDataPrefixes)))
-                .computeEffect(edit);
+                        UndoSelection.ofPlayers(List.of(PLAYER_ID)).withKeptDataPrefixes(List.of(keptDataPrefixes)),
+                        new UndoJournal())
+                .computeEffect(edit)
+                .withAllowsPartialReversal(true);
     }
 
     @Override

@@ -3,19 +3,18 @@ package dev.wildhearth.worker;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
-import dev.wildhearth.world.undo.UndoStep;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Admits one administrator's undo steps to the current session. */
+/** Admits one administrator's undo requests to the current session. */
 record UndoHandler(Connection<UndoProtocol.Reply> connection, Supplier<Optional<WorkerSession>> servingSession)
-        implements ConnectionHandler<UndoStep> {
+        implements ConnectionHandler<UndoProtocol.Request> {
     @Override
-    public void onMessage(UndoStep step) {
+    public void onMessage(UndoProtocol.Request request) {
         servingSession
                 .get()
                 .ifPresentOrElse(
-                        session -> session.admitUndoStep(step, connection::send),
+                        session -> session.admitUndoRequest(request, connection::send),
                         () -> connection.send(new UndoProtocol.Retry("worker has no session")));
     }
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.worker.commit.CommitPipeline;
@@ -59,8 +60,14 @@ final class WorkerSession implements SliceListener {
         return !rules.hasUniqueItemIds() && pipeline.isEmpty();
     }
 
-    void admitUndoStep(UndoStep step, Consumer<UndoProtocol.Reply> responder) {
-        scheduler.scheduleEdit(new UndoTask(rules, pipeline, step, responder), PendingEdit.Priority.LARGE);
+    void admitUndoRequest(UndoProtocol.Request request, Consumer<UndoProtocol.Reply> responder) {
+        switch (request) {
+            case UndoProtocol.RunStep(UndoStep step) ->
+                scheduler.scheduleEdit(new UndoTask(rules, pipeline, step, responder), PendingEdit.Priority.LARGE);
+            case UndoProtocol.ReadContent() ->
+                responder.accept(new UndoProtocol.Content(
+                        PlayerReply.Content.of(rules.getEngine().getContent())));
+        }
     }
 
     void runTick() {

@@ -108,8 +108,10 @@ final class UndoOptions {
                 output,
                 conflict -> conflict.kind() + " " + conflict.location()
                         + describeItems(conflict.itemType(), conflict.uniqueId(), conflict.itemCount()));
+        printSection(
+                "Machines stopped until they are set up again", report.stoppedMachines(), output, Function.identity());
         if (report.trimmedUntil() != null) {
-            output.printf("Incomplete: retention may have deleted selected edits up to %s.%n", report.trimmedUntil());
+            output.printf("Incomplete: the audit trail may lack relevant edits up to %s.%n", report.trimmedUntil());
         }
         if (report.isPreview()) {
             output.println("This is a preview, and nothing has changed. Add --apply to make these changes.");

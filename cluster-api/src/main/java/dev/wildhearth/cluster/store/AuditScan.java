@@ -3,6 +3,7 @@ package dev.wildhearth.cluster.store;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +31,7 @@ public final class AuditScan {
     }
 
     /**
-     * What retention or damage may have removed from the result.
+     * What retention, damage or a restore from a backup may have removed from the result.
      *
      * @param trimmedPosition matches up to this position may be missing, or 0
      * @param trimmedUntilMillis the time after which the result is complete; empty if all of it is
@@ -42,6 +43,7 @@ public final class AuditScan {
     private final PartitionView partitionView;
     private final AuditQuery query;
     private final Listener listener;
+    private final WorldSettings world;
     private final int[] partitions;
     private final CompletableFuture<Coverage> result = new CompletableFuture<>();
 
@@ -51,23 +53,24 @@ public final class AuditScan {
     private int startedCount;
     private int completedCount;
     private long trimmedPosition;
-    private long trimmedUntilMillis = Long.MIN_VALUE;
+    private int trimmedPartition;
 
     AuditScan(
             EventLoop loop,
             StoreAdminClient stores,
             PartitionView partitionView,
             List<NodeId> failedStores,
-            int[] partitions,
+            WorldSettings world,
             AuditQuery query,
             Listener listener) {
         this.loop = loop;
         this.stores = stores;
         this.partitionView = partitionView;
         this.failedStores = failedStores;
-        this.partitions = partitions;
+        this.world = world;
         this.query = query;
         this.listener = listener;
+        partitions = query.filter().selectPartitions(world);
     }
 
     CompletableFuture<Coverage> startScan() {
@@ -79,7 +82,8 @@ public final class AuditScan {
 
     private void startNextPartition() {
         if (startedCount < partitions.length) {
-            readPartition(partitions[startedCount++], query, 0);
+            // A restored world has no records of earlier generations.
+            readPartition(partitions[startedCount++], query, world.getInitialCounter());
         }
     }
 
@@ -99,24 +103,47 @@ public final class AuditScan {
     }
 
     private void recordTrimming(int partition, long missingPosition) {
-        trimmedPosition = Math.max(trimmedPosition, missingPosition);
-        readPage(partition, AuditQuery.ofPositions(missingPosition, AuditQuery.LATEST_POSITION), page -> {
-            long oldestMillis = page.records().isEmpty()
-                    ? loop.getWallClockMillis()
-                    : page.records().getFirst().wallClockMillis();
-            trimmedUntilMillis = Math.max(trimmedUntilMillis, oldestMillis);
-            finishPartition();
-        });
+        if (missingPosition > trimmedPosition) {
+            trimmedPosition = missingPosition;
+            trimmedPartition = partition;
+        }
+        finishPartition();
     }
 
     private void finishPartition() {
         if (++completedCount < partitions.length) {
             startNextPartition();
+        } else if (trimmedPosition == 0) {
+            result.complete(new Coverage(0, Optional.empty()));
         } else {
-            boolean isTrimmed = trimmedPosition > 0 && trimmedUntilMillis >= query.startMillis();
-            result.complete(
-                    new Coverage(trimmedPosition, isTrimmed ? Optional.of(trimmedUntilMillis) : Optional.empty()));
+            findRecordBeforeRange(0);
         }
+    }
+
+    /** Any partition's record between {@link #trimmedPosition} and the query's start shows that no match is missing. */
+    private void findRecordBeforeRange(int probedCount) {
+        if (probedCount == world.partitionCount() || query.startMillis() <= 0) {
+            reportTrimming();
+            return;
+        }
+        AuditQuery probe = AuditQuery.ofPositions(trimmedPosition - 1, AuditQuery.LATEST_POSITION)
+                .withTimeRange(Long.MIN_VALUE, query.startMillis());
+        readPage((trimmedPartition + probedCount) % world.partitionCount(), probe, page -> {
+            if (page.records().isEmpty()) {
+                findRecordBeforeRange(probedCount + 1);
+            } else {
+                result.complete(new Coverage(trimmedPosition, Optional.empty()));
+            }
+        });
+    }
+
+    private void reportTrimming() {
+        readPage(trimmedPartition, AuditQuery.ofPositions(trimmedPosition, AuditQuery.LATEST_POSITION), page -> {
+            long oldestMillis = page.records().isEmpty()
+                    ? loop.getWallClockMillis()
+                    : page.records().getFirst().wallClockMillis();
+            result.complete(new Coverage(trimmedPosition, Optional.of(oldestMillis)));
+        });
     }
 
     private void readPage(int partition, AuditQuery pageQuery, Consumer<StoreAdminProtocol.AuditPage> callback) {

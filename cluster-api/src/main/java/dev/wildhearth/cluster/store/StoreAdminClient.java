@@ -115,15 +115,7 @@ public final class StoreAdminClient {
 
     /** Searches every partition that can have a match. Cancelling the result ends the scan. */
     public CompletableFuture<AuditScan.Coverage> scanAuditTrail(AuditQuery query, AuditScan.Listener listener) {
-        return new AuditScan(
-                        context.loop(),
-                        this,
-                        partitionView,
-                        failedScanStores,
-                        query.filter().selectPartitions(world),
-                        query,
-                        listener)
-                .startScan();
+        return new AuditScan(context.loop(), this, partitionView, failedScanStores, world, query, listener).startScan();
     }
 
     /**

@@ -12,7 +12,7 @@ public record Conflict(Kind kind, Location location, ItemStack item, long itemCo
     public enum Kind {
         /** Another edit has written the location since. */
         CHANGED_SINCE,
-        /** The edit moved the location's block to another, where it has changed since. */
+        /** The edit moved the location's block to another, where it has changed since. Only in format 1. */
         BLOCK_MOVED,
         /** The container is to be removed or reduced, but has other items. */
         CONTAINER_NOT_EMPTY,
@@ -23,7 +23,9 @@ public record Conflict(Kind kind, Location location, ItemStack item, long itemCo
         /** The audit trail lacks a delta of the edit, its old values, or the undos that followed it. */
         NOT_RECORDED,
         /** The inverse of the edit exceeds a limit of an edit or of a resource. */
-        TOO_LARGE
+        TOO_LARGE,
+        /** The items stay at the location, because what was given for them cannot return. */
+        NOT_REPAID
     }
 
     public static Conflict ofLocation(Kind kind, Location location) {
@@ -32,5 +34,9 @@ public record Conflict(Kind kind, Location location, ItemStack item, long itemCo
 
     public static Conflict ofItems(Kind kind, Holding holding, long itemCount) {
         return new Conflict(kind, holding.getLocation(), holding.item(), itemCount);
+    }
+
+    public boolean concernsHolding(Holding holding) {
+        return item.equals(holding.item()) && location.equals(holding.getLocation());
     }
 }

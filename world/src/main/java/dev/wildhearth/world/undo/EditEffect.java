@@ -2,17 +2,36 @@ package dev.wildhearth.world.undo;
 
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The net changes of one edit that is to be reverted. */
-public record EditEffect(EditId id, List<LocationChange> locations, List<ItemChange> items) {
+/**
+ * The net changes of one edit that is to be reverted.
+ *
+ * @param authorId the sender or the machine's owner, or 0
+ * @param stoppedMachine the machine that made the edit, if the reversal is to stop it
+ * @param allowsPartialReversal whether a divisible edit is reverted in part if it has conflicts
+ */
+public record EditEffect(
+        EditId id,
+        long authorId,
+        List<LocationChange> locations,
+        List<ItemChange> items,
+        Optional<Location> stoppedMachine,
+        boolean allowsPartialReversal) {
     /** Two mutations of the same value. */
     public record ValueChange(Mutation.Reversible oldValue, Mutation.Reversible newValue) {
         private static final Codec<Mutation> CODEC = Codecs.derive(Mutation.class);
@@ -24,16 +43,124 @@ public record EditEffect(EditId id, List<LocationChange> locations, List<ItemCha
     }
 
     /** {@code isOverwritten} is whether an edit that is not reverted has written {@code location} since. */
-    public record LocationChange(Location location, List<ValueChange> values, boolean isOverwritten) {}
+    public record LocationChange(Location location, List<ValueChange> values, boolean isOverwritten) {
+        /** Returns false if the edit only wrote the values that the location already had. */
+        public boolean changesValue() {
+            return values.stream().anyMatch(value -> !value.hasNewValue(value.oldValue()));
+        }
+
+        /** Returns whether the edit turned a block into air, and installed nothing there. */
+        public boolean isRemoval() {
+            return values.stream()
+                            .anyMatch(value -> value.oldValue() instanceof Mutation.SetBlock set
+                                    && set.blockType() != NaturalBlocks.AIR)
+                    && values.stream().allMatch(value -> switch (value.newValue()) {
+                        case Mutation.SetBlock set -> set.blockType() == NaturalBlocks.AIR;
+                        case Mutation.SetContainer set -> set.spec().isEmpty();
+                        case Mutation.SetMachine set -> set.machine().isEmpty();
+                        case Mutation.SetBlockData set -> set.value().length == 0;
+                        case Mutation.SetCustomData set -> set.value().length == 0;
+                        default -> false;
+                    });
+        }
+
+        /** Returns whether the edit created or removed a container, or gave it another owner. */
+        public boolean replacesContainer() {
+            return values.stream()
+                    .anyMatch(value -> value.oldValue() instanceof Mutation.SetContainer before
+                            && value.newValue() instanceof Mutation.SetContainer after
+                            && !before.spec()
+                                    .map(ContainerSpec::ownerId)
+                                    .equals(after.spec().map(ContainerSpec::ownerId)));
+        }
+    }
 
     /** {@code addedCount} is negative if the edit removed items. */
     public record SlotChange(int slotIndex, int addedCount) {}
 
-    /** {@code isContainerReplaced} is whether an edit that is not reverted has removed or created the container since. */
-    public record ItemChange(Holding holding, List<SlotChange> slots, boolean isContainerReplaced) {
+    /**
+     * The edit's change to one holding.
+     *
+     * @param isContainerReplaced whether an edit that is not reverted has replaced the container since
+     * @param reservedCount the items of {@code holding} that newer edits need, which are taken only after the claims
+     * @param claims where the added items may be taken if {@code holding} lacks them
+     */
+    public record ItemChange(
+            Holding holding,
+            List<SlotChange> slots,
+            boolean isContainerReplaced,
+            long reservedCount,
+            List<Claim> claims) {
         public long sumAddedCount() {
             return slots.stream().mapToLong(SlotChange::addedCount).sum();
         }
+
+        public ItemChange withClaims(List<Claim> newClaims) {
+            return new ItemChange(holding, slots, isContainerReplaced, reservedCount, newClaims);
+        }
+
+        /** {@code addedCount} is between 0 and {@link #sumAddedCount}. */
+        ItemChange subtractCount(long addedCount) {
+            var newSlots = new ArrayList<SlotChange>(slots.size());
+            long remainingCount = addedCount;
+            for (SlotChange slot : slots) {
+                int count = Math.clamp(remainingCount, Math.min(0, slot.addedCount()), Math.max(0, slot.addedCount()));
+                newSlots.add(new SlotChange(slot.slotIndex(), slot.addedCount() - count));
+                remainingCount -= count;
+            }
+            return new ItemChange(holding, newSlots, isContainerReplaced, reservedCount, claims);
+        }
+    }
+
+    public EditEffect withItems(List<ItemChange> newItems) {
+        return new EditEffect(id, authorId, locations, newItems, stoppedMachine, allowsPartialReversal);
+    }
+
+    public EditEffect withAllowsPartialReversal(boolean newAllowsPartialReversal) {
+        return new EditEffect(id, authorId, locations, items, stoppedMachine, newAllowsPartialReversal);
+    }
+
+    /** Marks further locations as overwritten, and further containers as replaced. */
+    public EditEffect withLaterWrites(Predicate<Location> isOverwritten, Predicate<Location> isContainerReplaced) {
+        List<LocationChange> newLocations = locations.stream()
+                .map(change -> isOverwritten.test(change.location())
+                        ? new LocationChange(change.location(), change.values(), true)
+                        : change)
+                .toList();
+        List<ItemChange> newItems = items.stream()
+                .map(change -> isContainerReplaced.test(change.holding().getLocation())
+                        ? new ItemChange(
+                                change.holding(), change.slots(), true, change.reservedCount(), change.claims())
+                        : change)
+                .toList();
+        return new EditEffect(id, authorId, newLocations, newItems, stoppedMachine, allowsPartialReversal);
+    }
+
+    public List<Claim> listClaims() {
+        return items.stream().flatMap(change -> change.claims().stream()).toList();
+    }
+
+    public boolean hasChanges() {
+        return !items.isEmpty() || locations.stream().anyMatch(LocationChange::changesValue);
+    }
+
+    /**
+     * Returns the owner of the container of {@code change}, or {@link ContainerSpec#NO_OWNER} if it is shared or unknown.
+     *
+     * @param container the one that is at that location now
+     */
+    public long findOwnerId(ItemChange change, @Nullable Container container) {
+        Location location = change.holding().getLocation();
+        return locations.stream()
+                .filter(locationChange -> locationChange.location().equals(location))
+                .flatMap(locationChange -> locationChange.values().stream())
+                .flatMap(value ->
+                        value.oldValue() instanceof Mutation.SetContainer set ? set.spec().stream() : Stream.empty())
+                .findFirst()
+                .or(() -> Optional.ofNullable(change.isContainerReplaced() ? null : container)
+                        .map(Container::getSpec))
+                .map(ContainerSpec::ownerId)
+                .orElse(ContainerSpec.NO_OWNER);
     }
 
     /** Returns the resources that the edit changed, without repetitions. */

@@ -20,7 +20,7 @@ public record JournalEntry(long runId, long stepNumber, List<Reversal> reversals
 
     public static final String DATA_KEY = "wildhearth/undo";
 
-    private static final int FORMAT_VERSION = 1;
+    private static final int FORMAT_VERSION = 2;
     private static final Codec<JournalEntry> CODEC = Codecs.derive(JournalEntry.class);
 
     public static JournalEntry readFrom(Resource journal) {
@@ -34,6 +34,9 @@ public record JournalEntry(long runId, long stepNumber, List<Reversal> reversals
         }
         var reader = new ByteReader(value);
         int formatVersion = reader.readInt();
+        if (formatVersion == 1) {
+            return Format1JournalEntry.readEntry(reader);
+        }
         if (formatVersion != FORMAT_VERSION) {
             throw new DecodingException("unsupported undo journal: formatVersion=" + formatVersion);
         }

@@ -19,6 +19,9 @@ public record Location(ResourceId resourceId, int blockIndex, Optional<String> d
             case Mutation.SetMachine set -> ofBlock(resourceId, set.blockIndex());
             case Mutation.SetBlockData set -> ofBlock(resourceId, set.blockIndex());
             case Mutation.SetBlockUpdate set -> ofBlock(resourceId, set.blockIndex());
+            case Mutation.SetCustomData set
+            when set.key().startsWith(UndoKeys.MACHINE_CHARGE_PREFIX) ->
+                ofBlock(resourceId, Integer.parseInt(set.key().substring(UndoKeys.MACHINE_CHARGE_PREFIX.length())));
             case Mutation.SetCustomData set -> new Location(resourceId, 0, Optional.of(set.key()));
         };
     }

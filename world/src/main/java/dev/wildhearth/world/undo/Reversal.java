@@ -12,4 +12,12 @@ public record Reversal(EditId editId, ChangeCounts changes, List<Claim> usedClai
     public boolean isApplied() {
         return !changes.equals(ChangeCounts.ZERO);
     }
+
+    /** Returns whether the edit's write to {@code location} is still in effect. */
+    public boolean keepsLocation(Location location) {
+        return !isApplied()
+                || conflicts.stream()
+                        .anyMatch(conflict ->
+                                conflict.itemCount() == 0 && conflict.location().equals(location));
+    }
 }

@@ -1,23 +1,35 @@
 package dev.wildhearth.world.undo;
 
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * One edit that reverts several others, in the order of {@code effects}. It may be sent repeatedly, to any worker.
  *
  * @param runId random for each undo command
  * @param stepNumber the step runs only if the journal has the preceding number
- * @param allowsMissingItems whether an edit is reverted in part if some of its items cannot return
+ * @param pausedIds the resources that no machine or block rule may change for {@link #PAUSE_DURATION}
+ * @param resumedIds the resources whose pause ends
  */
 public record UndoStep(
-        long runId, long stepNumber, List<EditEffect> effects, List<Claim> claims, boolean allowsMissingItems) {
+        long runId,
+        long stepNumber,
+        List<EditEffect> effects,
+        List<ResourceId> pausedIds,
+        List<ResourceId> resumedIds) {
+    /** A running command renews its pauses, so this is how long they outlast an interrupted one. */
+    public static final Duration PAUSE_DURATION = Duration.ofMinutes(10);
+
     /** Returns the chunk whose worker should run the step. */
     public ResourceId selectAnchorChunk() {
-        return effects.stream()
-                .flatMap(effect -> effect.listResourceIds().stream())
-                .filter(ResourceId::isChunk)
-                .findFirst()
-                .orElse(ResourceId.ofChunk(0, 0));
+        return streamResourceIds().filter(ResourceId::isChunk).findFirst().orElse(ResourceId.ofChunk(0, 0));
+    }
+
+    /** The result may have repetitions, and omits the sources of claims. */
+    public Stream<ResourceId> streamResourceIds() {
+        return Stream.concat(effects.stream().map(EditEffect::listResourceIds), Stream.of(pausedIds, resumedIds))
+                .flatMap(List::stream);
     }
 }

@@ -7,10 +7,10 @@ import dev.wildhearth.api.NamedRecord;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 
 /** Puts a slot of the inventory in escrow. The payload is three 32-bit integers, and the reply the {@link Auction}. */
 final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
@@ -18,7 +18,6 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
     static final int MAX_OPEN_AUCTION_COUNT = 8;
 
     private static final int MAX_DURATION_SECONDS = 7 * 86_400;
-    private static final String LAST_ID_KEY = "last_id";
     private static final ContainerSpec ESCROW_SPEC = new ContainerSpec(2, Integer.MAX_VALUE, ContainerSpec.NO_OWNER);
 
     record Offer(int slotIndex, int minPrice, int durationSeconds) {
@@ -44,12 +43,12 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
             throw new RejectionException("slot is empty: slotIndex=" + offer.slotIndex());
         }
         if (transaction.findRecord(Auction.INDEX_NAME).isEmpty()) {
-            transaction.createRecord(Auction.INDEX_NAME).getData().setValue(LAST_ID_KEY, new byte[Long.BYTES]);
+            transaction.createRecord(Auction.INDEX_NAME);
             SettleAuctions.startMachine(transaction);
         }
         CustomData index = transaction.getRecord(Auction.INDEX_NAME).getData();
         var auction = new Auction(
-                ByteBuffer.wrap(index.getValue(LAST_ID_KEY)).getLong() + 1,
+                allocateAuctionId(transaction),
                 transaction.getActor().playerId(),
                 inventory.getSlot(offer.slotIndex()),
                 transaction.getWallClockMillis() + 1000L * offer.durationSeconds(),
@@ -59,14 +58,18 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
             throw new RejectionException("too many open auctions: maxOpenAuctionCount=" + MAX_OPEN_AUCTION_COUNT);
         }
         index.setValue(auction.getSellerKey(), new byte[1]);
-        index.setValue(
-                LAST_ID_KEY,
-                ByteBuffer.allocate(Long.BYTES).putLong(auction.id()).array());
         index.setValue(auction.getIndexKey(), new byte[1]);
 
         NamedRecord auctionRecord = transaction.createRecord(Auction.getRecordName(auction.id()));
         inventory.moveItems(auction.lot(), auctionRecord.createContainer(Auction.ESCROW, ESCROW_SPEC));
         auction.saveTo(auctionRecord);
         transaction.setReply(auction.toBytes());
+    }
+
+    /** An undo would lower a stored counter, and a delayed bid could then buy another lot. Item ids never repeat. */
+    private static long allocateAuctionId(ActionTransaction transaction) {
+        ItemStack item = transaction.createUniqueItem(AuctionPlugin.CURRENCY);
+        transaction.declareDestroyed(item);
+        return item.uniqueId();
     }
 }

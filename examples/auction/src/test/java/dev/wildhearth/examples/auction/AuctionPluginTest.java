@@ -90,6 +90,20 @@ class AuctionPluginTest {
         assertThat(offerFirstSlot(SELLER_ID)).isEqualTo(Outcome.SAVED);
     }
 
+    @Test
+    void reusesNoIdOfAnAuctionThatAnUndoHasRemoved() {
+        world.update(transaction -> {
+            transaction
+                    .removeRecord(Auction.getRecordName(auction.id()))
+                    .forEach(transaction.getInventory(SELLER_ID)::addItems);
+            transaction.removeRecord(Auction.INDEX_NAME);
+        });
+
+        assertThat(offerFirstSlot(3)).isEqualTo(Outcome.SAVED);
+
+        assertThat(placeBid(2, 9).reason()).startsWith("no record");
+    }
+
     private Outcome offerFirstSlot(long playerId) {
         byte[] offer = ByteBuffer.allocate(12).putInt(0).putInt(5).putInt(10).array();
         return world.runAction(createActor(playerId), AuctionPlugin.OPEN_ACTION_ID, offer);

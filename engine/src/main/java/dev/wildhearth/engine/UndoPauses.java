@@ -1,0 +1,151 @@
+package dev.wildhearth.engine;
+
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.Resource;
+import dev.wildhearth.world.undo.EditEffect;
+import dev.wildhearth.world.undo.EditEffect.LocationChange;
+import dev.wildhearth.world.undo.EditEffect.ValueChange;
+import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.UndoKeys;
+import dev.wildhearth.world.undo.UndoStep;
+import java.nio.ByteBuffer;
+import java.util.BitSet;
+import java.util.List;
+
+/**
+ * The pauses that an undo command sets on the resources that it is reverting. No machine or block rule changes a paused
+ * resource. A player's edit may, and records which locations it wrote. This state commits with the resource: a chunk has
+ * it in the data of block 0, because its custom data is not always loaded, and other resources in their custom data.
+ */
+record UndoPauses(WorkingSet workingSet) {
+    private static final String KEY_PREFIX = UndoKeys.PREFIX + "pause/v1/";
+
+    /** The value is the command's run id and the pause's end in Unix milliseconds. */
+    private static final String RUN_KEY = KEY_PREFIX + "run";
+
+    // Bitmaps of 65,536 bits. Each page is an entry, whose key ends with the page's index.
+    private static final String WRITTEN_BLOCKS = KEY_PREFIX + "blocks/";
+    private static final String WRITTEN_KEY_HASHES = KEY_PREFIX + "keys/";
+    private static final String REPLACED_CONTAINERS = KEY_PREFIX + "containers/";
+    private static final int PAGE_BITS = 256;
+
+    void pauseResource(Resource resource, long runId) {
+        if (!hasPause(resource, runId)) {
+            resumeResource(resource);
+        }
+        long endMillis = workingSet.environment.getWallClockMillis() + UndoStep.PAUSE_DURATION.toMillis();
+        writeValue(
+                resource,
+                RUN_KEY,
+                ByteBuffer.allocate(2 * Long.BYTES)
+                        .putLong(runId)
+                        .putLong(endMillis)
+                        .array());
+    }
+
+    void resumeResource(Resource resource) {
+        List<String> keys = resource instanceof Chunk chunk
+                ? chunk.getBlockData().listKeys(0, KEY_PREFIX)
+                : resource.listCustomKeys(KEY_PREFIX);
+        keys.forEach(key -> writeValue(resource, key, new byte[0]));
+    }
+
+    /** Defers a machine step or block update if {@code resource} is paused. */
+    void requireUnpaused(Resource resource) {
+        byte[] pause = readValue(resource, RUN_KEY);
+        if (pause.length > 0 && !hasEnded(pause)) {
+            throw new RuleNotReadyException();
+        }
+    }
+
+    /** Defers a machine step or block update that has changed a paused resource. */
+    void requireUnpausedChanges() {
+        workingSet.getUndoLog().forEach(entry -> requireUnpaused(entry.resource()));
+    }
+
+    /** Records the locations that a player's edit has written in paused resources, and removes pauses that have ended. */
+    void recordWrites() {
+        List<WorkingSet.UndoEntry> undoLog = workingSet.getUndoLog();
+        int entryCount = undoLog.size();
+        for (int index = 0; index < entryCount; index++) {
+            WorkingSet.UndoEntry entry = undoLog.get(index);
+            if (!(entry.inverse() instanceof Mutation.SetSlot || entry.inverse() instanceof Mutation.SetBlockUpdate)) {
+                recordWrite(entry.resource(), entry.inverse());
+            }
+        }
+    }
+
+    /** Returns {@code effect} with the writes that the pauses of {@code runId} have recorded. */
+    EditEffect addRecordedWrites(EditEffect effect, long runId) {
+        return effect.withLaterWrites(
+                location -> isRecorded(selectWriteBitmap(location), location, runId),
+                location -> isRecorded(REPLACED_CONTAINERS, location, runId));
+    }
+
+    private void recordWrite(Resource resource, Mutation.Reversible mutation) {
+        byte[] pause = readValue(resource, RUN_KEY);
+        if (pause.length == 0) {
+            return;
+        }
+        if (hasEnded(pause)) {
+            resumeResource(resource);
+            return;
+        }
+        Location location = Location.of(resource.getId(), mutation);
+        setBit(resource, selectWriteBitmap(location), computeBitIndex(location));
+        if (mutation instanceof Mutation.SetContainer
+                && new LocationChange(
+                                location, List.of(new ValueChange(mutation, resource.computeInverse(mutation))), false)
+                        .replacesContainer()) {
+            setBit(resource, REPLACED_CONTAINERS, computeBitIndex(location));
+        }
+    }
+
+    private void setBit(Resource resource, String bitmap, int bitIndex) {
+        String key = bitmap + bitIndex / PAGE_BITS;
+        BitSet page = BitSet.valueOf(readValue(resource, key));
+        if (!page.get(bitIndex % PAGE_BITS)) {
+            page.set(bitIndex % PAGE_BITS);
+            writeValue(resource, key, page.toByteArray());
+        }
+    }
+
+    private boolean isRecorded(String bitmap, Location location, long runId) {
+        Resource resource = workingSet.getResource(location.resourceId(), false);
+        int bitIndex = computeBitIndex(location);
+        return hasPause(resource, runId)
+                && BitSet.valueOf(readValue(resource, bitmap + bitIndex / PAGE_BITS))
+                        .get(bitIndex % PAGE_BITS);
+    }
+
+    private static String selectWriteBitmap(Location location) {
+        return location.dataKey().isPresent() ? WRITTEN_KEY_HASHES : WRITTEN_BLOCKS;
+    }
+
+    /** A collision of two keys makes this command skip an edit, which a later command reverts. */
+    private static int computeBitIndex(Location location) {
+        return location.dataKey().map(key -> key.hashCode() & 0xFFFF).orElse(location.blockIndex());
+    }
+
+    private static boolean hasPause(Resource resource, long runId) {
+        byte[] pause = readValue(resource, RUN_KEY);
+        return pause.length > 0 && ByteBuffer.wrap(pause).getLong() == runId;
+    }
+
+    private boolean hasEnded(byte[] pause) {
+        return ByteBuffer.wrap(pause).getLong(Long.BYTES) <= workingSet.environment.getWallClockMillis();
+    }
+
+    private static byte[] readValue(Resource resource, String key) {
+        return resource instanceof Chunk chunk ? chunk.getBlockData().getValue(0, key) : resource.getCustomValue(key);
+    }
+
+    private void writeValue(Resource resource, String key, byte[] value) {
+        workingSet.applyMutation(
+                resource,
+                resource instanceof Chunk
+                        ? new Mutation.SetBlockData(0, key, value)
+                        : new Mutation.SetCustomData(key, value));
+    }
+}

@@ -1,0 +1,137 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.simulator.ScriptedWorld.ADMIN_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.GOLD;
+import static dev.wildhearth.simulator.ScriptedWorld.OWNER_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.STONE;
+import static dev.wildhearth.simulator.ScriptedWorld.THIEF_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.createPosition;
+import static dev.wildhearth.simulator.ScriptedWorld.createPump;
+import static dev.wildhearth.world.NaturalBlocks.AIR;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.chunkstore.ChunkStoreSettings;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.undo.Undo;
+import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.WorldSettings;
+import dev.wildhearth.world.undo.Conflict;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Undos of a range of which the audit trail lacks a part. */
+class UndoCoverageTest {
+    private static final BlockPosition SAND_POSITION = createPosition(4);
+    private static final BlockPosition WALL = createPosition(6);
+
+    @Test
+    void keepsABlockThatDeletedBlockUpdatesMayHaveWritten() {
+        try (var world = new ScriptedWorld(createSettings())) {
+            world.saveEdit(
+                    OWNER_ID,
+                    transaction -> List.of(WALL, moveUp(-1), moveUp(-2))
+                            .forEach(position -> transaction.setBlock(position, STONE)));
+            world.saveEdit(THIEF_ID, transaction -> transaction.setBlock(WALL, AIR));
+            world.saveEdit(THIEF_ID, transaction -> transaction.setBlock(SAND_POSITION, NaturalBlocks.SAND));
+            world.saveEdit(OWNER_ID, transaction -> transaction.setBlock(moveUp(-1), AIR));
+            world.saveEdit(OWNER_ID, transaction -> transaction.setBlock(moveUp(3), NaturalBlocks.SAND));
+            world.cluster.runMillis(5000);
+            evictMachineSteps(world);
+
+            UndoReport report = world.revertThief();
+
+            assertThat(world.readBlocks(List.of(SAND_POSITION, WALL))).containsExactly(NaturalBlocks.SAND, STONE);
+            assertThat(report.conflicts())
+                    .map(UndoReport.ConflictTotal::kind)
+                    .containsExactly(Conflict.Kind.NOT_RECORDED);
+            assertThat(report.trimmedUntil()).isNotNull();
+        }
+    }
+
+    @Test
+    void rangeAfterTheDeletedRecordsOfAnIdlePartitionIsComplete() {
+        try (var world = new ScriptedWorld(createSettings())) {
+            world.saveEdit(OWNER_ID, transaction -> transaction.setBlock(SAND_POSITION, NaturalBlocks.SAND));
+            world.cluster.runMillis(20_000);
+            evictMachineSteps(world);
+            UndoSelection selection = world.selectChunk(SAND_POSITION);
+
+            assertThat(findTrimmedUntil(world, selection)).isPresent();
+            assertThat(findTrimmedUntil(
+                            world, selection.withTimeRange(world.cluster.servers.getClockMillis(), Long.MAX_VALUE)))
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    void rangeBeforeTheRestoreOfAWorldIsIncomplete() {
+        WorldSettings original = SimulationSettings.DEFAULTS.world();
+        var restored = new WorldSettings(
+                original.seed(), original.generatorVersion(), original.sideChunks(), original.partitionCount(), 1, 2);
+        try (var world = new ScriptedWorld()) {
+            // Only the command knows the generation, because simulated stores cannot load a backup.
+            var undo = new Undo(new UndoClients(
+                    world.cluster.servers.startClientHost(),
+                    restored,
+                    result -> world.cluster.waitUntil(result::isDone)));
+
+            assertThat(undo.previewEdits(world.selectChunk(WALL), _ -> {}).trimmedUntil())
+                    .isNotNull();
+        }
+    }
+
+    private static Optional<String> findTrimmedUntil(ScriptedWorld world, UndoSelection selection) {
+        return Optional.ofNullable(
+                world.operator.undo.previewEdits(selection, _ -> {}).trimmedUntil());
+    }
+
+    /** Runs pumps in every partition but that of {@link #SAND_POSITION}. */
+    private static void evictMachineSteps(ScriptedWorld world) {
+        WorldSettings settings = world.cluster.servers.getSettings().world();
+        int sandPartition = settings.getPartition(SAND_POSITION.getChunkId());
+        List<Integer> pumpXs = IntStream.range(1, 8)
+                .map(index -> 128 * index + 4)
+                .filter(x -> settings.getPartition(createPosition(x).getChunkId()) != sandPartition)
+                .boxed()
+                .toList();
+        for (int x : pumpXs) {
+            BlockPosition source = world.createChest(x, GOLD, 256);
+            BlockPosition target = world.createChest(x + 1, GOLD, 0);
+            world.saveEdit(ADMIN_ID, transaction -> transaction.setMachine(source, createPump(source, target)));
+        }
+        world.cluster.runMillis(30_000);
+    }
+
+    private static BlockPosition moveUp(int blockCount) {
+        return new BlockPosition(SAND_POSITION.x(), SAND_POSITION.y() + blockCount, SAND_POSITION.z());
+    }
+
+    private static SimulationSettings createSettings() {
+        return createSettings(
+                SimulationSettings.DEFAULTS.world(),
+                new ChunkStoreSettings(
+                        64 << 20, 1 << 20, Duration.ofMillis(500), 512, 16 << 10, Duration.ofDays(30), 64 << 20, 1));
+    }
+
+    private static SimulationSettings createSettings(WorldSettings world, ChunkStoreSettings chunkStore) {
+        SimulationSettings defaults = SimulationSettings.DEFAULTS;
+        return new SimulationSettings(
+                3,
+                3,
+                1,
+                world,
+                defaults.consensus(),
+                defaults.lock(),
+                defaults.commitLog(),
+                chunkStore,
+                defaults.worker(),
+                defaults.gateway());
+    }
+}

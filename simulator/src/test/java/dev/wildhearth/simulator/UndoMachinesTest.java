@@ -1,0 +1,196 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.simulator.ScriptedWorld.GOLD;
+import static dev.wildhearth.simulator.ScriptedWorld.OWNER_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.STONE;
+import static dev.wildhearth.simulator.ScriptedWorld.THIEF_ID;
+import static dev.wildhearth.simulator.ScriptedWorld.createPosition;
+import static dev.wildhearth.simulator.ScriptedWorld.createPump;
+import static dev.wildhearth.simulator.ScriptedWorld.destroyItems;
+import static dev.wildhearth.world.NaturalBlocks.AIR;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.engine.Quotas;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.undo.UndoProgress;
+import dev.wildhearth.undo.UndoReport;
+import dev.wildhearth.undo.UndoSelection;
+import dev.wildhearth.worker.context.WorkerLimits;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.NaturalBlocks;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Undos among running machines and block rules, and their effect on quotas. */
+class UndoMachinesTest {
+    private static final BlockPosition PUMP = createPosition(40);
+
+    @AutoClose
+    private final ScriptedWorld world = new ScriptedWorld(createSettings());
+
+    private final BlockPosition chest = world.createChest(4, GOLD, 250);
+    private final BlockPosition otherChest = world.createChest(20, GOLD, 0);
+
+    @BeforeEach
+    void delayMessages() {
+        world.cluster.simulation.getNetwork().setDelay(Duration.ofMillis(10), Duration.ofMillis(15));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void restoresCollapsedSandAsPreviewed(boolean isInterrupted) {
+        List<BlockPosition> supports =
+                IntStream.range(50, 60).mapToObj(ScriptedWorld::createPosition).toList();
+        List<BlockPosition> sand = supports.stream()
+                .flatMap(support ->
+                        IntStream.range(241, 246).mapToObj(y -> new BlockPosition(support.x(), y, support.z())))
+                .toList();
+        world.saveEdit(OWNER_ID, transaction -> {
+            supports.forEach(support -> transaction.setBlock(support, STONE));
+            supports.forEach(support -> transaction.setBlock(new BlockPosition(support.x(), 228, support.z()), STONE));
+            sand.forEach(position -> transaction.setBlock(position, NaturalBlocks.SAND));
+        });
+        world.startSelection();
+        world.saveEdit(THIEF_ID, transaction -> supports.forEach(support -> transaction.setBlock(support, AIR)));
+        world.cluster.runMillis(10_000);
+        assertThat(world.readBlocks(sand)).containsOnly(AIR);
+        UndoSelection selection = world.selectChunk(supports.getFirst());
+        UndoReport preview = world.operator.undo.previewEdits(selection, _ -> {});
+        if (isInterrupted) {
+            interruptAfterFirstStep(selection);
+            world.cluster.runMillis(3000);
+        }
+
+        UndoReport report = world.operator.revertEdits(selection);
+
+        world.cluster.runMillis(3000);
+        assertThat(world.readBlocks(sand)).containsOnly(NaturalBlocks.SAND);
+        assertThat(report.changes()).isEqualTo(preview.changes());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void restoredMachineRunsForItsOwner(boolean isRemoved) {
+        world.saveEdit(THIEF_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
+        world.saveEdit(OWNER_ID, transaction -> {
+            if (isRemoved) {
+                transaction.removeMachine(PUMP);
+            } else {
+                Machine pump = createPump(chest, otherChest);
+                transaction.setMachine(
+                        PUMP,
+                        new Machine(
+                                pump.ruleId(),
+                                pump.label(),
+                                new Machine.Schedule(Integer.MAX_VALUE, 0),
+                                pump.configuration()));
+            }
+        });
+        long stolenCount = world.countItems(otherChest, GOLD);
+        world.operator.revertEdits(world.selectPlayer(OWNER_ID));
+        world.cluster.runMillis(2000);
+        assertThat(world.countItems(otherChest, GOLD)).isGreaterThan(stolenCount);
+
+        world.revertThief();
+
+        assertThat(world.countItems(otherChest, GOLD)).isZero();
+    }
+
+    @Test
+    void removesAMachineThatWasPlacedWithItsContainer() {
+        world.grantItems(THIEF_ID, STONE, 1);
+        world.saveEdit(THIEF_ID, transaction -> {
+            destroyItems(transaction, transaction.getActorInventory(), STONE, 1);
+            transaction.createContainer(PUMP, new ContainerSpec(4, 64, THIEF_ID));
+            transaction.setMachine(PUMP, createPump(chest, PUMP));
+        });
+        world.cluster.runMillis(2000);
+        assertThat(world.countItems(PUMP, GOLD)).isPositive();
+
+        assertThat(world.revertThief().conflicts()).isEmpty();
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(250);
+    }
+
+    @Test
+    void stopsAnOlderMachineUntilItIsSetAgain() {
+        Consumer<ActionTransaction> installation =
+                transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest));
+        world.withdrawItems(OWNER_ID, chest, GOLD, 250);
+        world.saveEdit(THIEF_ID, installation);
+        world.startSelection();
+        world.depositItems(OWNER_ID, chest, GOLD, 8);
+        world.cluster.runMillis(2000);
+
+        world.revertThief();
+
+        world.cluster.runMillis(2000);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(8);
+        world.saveEdit(THIEF_ID, installation);
+        world.cluster.runMillis(2000);
+        assertThat(world.countItems(chest, GOLD)).isZero();
+    }
+
+    @Test
+    void pauseOfAnAbandonedCommandEnds() {
+        world.withdrawItems(THIEF_ID, chest, GOLD, 250);
+        world.saveEdit(OWNER_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
+
+        interruptAfterFirstStep(world.selectPlayer(THIEF_ID));
+
+        world.cluster.runMillis(5000);
+        assertThat(world.countItems(otherChest, GOLD)).isZero();
+        world.cluster.simulation.runFor(Duration.ofMinutes(10));
+        assertThat(world.countItems(otherChest, GOLD)).isPositive();
+    }
+
+    @Test
+    void restoredContainerCountsTowardItsOwnersQuota() {
+        assertThat(List.of(tryCreateContainer(8), tryCreateContainer(9))).containsOnly(true);
+        world.startSelection();
+        world.saveEdit(THIEF_ID, transaction -> transaction.removeContainer(createPosition(9)));
+        world.revertThief();
+        world.saveEdit(THIEF_ID, transaction -> transaction.removeContainer(createPosition(9)));
+
+        assertThat(List.of(tryCreateContainer(10), tryCreateContainer(11))).containsExactly(true, false);
+    }
+
+    private boolean tryCreateContainer(int x) {
+        return world.tryEdit(
+                THIEF_ID,
+                transaction -> transaction.createContainer(createPosition(x), new ContainerSpec(1, 1, THIEF_ID)));
+    }
+
+    private void interruptAfterFirstStep(UndoSelection selection) {
+        assertThatThrownBy(() -> world.operator.undo.revertEdits(selection, progress -> {
+                    if (progress.phase() == UndoProgress.Phase.REVERTING) {
+                        throw new CancellationException();
+                    }
+                }))
+                .isInstanceOf(CancellationException.class);
+    }
+
+    /** A player may own two containers. */
+    private static SimulationSettings createSettings() {
+        WorkerLimits limits = SimulationSettings.DEFAULTS.worker().limits();
+        return TestCluster.createSettings(
+                2,
+                new WorkerLimits(
+                        limits.editBytes(),
+                        limits.machineCount(),
+                        limits.playerCostPerSecond(),
+                        new Quotas(9600, 76_800, 2, 512)));
+    }
+}

@@ -1,0 +1,173 @@
+package dev.wildhearth.undo;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.cluster.store.DeltaFilter;
+import dev.wildhearth.world.Container;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceDelta;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditEffect.LocationChange;
+import dev.wildhearth.world.undo.EditId;
+import dev.wildhearth.world.undo.Holding;
+import dev.wildhearth.world.undo.Location;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** The movements of items that no undo has reverted, and the present containers. It reads them on demand, in batches. */
+final class TransferLog {
+    /** An edit's withdrawal or deposit. {@code version} is that of the holding's resource after the edit. */
+    record Transfer(EditId editId, Holding holding, long version, long count) {}
+
+    private static final Comparator<Transfer> LOCATION_ORDER = Comparator.comparing(
+            Transfer::holding, Comparator.comparing(Holding::resourceId).thenComparingInt(Holding::containerKey));
+
+    private final History history;
+    private final UndoJournal journal;
+    private final UndoTarget target;
+    private final UndoSelection selection;
+    private final long startPosition;
+
+    private final Map<Holding, List<Transfer>> withdrawalsByHolding = new HashMap<>();
+    private final Map<EditId, List<Transfer>> depositsByEdit = new HashMap<>();
+    private final Map<ResourceId, Map<Integer, Container>> containersByResource = new HashMap<>();
+    private final Map<Location, Long> containerReplacementVersions = new HashMap<>();
+    private final Map<ResourceId, Long> lostVersions = new HashMap<>();
+    private final Set<EditId> dataWriterIds = new HashSet<>();
+
+    private final Set<Holding> unreadHoldings = new HashSet<>();
+    private final Set<EditId> unreadEditIds = new HashSet<>();
+    private final Set<ResourceId> unreadResourceIds = new TreeSet<>();
+
+    TransferLog(History history, UndoJournal journal, UndoTarget target, UndoSelection selection, long startPosition) {
+        this.history = history;
+        this.journal = journal;
+        this.target = target;
+        this.selection = selection;
+        this.startPosition = startPosition;
+    }
+
+    /** Repeats {@code computation} until it asks for nothing unread, which the other methods report as absent. */
+    <T> T computeResult(Supplier<T> computation) {
+        T result = computation.get();
+        while (!unreadHoldings.isEmpty() || !unreadEditIds.isEmpty() || !unreadResourceIds.isEmpty()) {
+            if (unreadResourceIds.isEmpty()) {
+                readWithdrawals();
+                readDeposits();
+            } else {
+                // An unread container seemed empty, so the other requests may be needless.
+                target.readResources(
+                        unreadResourceIds,
+                        resource ->
+                                containersByResource.put(resource.getId(), new HashMap<>(resource.getContainers())));
+            }
+            unreadHoldings.clear();
+            unreadEditIds.clear();
+            unreadResourceIds.clear();
+            result = computation.get();
+        }
+        return result;
+    }
+
+    /** Returns the withdrawals from {@code holding}, oldest first. */
+    List<Transfer> listWithdrawals(Holding holding) {
+        return getOrRequest(withdrawalsByHolding, holding, unreadHoldings, List.of());
+    }
+
+    List<Transfer> listDeposits(EditId editId) {
+        return getOrRequest(depositsByEdit, editId, unreadEditIds, List.of());
+    }
+
+    @Nullable
+    Container findContainer(Holding holding) {
+        return getOrRequest(containersByResource, holding.resourceId(), unreadResourceIds, Map.of())
+                .get(holding.containerKey());
+    }
+
+    /** Returns whether the audit trail has all withdrawals from {@code holding} after {@code version}. */
+    boolean isComplete(Holding holding, long version) {
+        return lostVersions.getOrDefault(holding.resourceId(), 0L) <= version;
+    }
+
+    /** Returns whether the container that received {@code deposit} has been replaced since. */
+    boolean isReplaced(Transfer deposit) {
+        // The replacements are read with the withdrawals.
+        if (!deposit.holding().resourceId().isPlayer() && !withdrawalsByHolding.containsKey(deposit.holding())) {
+            unreadHoldings.add(deposit.holding());
+        }
+        return containerReplacementVersions.getOrDefault(deposit.holding().getLocation(), 0L) > deposit.version();
+    }
+
+    /** Returns false if a rule may account for the deposited items, as in an escrow or a bank. */
+    boolean isClaimable(Transfer deposit) {
+        ResourceId resourceId = deposit.holding().resourceId();
+        return resourceId.isPlayer() || (resourceId.isChunk() && !dataWriterIds.contains(deposit.editId()));
+    }
+
+    private static <K, V> V getOrRequest(Map<K, V> values, K key, Set<K> unreadKeys, V absentValue) {
+        if (!values.containsKey(key)) {
+            unreadKeys.add(key);
+        }
+        return values.getOrDefault(key, absentValue);
+    }
+
+    private void readWithdrawals() {
+        unreadHoldings.forEach(holding -> withdrawalsByHolding.put(holding, new ArrayList<>()));
+        lostVersions.putAll(history.readChanges(
+                unreadHoldings.stream().map(Holding::resourceId).collect(Collectors.toSet()),
+                startPosition,
+                this::addWithdrawals));
+    }
+
+    private void addWithdrawals(EditId editId, ResourceDelta delta) {
+        DeltaEffects.forEachItemChange(delta, (holding, addedCount) -> {
+            if (addedCount < 0 && unreadHoldings.contains(holding)) {
+                requireNonNull(withdrawalsByHolding.get(holding))
+                        .add(createTransfer(editId, delta, holding, addedCount));
+            }
+        });
+        DeltaEffects.computeEffects(delta, Mutation.SetContainer.class::isInstance)
+                .locations()
+                .forEach((location, values) -> {
+                    if (new LocationChange(location, values, false).replacesContainer()
+                            && journal.keepsLocation(editId, location)) {
+                        containerReplacementVersions.put(location, delta.version());
+                    }
+                });
+    }
+
+    private void readDeposits() {
+        unreadEditIds.forEach(editId -> depositsByEdit.put(editId, new ArrayList<>()));
+        history.readEdits(unreadEditIds, DeltaFilter.ALL, UndoProgress.Phase.TRACING, this::addDeposits);
+        unreadEditIds.forEach(
+                editId -> requireNonNull(depositsByEdit.get(editId)).sort(LOCATION_ORDER));
+    }
+
+    private void addDeposits(EditId editId, ResourceDelta delta) {
+        DeltaEffects.forEachItemChange(delta, (holding, addedCount) -> {
+            if (addedCount > 0) {
+                requireNonNull(depositsByEdit.get(editId)).add(createTransfer(editId, delta, holding, addedCount));
+            }
+        });
+        if (delta.mutations().stream()
+                .filter(mutation ->
+                        mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)
+                .anyMatch(selection::revertsMutation)) {
+            dataWriterIds.add(editId);
+        }
+    }
+
+    private Transfer createTransfer(EditId editId, ResourceDelta delta, Holding holding, long addedCount) {
+        return new Transfer(
+                editId, holding, delta.version(), journal.computeRemainingCount(editId, holding, addedCount));
+    }
+}

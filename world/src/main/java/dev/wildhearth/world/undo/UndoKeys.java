@@ -1,0 +1,18 @@
+package dev.wildhearth.world.undo;
+
+/** The reserved keys of custom data and block data that an undo uses. */
+public final class UndoKeys {
+    /** Rules can neither list nor change the keys with this prefix, and no undo restores them. */
+    public static final String PREFIX = "wildhearth/undo/";
+
+    /** The block data that each step of a player's machine removes at the machine's position. */
+    public static final String MACHINE_STEP = PREFIX + "step";
+
+    /** Followed by a player id. The block data that stops that player's machine. */
+    public static final String MACHINE_STOP_PREFIX = PREFIX + "stop/v1/";
+
+    /** Followed by a block index. The custom data that names who pays for a machine, and is restored with it. */
+    public static final String MACHINE_CHARGE_PREFIX = "wildhearth/quota/machine/";
+
+    private UndoKeys() {}
+}
