@@ -62,7 +62,10 @@ final class BlockCompactor {
             return;
         }
         loader.loadForViewer(partition, chunkId, true, (entry, _) -> {
-            if (!partition.isClosed() && entry.resource instanceof Chunk chunk && needsCompaction(chunk)) {
+            if (!partition.isClosed()
+                    && entry.terrain != null
+                    && entry.resource instanceof Chunk chunk
+                    && needsCompaction(chunk)) {
                 try {
                     compactChunk(entry, chunk);
                 } catch (DecodingException e) {

@@ -155,6 +155,8 @@ final class BulkLoader implements PartitionTable.Listener {
             Task task, Table table, List<ResourceImage> images, Function<ResourceImage, byte[]> part, Runnable onDone) {
         List<Row> rows = images.stream()
                 .map(image -> new Row(image.resourceId().value(), part.apply(image)))
+                // A chunk for which the generator fails has no terrain.
+                .filter(row -> row.value().length > 0)
                 .toList();
         if (rows.isEmpty() || task.partition.isClosed()) {
             onDone.run();

@@ -3,12 +3,16 @@ package dev.wildhearth.chunkstore;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.TerrainException;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Computes the rows of the generated tables. Thread-safe. */
 final class ChunkGenerator {
@@ -18,6 +22,9 @@ final class ChunkGenerator {
     /** The size of a batch, and so of a database file. */
     static final int BATCH_BYTES = 16 << 20;
 
+    private static final Logger LOGGER = LoggerFactory.getLogger(ChunkGenerator.class);
+
+    private final AtomicLong failureCount = new AtomicLong();
     private final WorldSettings world;
     private final TerrainGenerator terrainGenerator;
 
@@ -26,8 +33,18 @@ final class ChunkGenerator {
         terrainGenerator = new TerrainGenerator(world);
     }
 
+    /** Returns no bytes if the terrain plug-in fails for this chunk. */
     byte[] generateTerrain(ResourceId chunkId) {
-        return terrainGenerator.generateTerrain(chunkId).getEncoding();
+        try {
+            return terrainGenerator.generateTerrain(chunkId).getEncoding();
+        } catch (TerrainException e) {
+            long count = failureCount.incrementAndGet();
+            // Players can repeat a failure at will, so the interval between messages doubles.
+            if (Long.bitCount(count) == 1) {
+                LOGGER.error("A chunk's blocks are unavailable: failureCount={}", count, e);
+            }
+            return new byte[0];
+        }
     }
 
     /** Returns at least one byte, so that every padded chunk has a row. */
@@ -58,6 +75,9 @@ final class ChunkGenerator {
         @Override
         public boolean visitChunk(ResourceId chunkId, int chunkBytes) {
             byte[] terrain = generateTerrain(chunkId);
+            if (terrain.length == 0) {
+                return true;
+            }
             terrainRows.add(new Row(chunkId.value(), terrain));
             byteCount += terrain.length;
             if (chunkBytes > 0) {

@@ -29,6 +29,7 @@ public final class ChunkStoreServer implements Server {
     private final FeedFollower follower;
     private final PartitionManager manager;
     private final ComparisonService comparisons;
+    private final Scrubber scrubber;
 
     private boolean isStopping;
 
@@ -83,7 +84,8 @@ public final class ChunkStoreServer implements Server {
         node.loop().scheduleRepeating(REPORT_INTERVAL, this::reportStatus);
         node.loop().execute(this::reportStatus);
         new DatabaseMetrics(context).startSampling();
-        new Scrubber(context, damageHandler::handleDamage).startPass();
+        scrubber = new Scrubber(context, damageHandler::handleDamage);
+        scrubber.startPass();
     }
 
     @Override
@@ -101,7 +103,12 @@ public final class ChunkStoreServer implements Server {
 
     @Override
     public long countUnverifiedCopies() {
-        return comparisons.countUnverifiedCopies();
+        // Any file may have been damaged while the store was down.
+        return scrubber.hasCompletedPass()
+                ? comparisons.countUnverifiedCopies()
+                : context.partitions().getAll().stream()
+                        .filter(partition -> partition.isAssigned)
+                        .count();
     }
 
     @Override

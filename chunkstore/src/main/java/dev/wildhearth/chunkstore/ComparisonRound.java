@@ -32,7 +32,7 @@ final class ComparisonRound {
     private static final long MIN_POLL_INTERVAL_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MAX_POLL_INTERVAL_NANOS = Duration.ofMillis(250).toNanos();
 
-    /** A peer that makes no progress for this time is left out. */
+    /** A copy that makes no progress for this time is left out. */
     private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
 
     private record PeerProgress(long value, long sinceNanos) {}
@@ -54,6 +54,7 @@ final class ComparisonRound {
     private @Nullable Response ownResult;
 
     private boolean isActive = true;
+    private boolean hasStalled;
 
     ComparisonRound(
             StoreContext context,
@@ -74,6 +75,11 @@ final class ComparisonRound {
 
     boolean isActive() {
         return isActive;
+    }
+
+    /** Returns whether this copy has left the round because it made no progress. */
+    boolean hasStalled() {
+        return hasStalled;
     }
 
     /** Returns the answer to a peer's poll, also after the round has ended here. */
@@ -129,6 +135,11 @@ final class ComparisonRound {
             return;
         }
         long nowNanos = context.getLoop().getMonotonicNanos();
+        if (getResponse() instanceof ComparisonProtocol.Pending(long progress)
+                && !isProgressing(context.node().nodeId(), progress, nowNanos)) {
+            ownResult = new ComparisonProtocol.Unavailable();
+            hasStalled = true;
+        }
         boolean isWaiting = ownResult == null;
         for (Map.Entry<NodeId, Response> entry : responses.entrySet()) {
             Response response = entry.getValue();

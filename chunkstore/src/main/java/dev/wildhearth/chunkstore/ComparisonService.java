@@ -63,7 +63,7 @@ final class ComparisonService implements PartitionTable.Listener {
             comparer.requestComparison(position);
             if (comparer.partition.isTrusted() && comparer.partition.status.comparedPosition() > position) {
                 state = shared.trust().wasReplacedAfter(index, position) ? CopyState.REPLACED : CopyState.MATCHED;
-            } else if (comparer.isWaitingForPeers(position)) {
+            } else if (comparer.isWaitingForPeers(position) || comparer.isStalled(position)) {
                 state = CopyState.UNDECIDED;
             }
         }
@@ -109,6 +109,11 @@ final class ComparisonService implements PartitionTable.Listener {
         if (comparer != null && !partition.conflicts.isEmpty()) {
             comparer.onConflict();
         }
+    }
+
+    @Override
+    public void onMismatch(int index) {
+        handleMismatch(index);
     }
 
     private void updateHistory(CopyComparer comparer) {

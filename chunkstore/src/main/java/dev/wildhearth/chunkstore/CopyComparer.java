@@ -63,6 +63,9 @@ final class CopyComparer implements ComparisonRound.Listener {
     /** The marker at which the partition's fences were evicted while this copy was distrusted, or 0. */
     private long evictionPosition;
 
+    /** The marker of the last round in which this copy made no progress. */
+    private long stalledPosition;
+
     private long adoptedBranchPosition;
     private long nextProbeNanos;
     private long nextRoutineNanos;
@@ -111,6 +114,15 @@ final class CopyComparer implements ComparisonRound.Listener {
         return getActivity() == Need.NONE && (lacksPeers || (judgedPosition > position && lastAvailability != null));
     }
 
+    /** Returns whether this copy cannot take part in a round after {@code position}, which needs a flush and a scan. */
+    boolean isStalled(long position) {
+        return stalledPosition > position || hasStorageProblem();
+    }
+
+    private boolean hasStorageProblem() {
+        return !context.storage().getProblems().isEmpty();
+    }
+
     /** Does the work that needs no round, and returns the need for a new one. */
     Need checkCopy() {
         if (!partition.isCaughtUp || partition.isTruncated || !partition.hasVote()) {
@@ -124,7 +136,10 @@ final class CopyComparer implements ComparisonRound.Listener {
             shared.trust().startInterval(partition);
         }
         long nowNanos = context.getLoop().getMonotonicNanos();
-        if (startingNeed != Need.NONE || getActivity() == Need.URGENT || nowNanos < nextProbeNanos) {
+        if (startingNeed != Need.NONE
+                || getActivity() == Need.URGENT
+                || nowNanos < nextProbeNanos
+                || hasStorageProblem()) {
             return Need.NONE;
         }
         if (!partition.isVerified() || isRequested()) {
@@ -191,6 +206,7 @@ final class CopyComparer implements ComparisonRound.Listener {
     @Override
     public void onFinished(Round finishedRound, Optional<CopyReport> ownReport, Map<NodeId, Response> peerResponses) {
         long position = finishedRound.markerPosition();
+        stalledPosition = round != null && round.hasStalled() ? position : 0;
         cancelRound();
         // A report from before an adoption of a branch describes another copy.
         if (ownReport.isEmpty() || ownReport.get().branchPosition() != partition.status.branchPosition()) {

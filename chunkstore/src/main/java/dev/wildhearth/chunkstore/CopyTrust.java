@@ -98,6 +98,10 @@ final class CopyTrust implements PartitionTable.Listener {
                                 || !partition.conflicts.listConflicts(position).isEmpty())) {
                     return false;
                 }
+                // The decision makes gateways replace what they may have loaded from this copy.
+                if (!partition.history.isStopped()) {
+                    reportVerdict(partition, position, Optional.empty());
+                }
                 replacedCopies.increment();
                 replacedPositions[partition.index] = position;
                 damageHandler.reportDamage(

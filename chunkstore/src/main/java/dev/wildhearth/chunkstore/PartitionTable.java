@@ -25,6 +25,9 @@ final class PartitionTable {
 
         /** {@link PartitionTable#isDamaged} has changed. */
         default void onDamageChanged(int index) {}
+
+        /** A client has seen contents of the partition that contradict each other. */
+        default void onMismatch(int index) {}
     }
 
     private final @Nullable Partition[] partitions;
@@ -91,6 +94,10 @@ final class PartitionTable {
         if (!partition.isClosed()) {
             listeners.forEach(listener -> listener.onUndecodableRow(partition, "a row cannot be decoded: " + failure));
         }
+    }
+
+    void reportMismatch(int index) {
+        listeners.forEach(listener -> listener.onMismatch(index));
     }
 
     void markCaughtUp(Partition partition) {

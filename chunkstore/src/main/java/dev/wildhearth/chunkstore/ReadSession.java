@@ -136,15 +136,16 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
             return new ReadProtocol.Unavailable();
         }
         long position = entry.partition.getPosition();
+        boolean includesTerrain = includesTerrain(read) && entry.terrain != null;
         int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.id);
         int customDataBytes = entry.getResource().getCustomDataBytes();
         if (!read.needsCustomData()
                 && entry.id.isChunk()
                 && (paddedChunkBytes > 0 || customDataBytes > CustomDataDemand.MAX_SMALL_BYTES)) {
             return new ReadProtocol.Image(
-                    entry.encodeImage(includesTerrain(read), false), customDataBytes + paddedChunkBytes, position);
+                    entry.encodeImage(includesTerrain, false), customDataBytes + paddedChunkBytes, position);
         }
-        ResourceImage image = entry.encodeImage(includesTerrain(read), true);
+        ResourceImage image = entry.encodeImage(includesTerrain, true);
         if (padding.length > 0) {
             // Padding is added to the reply only. It is no part of the replicated state.
             Resource padded = Resource.createInitial(entry.id);

@@ -1,10 +1,10 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditTrail;
-import dev.wildhearth.chunkstore.comparison.DeltaValidator;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.DeltaConflict;
+import dev.wildhearth.cluster.store.DeltaValidator;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.world.AreaId;

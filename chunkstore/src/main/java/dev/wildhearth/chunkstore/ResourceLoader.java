@@ -18,7 +18,7 @@ import java.util.Optional;
  * result: the entry is pinned throughout, so a part that is still absent has not changed on disk.
  */
 final class ResourceLoader {
-    /** Receives a pinned entry. It has the requested parts unless its partition is closed. */
+    /** Receives a pinned entry. It has the requested parts, unless its partition is closed or the generator fails for its terrain. */
     interface Callback {
         void onLoaded(CacheEntry entry, byte[] padding);
     }

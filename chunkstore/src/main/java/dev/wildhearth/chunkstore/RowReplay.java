@@ -1,12 +1,12 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditTrail;
-import dev.wildhearth.chunkstore.comparison.DeltaValidator;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.DeltaConflict;
+import dev.wildhearth.cluster.store.DeltaValidator;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;

@@ -65,6 +65,7 @@ final class Scrubber {
     private long bytesPerSecond = MIN_BYTES_PER_SECOND;
     private long passStartNanos;
     private long unrecordedBytes;
+    private boolean hasCompletedPass;
 
     Scrubber(StoreContext context, Consumer<Damage> damageListener) {
         this.context = context;
@@ -76,6 +77,11 @@ final class Scrubber {
 
     private static long computeBytesPerSecond(long passBytes) {
         return Math.max(MIN_BYTES_PER_SECOND, Math.ceilDiv(passBytes, MAX_PASS_DURATION.toSeconds()));
+    }
+
+    /** Returns whether every file has been verified since the start. */
+    boolean hasCompletedPass() {
+        return hasCompletedPass;
     }
 
     void startPass() {
@@ -112,6 +118,7 @@ final class Scrubber {
         switch (steps.poll()) {
             case null -> {
                 passes.increment();
+                hasCompletedPass = true;
                 scheduleAt(passStartNanos + PASS_INTERVAL.toNanos(), this::startPass);
             }
             case FileStep(long _, DataFile file) ->

@@ -43,7 +43,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                 return false;
             }
             return (command.isBlocksOnly() && resource instanceof Chunk chunk)
-                    ? command.nextVersion() > chunk.getBlockVersion()
+                    ? command.nextVersion() > chunk.getBlockVersion() && command.nextVersion() <= chunk.getVersion() + 1
                     : command.nextVersion() == resource.getVersion() + 1;
         }
     }
@@ -78,6 +78,8 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                 case ViewProtocol.Subscribe subscribe -> startSubscription(subscribe);
                 case ViewProtocol.Unsubscribe(ResourceId id) ->
                     endSubscription(context.world().getPartition(id), id);
+                case ViewProtocol.ReportMismatch(int partition) ->
+                    context.partitions().reportMismatch(partition);
                 case ViewProtocol.UnsubscribePartition(int partition) -> endSubscriptions(partition);
                 case ViewProtocol.AcknowledgeSnapshots(long byteCount) -> sender.acknowledgeSnapshots(byteCount);
             }
@@ -127,13 +129,20 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
         Resource cached = cache.findResource(request.partition, id);
         boolean needsSnapshot = cached == null ? request.command.nextVersion() == 0 : !request.hasVersionOf(cached);
         loader.loadForViewer(
-                request.partition, id, needsSnapshot && id.isChunk(), (entry, _) -> answerRequest(request, entry));
+                request.partition,
+                id,
+                needsSnapshot && id.isChunk(),
+                (entry, _) -> answerRequest(request, entry, needsSnapshot));
     }
 
-    private void answerRequest(PendingRequest request, CacheEntry entry) {
+    private void answerRequest(PendingRequest request, CacheEntry entry, boolean hasRequestedTerrain) {
         if (request.equals(getPendingRequests(request.partition.index).get(entry.id.value()))) {
             if (request.hasVersionOf(entry.getResource())) {
                 resumeSubscription(request);
+            } else if (entry.id.isChunk() && entry.terrain == null && hasRequestedTerrain) {
+                getPendingRequests(request.partition.index).remove(entry.id.value());
+                service.removeSubscriber(request.partition.index, entry.id.value(), sender);
+                sender.queueEvent(new ViewProtocol.TerrainFailed(request.command.requestId(), entry.id));
             } else if (entry.id.isChunk() && entry.terrain == null) {
                 loadResource(request);
                 return;

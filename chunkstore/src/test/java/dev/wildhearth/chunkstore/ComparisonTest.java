@@ -13,6 +13,7 @@ import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.store.ComparisonProgress;
 import dev.wildhearth.cluster.store.ComparisonProgress.Result;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
@@ -292,6 +293,36 @@ class ComparisonTest {
         thirdStore.restartOn(thirdStore.rows);
 
         assertOnlyFirstStoreWasRepaired();
+    }
+
+    @Test
+    void endsWithoutCopyWhoseDiskIsFull() {
+        store.getMemoryRows().setFull(true);
+
+        ComparisonProgress progress = compareCopies();
+
+        assertThat(progress.isFinished()).isTrue();
+        assertThat(progress.countPartitions(ComparisonProgress.Result.MATCHED)).isZero();
+        store.getMemoryRows().setFull(false);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(compareCopies().countPartitions(ComparisonProgress.Result.MATCHED))
+                .isEqualTo(PARTITION_COUNT);
+    }
+
+    @Test
+    @KnownBug(id = "store-15", failure = "damaged copies that wait")
+    void repairsTwoDamagedCopiesFromIntactOne() {
+        for (Store peer : cluster.stores.subList(1, 3)) {
+            peer.getMemoryRows().corruptRows(Table.STATE, PARTITION);
+        }
+
+        store.feed.mismatchListener.accept(PARTITION);
+        cluster.waitUntil(() -> sumMetric("store_damaged_copies_total") == 2);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(sumMetric("store_damaged_partitions"))
+                .as("damaged copies that wait")
+                .isZero();
     }
 
     private void assertOnlyFirstStoreWasRepaired() {

@@ -43,6 +43,17 @@ class ScrubTest {
         assertThat((long) verifiedNumbers.size()).isBetween(fileCount / (12 * 60), fileCount / (11 * 60));
     }
 
+    @Test
+    void reportsCopiesAsUnverifiedUntilFirstPassEnds() {
+        store.restartOn(createStore(3));
+        store.waitUntilServing();
+        cluster.waitUntil(() -> verifiedNumbers.size() == 2);
+        assertThat(store.server.countUnverifiedCopies()).isEqualTo(StoreCluster.WORLD.partitionCount());
+
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(store.server.countUnverifiedCopies()).isZero();
+    }
+
     /** Returns a store that lists {@code fileCount} files, and records which are verified. */
     private RowStore createStore(long fileCount) {
         var rows = new MemoryRowStore();

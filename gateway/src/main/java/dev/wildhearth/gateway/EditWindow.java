@@ -52,6 +52,9 @@ final class EditWindow {
     /** The replies that rules have set, indexed like {@link #outcomes}. It is empty until the first one. */
     private byte[][] payloads = {};
 
+    /** Until the first edit: whether the client may have numbered its edits on a branch that was discarded. */
+    private boolean mayBeFromOtherBranch;
+
     private long lastCompleted;
 
     /** The edits after {@code lastCompleted}, up to this sequence number, are in {@code requests}. */
@@ -76,6 +79,8 @@ final class EditWindow {
         this.limits = limits;
         lastCompleted = player.getLastSequenceNumber();
         lastAdmitted = lastCompleted;
+        mayBeFromOtherBranch =
+                isResume && services.views().getHistory(player.getId()).branchPosition() > 0;
         lastResumed = isResume ? lastCompleted + SIZE : 0;
         for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
             outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();
@@ -91,8 +96,13 @@ final class EditWindow {
     /** Returns the position at which {@code edit} is judged and which it saves, or null unless this call admits it. */
     @Nullable
     BlockPosition handleEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
-        validateEdit(edit);
         long sequenceNumber = edit.getSequenceNumber();
+        if (mayBeFromOtherBranch && sequenceNumber > lastCompleted + 1) {
+            // The client has outcomes for the missing numbers, and would never send them again.
+            throw RefusalException.createDiscardedSession();
+        }
+        mayBeFromOtherBranch = false;
+        validateEdit(edit);
         if (sequenceNumber <= lastCompleted) {
             sender.startReply().addEditReplies(createReply(sequenceNumber, outcomes[(int) (sequenceNumber % SIZE)]));
         } else if (sequenceNumber > lastAdmitted + 1) {
@@ -207,6 +217,7 @@ final class EditWindow {
                     requestId,
                     actor,
                     epoch,
+                    clientId,
                     sequenceNumber,
                     actionId,
                     payload,

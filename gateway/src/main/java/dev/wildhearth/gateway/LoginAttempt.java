@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
 import dev.wildhearth.gateway.view.NearbyBlocks;
@@ -114,6 +115,20 @@ final class LoginAttempt {
         if (player != null) {
             services.views().unsubscribePlayer(player, recordListener);
             player = null;
+        }
+    }
+
+    /** Ends the connection if the player's partition is stopped, or a branch of it was chosen after the login. */
+    void checkHistory() {
+        ResourceId recordId = ResourceId.ofPlayer(identity.playerId());
+        PartitionHistory history = services.views().getHistory(recordId);
+        Optional<String> stop = history.describeStop(services.world().getPartition(recordId));
+        if (stop.isPresent()) {
+            onRefused.accept(RefusalException.createUnavailable(stop.get()));
+        } else if (loggedIn != null && history.branchPosition() > loggedIn.position()) {
+            onRefused.accept(RefusalException.createUnavailable(
+                    "an operator has chosen a branch of the player's record: branch_position="
+                            + history.branchPosition()));
         }
     }
 

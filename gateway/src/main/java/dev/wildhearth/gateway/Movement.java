@@ -11,6 +11,7 @@ import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.PathSearch;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
+import dev.wildhearth.world.TerrainException;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -63,8 +64,15 @@ final class Movement {
     static BlockPosition computeSpawnPosition(WorldSettings world) {
         int center = world.sideChunks() * BlockPosition.CHUNK_SIDE / 2;
         if (world.hasTerrainPlugin()) {
-            int topY =
-                    new TerrainGenerator(world).computeColumnTop(center, center).y();
+            int topY;
+            try {
+                topY = new TerrainGenerator(world)
+                        .computeColumnTop(center, center)
+                        .y();
+            } catch (TerrainException _) {
+                // The stores log the failure when the player's view loads.
+                topY = BlockPosition.WORLD_HEIGHT;
+            }
             return new BlockPosition(center, Math.min(topY + 1, BlockPosition.WORLD_HEIGHT - 1), center);
         }
         int surfaceHeight = new TerrainGenerator(world).getSurfaceHeight(center, center);

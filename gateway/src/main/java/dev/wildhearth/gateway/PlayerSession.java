@@ -145,6 +145,9 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         if (isActive() && connection.takeKeepalive()) {
             elapsedMillis = 0;
         }
+        if (login != null && !isClosed) {
+            login.checkHistory();
+        }
         if (player != null && !isClosed) {
             checkActivity(player);
             requireNonNull(tokenRenewal).checkExpiration();

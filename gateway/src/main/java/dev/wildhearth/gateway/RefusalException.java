@@ -72,6 +72,12 @@ final class RefusalException extends Exception {
                 : new RefusalException(Disconnect.Code.SUPERSEDED, "another client has logged in as this player");
     }
 
+    /** Ends a client whose sequence numbers do not continue the player record. A new client takes them from the record. */
+    static RefusalException createDiscardedSession() {
+        return new RefusalException(
+                Disconnect.Code.SUPERSEDED, "an operator has discarded edits of this client; log in with a new client");
+    }
+
     Disconnect toDisconnect() {
         return disconnect;
     }

@@ -177,6 +177,9 @@ public final class AdminSession {
                 "the chunk stores",
                 response -> reader.readResource(
                         resourceId, position, resourceId.isChunk(), (result, _) -> response.complete(result)));
+        if (resourceId.isChunk() && image.terrain().length == 0) {
+            throw new ClusterException("the terrain generator failed; see the stores' logs: chunk_id=" + resourceId);
+        }
         return image.toResource();
     }
 

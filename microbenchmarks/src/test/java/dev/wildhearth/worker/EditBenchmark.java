@@ -122,6 +122,7 @@ public class EditBenchmark extends Microbenchmark {
                 1,
                 actor,
                 0,
+                0,
                 sequenceNumber,
                 action.actionId(),
                 action.payload().toByteArray(),

@@ -185,6 +185,7 @@ final class BrokenAssemblies {
                         edit.requestId(),
                         edit.actor(),
                         edit.epoch(),
+                        edit.clientId(),
                         edit.sequenceNumber() + 1,
                         edit.actionId(),
                         edit.payload(),

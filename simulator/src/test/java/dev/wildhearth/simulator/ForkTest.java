@@ -3,8 +3,12 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.ClientListener;
+import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionHistory.StopReason;
@@ -16,12 +20,19 @@ import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.NaturalBlocks;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,6 +48,8 @@ class ForkTest {
     private static final Position CHEST = Town.CHESTS.getFirst();
     private static final ResourceId CHUNK_ID = new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId();
     private static final Action WITHDRAWAL = Actions.exchangeItems(CHEST, null, TestCluster.createStone(1));
+
+    private static final Action GRANT = Actions.grantItems(List.of(TestCluster.createStone(1)), 36, 64);
 
     private final TestCluster cluster = new TestCluster(
             TestCluster.createSettings(Duration.ofSeconds(1), WorkerSettings.DEFAULTS.maxQueuedRequests()));
@@ -163,6 +176,186 @@ class ForkTest {
         cluster.servers.waitUntilReplicated();
         cluster.saveEdit(player, WITHDRAWAL);
         cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void savesNoEditOfClientThatLoggedInOnDiscardedBranch() {
+        long playerId = findPlayerInPartition();
+        PlayerClient firstClient = cluster.logIn(playerId);
+        cluster.saveEdit(firstClient, GRANT);
+        firstClient.getSdk().close();
+        startSecondBranch();
+        PlayerClient secondClient = cluster.logIn(playerId);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        waitUntilStopped(StopReason.FORKED);
+        // The chosen record has an outcome of the first client under the same epoch and sequence number.
+        CompletableFuture<EditResult> grant = cluster.startEdit(secondClient, GRANT);
+
+        chooseBranch(intactStores.getFirst());
+
+        assertThat(cluster.waitForResult(grant).isSaved()).isFalse();
+        cluster.saveEdit(cluster.logIn(playerId), GRANT);
+    }
+
+    @Test
+    void closesClientThatIsAheadOfChosenRecord() {
+        PlayerClient client = cluster.logIn(findPlayerInPartition());
+        waitUntilFlushed();
+        MemoryRowStore oldRows = damagedStore.getRows().copy();
+        cluster.saveEdit(client, GRANT);
+        waitUntilFlushed();
+        damagedStore.losePower();
+        new RowDamage(damagedStore, world).revertRows(partition, oldRows, () -> true);
+        damagedStore.ensureRunning();
+        chooseBranch(damagedStore);
+
+        CompletableFuture<EditResult> grant = cluster.startEdit(client, GRANT);
+        cluster.runMillis(10_000);
+
+        assertThat(grant).isCompletedWithValueMatching(result -> !result.isSaved());
+        cluster.saveEdit(cluster.logIn(client.getPlayerId()), GRANT);
+    }
+
+    @Test
+    void tellsPlayerOfStoppedPartitionTheReason() {
+        var reasons = new ArrayList<String>();
+
+        cluster.startClient(findPlayerInPartition(), ClientSettings.DEFAULTS, new ClientListener() {
+            @Override
+            public void onConnectionLost(String reason) {
+                reasons.add(reason);
+            }
+        });
+        forkChunk();
+        cluster.runMillis(2000);
+
+        assertThat(reasons).anyMatch(reason -> reason.contains("the history has forked"));
+    }
+
+    @Test
+    @KnownBug(id = "store-2", failure = "to be false")
+    void savesNoEditOnDiscardedBranchOfStoreThatReachesNoLog() {
+        startSecondBranch();
+        cluster.saveEdit(player, Town.installChest(CHEST, 30, 0));
+        cluster.runMillis(500);
+        cluster.links.blockBothWays(List.of(damagedStore.getId()), cluster.servers.getNodeIds(Role.COMMITLOG));
+        intactStores.forEach(ClusterNode::ensureRunning);
+        waitUntilStopped(StopReason.FORKED);
+        chooseBranch(intactStores.getFirst());
+        cluster.runMillis(2000);
+        intactStores.forEach(ClusterNode::crashProcess);
+
+        CompletableFuture<EditResult> withdrawal =
+                cluster.startEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(20)));
+        cluster.runMillis(1000);
+        intactStores.forEach(ClusterNode::ensureRunning);
+
+        assertThat(cluster.waitForResult(withdrawal).isSaved()).isFalse();
+    }
+
+    @Test
+    @KnownBug(id = "store-3", failure = "but was: 6")
+    void undoRevertsNoDiscardedEdit() {
+        PlayerClient thief = cluster.logIn(findPlayerInOtherPartition(100));
+        startSecondBranch();
+        cluster.saveEdit(player, Town.installChest(CHEST, 30, 0));
+        cluster.saveEdit(thief, WITHDRAWAL);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        waitUntilStopped(StopReason.FORKED);
+        chooseBranch(intactStores.getFirst());
+        cluster.servers.waitUntilReplicated();
+        cluster.saveEdit(thief, Actions.exchangeItems(CHEST, null, TestCluster.createStone(3)));
+
+        new UndoOperator(cluster.servers).revertEdits(UndoSelection.ofPlayers(List.of(thief.getPlayerId())));
+
+        assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+    }
+
+    @Test
+    void keepsViewWhileOnlyStoreHasOlderVersion() {
+        PlayerClient viewer = cluster.startClient(findPlayerInOtherPartition(100), 1);
+        startSecondBranch();
+        cluster.runMillis(5000);
+
+        cluster.runEdit(
+                player,
+                Town.installChest(CHEST.toBuilder().setY(CHEST.getY() + 1).build(), 30, 0));
+        cluster.runMillis(1000);
+
+        assertThat(viewer.getSdk().isConnected()).isTrue();
+        assertThat(viewer.getView().getBlock(CHEST).orElseThrow()).isNotEqualTo(NaturalBlocks.AIR);
+    }
+
+    @Test
+    void replacesViewOfOutvotedCopy() throws IOException {
+        int blockIndex = TestCluster.toBlockPosition(CHEST).getBlockIndex();
+        PlayerClient viewer = viewAlteredChunk(new Mutation.SetBlock(blockIndex, NaturalBlocks.SAND));
+        assertThat(viewer.getView().getBlock(CHEST)).hasValue(NaturalBlocks.SAND);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        cluster.servers.waitUntilServing();
+
+        cluster.waitUntil(operator.compareCopies()::isDone);
+        cluster.runMillis(1000);
+
+        assertThat(viewer.getView().getBlock(CHEST)).isEqualTo(player.getView().getBlock(CHEST));
+    }
+
+    @Test
+    void replacesViewThatDeltaDoesNotFit() throws IOException {
+        int blockIndex = TestCluster.toBlockPosition(CHEST).getBlockIndex();
+        PlayerClient viewer = viewAlteredChunk(new Mutation.SetContainer(blockIndex, Optional.empty()));
+        viewer.getSdk().openContainer(CHEST);
+        cluster.runMillis(500);
+        damagedStore.crashProcess();
+        intactStores.forEach(ClusterNode::ensureRunning);
+        cluster.runMillis(5000);
+
+        cluster.saveEdit(player, WITHDRAWAL);
+        cluster.runMillis(500);
+
+        assertThat(cluster.countItems(viewer, CHEST)).isEqualTo(4);
+    }
+
+    @Test
+    @KnownBug(id = "store-4", failure = "the history has forked")
+    void missingRowOfOneCopyReachesNoEdit() {
+        startSecondBranch();
+
+        var _ = cluster.startEdit(player, Town.installChest(CHEST, 30, 0));
+        cluster.runMillis(3000);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        cluster.runMillis(10_000);
+
+        assertThat(fetchStatus().describeStops()).isEmpty();
+        assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+    }
+
+    /** Leaves only the store running whose chunk has {@code mutation} without a new version, and loads it at the second gateway. */
+    private PlayerClient viewAlteredChunk(Mutation mutation) throws IOException {
+        cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+        waitUntilFlushed();
+        stores.forEach(ClusterNode::losePower);
+        MemoryRowStore rows = damagedStore.getRows();
+        byte[] state = rows.readValue(Table.STATE, partition, CHUNK_ID.value());
+        Resource chunk = new ResourceImage(CHUNK_ID, state, new byte[0], new byte[0]).toResource();
+        chunk.apply(mutation);
+        rows.writeChanges(
+                List.of(new RowChange.Put(Table.STATE, partition, CHUNK_ID.value(), ResourceImage.encodeState(chunk))));
+        damagedStore.ensureRunning();
+        PlayerClient viewer = cluster.startClient(findPlayerInOtherPartition(100), 1);
+        cluster.waitUntil(() -> viewer.getView().getBlock(CHEST).isPresent());
+        return viewer;
+    }
+
+    private void waitUntilFlushed() {
+        cluster.servers.waitUntil(() -> fetchStatus().retainedBytes() == 0, () -> "the log retains records");
+    }
+
+    private long findPlayerInPartition() {
+        return LongStream.range(1, 100)
+                .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) == partition)
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Leaves only the store running that has lost the chunk's first version. */

@@ -31,11 +31,17 @@ public final class TerrainGenerator {
         seed = plugin == null ? HashCommon.murmurHash3(settings.seed()) : settings.seed();
     }
 
+    /** Throws {@link TerrainException} if a plug-in fails, as {@link #computeColumnTop} does. */
     public Terrain generateTerrain(ResourceId chunkId) {
         if (plugin == null) {
             return createBuilder(chunkId).build();
         }
-        int[] blockTypes = TerrainPlugins.generateBlocks(plugin, seed, chunkId);
+        int[] blockTypes;
+        try {
+            blockTypes = TerrainPlugins.generateBlocks(plugin, seed, chunkId);
+        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+            throw new TerrainException("chunkId=" + chunkId, e);
+        }
         return Terrain.ofEncodedSections(sectionIndex -> {
             int[] section = Arrays.copyOfRange(
                     blockTypes, sectionIndex * Section.BLOCK_COUNT, (sectionIndex + 1) * Section.BLOCK_COUNT);
@@ -55,7 +61,11 @@ public final class TerrainGenerator {
             return new ColumnTop(height, height < SEA_LEVEL ? NaturalBlocks.WATER : getGroundType(height));
         }
         int[] column = new int[BlockPosition.WORLD_HEIGHT];
-        plugin.generateColumn(seed, blockX, blockZ, column);
+        try {
+            plugin.generateColumn(seed, blockX, blockZ, column);
+        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+            throw new TerrainException("x=" + blockX + " z=" + blockZ, e);
+        }
         int y = column.length - 1;
         while (y > 0 && column[y] == NaturalBlocks.AIR) {
             y--;

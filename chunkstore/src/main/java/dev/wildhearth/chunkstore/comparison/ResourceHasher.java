@@ -6,12 +6,14 @@ import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.Terrain;
+import dev.wildhearth.world.TerrainException;
 import dev.wildhearth.world.TerrainGenerator;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hashes the logical content of resources. Copies compact block changes independently, so their rows differ. Not
@@ -65,19 +67,29 @@ public final class ResourceHasher {
     private void addBlocks(Chunk chunk) {
         int[] changes = chunk.getBlockChanges();
         boolean usesTerrain = chunk.hasTerrain() || changes.length >= (isExact ? 1 : compactionBlockCount);
-        sha256.update((byte) (usesTerrain ? 1 : 0));
-        if (!usesTerrain) {
+        Terrain terrain = usesTerrain ? findTerrain(chunk) : null;
+        sha256.update((byte) (terrain != null ? 1 : 0));
+        if (terrain == null) {
             Arrays.sort(changes);
             var encodedChanges = ByteBuffer.allocate(changes.length * Integer.BYTES);
             encodedChanges.asIntBuffer().put(changes);
             addPart(encodedChanges.array());
             return;
         }
-        Terrain terrain = chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
+
         if (isExact) {
             addPart(encodeBlockTypes(terrain, changes));
         } else {
             addPart((changes.length == 0 ? terrain : terrain.withChanges(changes)).getEncoding());
+        }
+    }
+
+    /** Returns null if the generator fails, which is no damage of the copy. */
+    private @Nullable Terrain findTerrain(Chunk chunk) {
+        try {
+            return chunk.hasTerrain() ? chunk.getTerrain() : generator.generateTerrain(chunk.getId());
+        } catch (TerrainException _) {
+            return null;
         }
     }
 

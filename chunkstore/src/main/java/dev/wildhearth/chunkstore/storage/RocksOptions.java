@@ -33,6 +33,7 @@ final class RocksOptions implements AutoCloseable {
     /** Keeps the chain's rows out of blob files. */
     private static final int MIN_BLOB_BYTES = 16;
 
+    private static final long MIN_RECOVERY_BYTES = 4 << 20;
     private static final long MIN_WRITE_BUFFER_BYTES = 4 << 20;
     private static final long MAX_WRITE_BUFFER_BYTES = 64 << 20;
     private static final int BLOOM_BITS_PER_KEY = 10;
@@ -84,9 +85,9 @@ final class RocksOptions implements AutoCloseable {
                 createAuditFamily(FORMAT_2_FAMILY, cache, writeBufferBytes));
     }
 
-    /** Returns the free disk space that opening a database needs, to flush what its write buffers held. */
-    static long getRecoveryBytes(long memoryBytes) {
-        return 6 * getWriteBufferBytes(memoryBytes);
+    /** Returns the free disk space that opening a database needs, to rewrite its {@code logBytes} of manifests and write-ahead logs. */
+    static long getRecoveryBytes(long memoryBytes, long logBytes) {
+        return Math.min(6 * getWriteBufferBytes(memoryBytes), 2 * logBytes + MIN_RECOVERY_BYTES);
     }
 
     static int getFamilyIndex(Table table) {

@@ -300,15 +300,27 @@ public final class RocksRowStore implements RowStore {
         manifest.updateCopy();
     }
 
+    long computeRecoveryBytes() throws IOException {
+        long logBytes = 0;
+        for (Path file : DurableFiles.listDirectory(databaseDirectory)) {
+            String name = file.getFileName().toString();
+            if (name.endsWith(".log") || name.startsWith(Manifest.PREFIX)) {
+                // Unlike Files.size, this tolerates a concurrent deletion.
+                logBytes += file.toFile().length();
+            }
+        }
+        return RocksOptions.getRecoveryBytes(memoryBytes, logBytes);
+    }
+
     private boolean hasRecoverySpace() throws IOException {
-        return getFreeDiskBytes() >= RocksOptions.getRecoveryBytes(memoryBytes);
+        return getFreeDiskBytes() >= computeRecoveryBytes();
     }
 
     /** An open database serves reads whatever has failed, so it is closed only if it can probably be opened again. */
     private void requireWritableDisk() throws IOException {
         if (!hasRecoverySpace()) {
             throw new IOException("too little disk space to reopen the database: freeBytes=%d requiredBytes=%d"
-                    .formatted(getFreeDiskBytes(), RocksOptions.getRecoveryBytes(memoryBytes)));
+                    .formatted(getFreeDiskBytes(), computeRecoveryBytes()));
         }
         Files.write(
                 databaseDirectory.resolve(PROBE_FILE_NAME),

@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore.comparison;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cluster.store.DeltaValidator;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ItemStack;

@@ -38,6 +38,17 @@ class WriteFailureTest {
         }
     }
 
+    @Test
+    void requiresFreeSpaceInProportionToUnflushedWrites() throws IOException {
+        try (var rows = new RocksRowStore(directory, 4, 1L << 30)) {
+            writeRows(rows, 1);
+            assertThat(rows.computeRecoveryBytes()).isLessThan(8L << 20);
+
+            writeRows(rows, 19);
+            assertThat(rows.computeRecoveryBytes()).isBetween(40L << 20, 48L << 20);
+        }
+    }
+
     private void writeRows(RowStore rows, int count) throws IOException {
         for (int index = 0; index < count; index++) {
             rows.writeChanges(List.of(new RowChange.Put(Table.STATE, 0, rowCount, new byte[1 << 20])));

@@ -48,6 +48,7 @@ public sealed interface PlayerRequest {
     /**
      * Runs a game rule exactly once.
      *
+     * @param clientId the client that logged in with {@code epoch}; on a chosen branch, that epoch may belong to another
      * @param anchorChunk the chunk by which the gateway routed the edit
      * @param isRedirected whether a worker chose {@code anchorChunk}, in which case none redirects the edit again
      * @param wasUnanswered whether a worker may have received the edit and then stopped, perhaps because of its rule
@@ -58,6 +59,7 @@ public sealed interface PlayerRequest {
             long requestId,
             Actor actor,
             long epoch,
+            long clientId,
             long sequenceNumber,
             int actionId,
             byte[] payload,

@@ -23,6 +23,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
             if (request instanceof PlayerRequest.Edit edit
                     && previous instanceof PlayerRequest.Edit previousEdit
                     && edit.epoch() == previousEdit.epoch()
+                    && edit.clientId() == previousEdit.clientId()
                     && edit.playerId() == previousEdit.playerId()
                     && edit.actor().equals(previousEdit.actor())) {
                 writer.writeBoolean(true);
@@ -67,6 +68,7 @@ final class RequestsCodec implements Codec<EditProtocol.Requests> {
                 reader.readLong(),
                 previousEdit.actor(),
                 previousEdit.epoch(),
+                previousEdit.clientId(),
                 reader.readLong(),
                 reader.readInt(),
                 reader.readBytes(),

@@ -9,11 +9,12 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import java.util.List;
+import java.util.Optional;
 
 /** Reads and machine listings, from a worker to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 3, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 4, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -88,6 +89,13 @@ public final class ReadProtocol {
      */
     @Tag(1)
     public record Image(ResourceImage image, int omittedBytes, long position) implements Result {
+        /** Returns why the image lacks the terrain that {@code query} asked for, if it does. Another read would fail too. */
+        public Optional<String> findTerrainFailure(ReadResource query) {
+            return query.includesTerrain() && query.resourceId().isChunk() && image.terrain().length == 0
+                    ? Optional.of("the terrain generator failed: chunkId=" + query.resourceId())
+                    : Optional.empty();
+        }
+
         public Resource toResource() {
             Resource resource = image.toResource();
             if (omittedBytes > 0) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.runtime.Connection;
@@ -38,6 +39,7 @@ public final class StoreViewClient implements ViewSource {
     private static final int FAILBACK_INTERVAL_CHECKS = 6;
 
     private final WorldSettings world;
+    private final PartitionView partitionView;
     private final Listener listener;
     private final SlowNodes slowNodes;
     private final List<ViewRoute> routes;
@@ -60,6 +62,7 @@ public final class StoreViewClient implements ViewSource {
 
     public StoreViewClient(NodeContext context, WorldSettings world, PartitionView partitionView, Listener listener) {
         this.world = world;
+        this.partitionView = partitionView;
         this.listener = listener;
         slowNodes = context.slowNodes();
         routes = IntStream.range(0, world.partitionCount())
@@ -75,6 +78,7 @@ public final class StoreViewClient implements ViewSource {
         refusedOffers = context.metrics()
                 .getCounter("store_client_refused_offers_total", "Replies whose deltas had to wait for the stores");
         healthTimer = context.loop().scheduleRepeating(ViewProtocol.HEARTBEAT_INTERVAL, this::checkStores);
+        partitionView.addListener(this::applyDecisions);
     }
 
     @Override
@@ -128,6 +132,11 @@ public final class StoreViewClient implements ViewSource {
         return getRoute(resourceId).getWatermark(resourceId);
     }
 
+    @Override
+    public PartitionHistory getHistory(ResourceId resourceId) {
+        return partitionView.getHistory(world.getPartition(resourceId));
+    }
+
     public void close() {
         healthTimer.cancel();
         links.close();
@@ -135,6 +144,27 @@ public final class StoreViewClient implements ViewSource {
 
     private ViewRoute getRoute(ResourceId resourceId) {
         return routes.get(world.getPartition(resourceId));
+    }
+
+    private void applyDecisions() {
+        for (ViewRoute route : routes) {
+            PartitionHistory history = partitionView.getHistory(route.getPartition());
+            if (!history.isStopped()) {
+                route.applyDecision(history.decisionPosition());
+            }
+        }
+    }
+
+    /** The route stays unless another store is healthy, because the mismatch affects only some of its resources. */
+    private void avoidLink(ViewRoute route, ViewLink link) {
+        ViewLink otherLink = links.findStore(
+                route.getPartition(),
+                other -> !other.equals(link) && other.isHealthy() && !route.refusingLinks.contains(other));
+        if (otherLink != null) {
+            link.resetStability();
+            route.refusingLinks.add(link);
+            switchLink(route, otherLink);
+        }
     }
 
     private void checkStores() {
@@ -212,8 +242,13 @@ public final class StoreViewClient implements ViewSource {
             }
             case ViewProtocol.Snapshot snapshot -> {
                 link.acknowledgeSnapshot(snapshot);
-                getRoute(snapshot.image().resourceId()).handleSnapshot(snapshot);
+                ViewRoute route = getRoute(snapshot.image().resourceId());
+                if (!route.handleSnapshot(snapshot)) {
+                    avoidLink(route, link);
+                }
             }
+            case ViewProtocol.TerrainFailed failure ->
+                getRoute(failure.chunkId()).handleTerrainFailure(failure);
             case ViewProtocol.Resumed resumed -> getRoute(resumed.resourceId()).handleResumption(resumed);
             case ViewProtocol.PartitionUnavailable(int partition) -> {
                 ViewRoute route = routes.get(partition);

@@ -14,7 +14,7 @@ import java.util.List;
  */
 public final class ViewProtocol {
     public static final Protocol<Commands, Update> PROTOCOL =
-            Protocol.of("store-view", 2, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-view", 3, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
 
     /** The store sends an update at this interval, unless it has sent one in the last half of it. */
     public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
@@ -53,6 +53,10 @@ public final class ViewProtocol {
     @Tag(4)
     public record AcknowledgeSnapshots(long byteCount) implements Command {}
 
+    /** Requests a comparison, because the store's events contradict what the subscriber has from another copy. */
+    @Tag(5)
+    public record ReportMismatch(int partition) implements Command {}
+
     /**
      * A message from the store.
      *
@@ -83,4 +87,8 @@ public final class ViewProtocol {
     /** The store does not serve the partition, and has ended all subscriptions in it. */
     @Tag(4)
     public record PartitionUnavailable(int partition) implements Event {}
+
+    /** Answers a request with no subscription, because the generator fails for the chunk. */
+    @Tag(5)
+    public record TerrainFailed(long requestId, ResourceId chunkId) implements Event {}
 }

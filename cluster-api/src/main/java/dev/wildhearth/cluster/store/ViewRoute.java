@@ -1,5 +1,7 @@
 package dev.wildhearth.cluster.store;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -34,7 +36,12 @@ final class ViewRoute {
     /** The last watermark from {@link #link}. It holds for active subscriptions only. */
     private long watermark;
 
+    /** Contents from before this position may be from a copy that has been replaced. */
+    private long decisionPosition;
+
+    /** The subscriptions that are neither active nor suspended. */
     private int inactiveCount;
+
     private double recentDeltaCount;
 
     /** Whether a player record has been requested since the last snapshot of one. */
@@ -46,6 +53,15 @@ final class ViewRoute {
 
         /** Whether the current store has answered a request. Until then, deltas are ignored. */
         boolean isActive;
+
+        /** Whether the current store's answer was unusable. The next request ends this state. */
+        boolean isSuspended;
+
+        /** Whether the next snapshot may differ from what was delivered under the same version. */
+        boolean isSuspect;
+
+        /** Whether a decision has invalidated the delivered contents, so that the next snapshot may have a lower version. */
+        boolean isInvalidated;
 
         boolean awaitsSnapshot;
         /** Set until the first answer, if the subscriber needs no snapshot of an unedited chunk. */
@@ -134,7 +150,7 @@ final class ViewRoute {
         if (subscription == null) {
             return;
         }
-        inactiveCount -= subscription.isActive ? 0 : 1;
+        inactiveCount -= subscription.isActive || subscription.isSuspended ? 0 : 1;
         if (link != null) {
             link.queueCommand(new ViewProtocol.Unsubscribe(resourceId));
         }
@@ -158,20 +174,65 @@ final class ViewRoute {
         watermark = 0;
     }
 
-    void handleSnapshot(ViewProtocol.Snapshot snapshot) {
-        Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
-        if (subscription != null) {
-            awaitsPlayer &= snapshot.image().resourceId().isChunk();
-            subscription.awaitsSnapshot = false;
-            subscription.onUnedited = null;
-            subscription.hasBlocksOnly = subscription.requestsBlocksOnly;
-            subscription.nextVersion = snapshot.image().readVersion() + 1;
-            if (snapshot.isNewBranch()) {
-                subscription.offeredVersion = 0;
-                listener.onBranchChosen(snapshot.image().resourceId());
-            }
-            listener.onSnapshot(snapshot.image(), snapshot.position());
+    /** Loads all contents again, because a copy was replaced or a branch was chosen at {@code position}. */
+    void applyDecision(long position) {
+        if (position > decisionPosition) {
+            decisionPosition = position;
+            subscriptions.long2ObjectEntrySet().fastForEach(entry -> {
+                entry.getValue().isInvalidated = true;
+                requestReplacement(new ResourceId(entry.getLongKey()), entry.getValue());
+            });
         }
+    }
+
+    /** Returns false if the snapshot is older than the delivered contents, so that one of two copies is wrong. */
+    boolean handleSnapshot(ViewProtocol.Snapshot snapshot) {
+        Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
+        if (subscription == null) {
+            return true;
+        }
+        long nextVersion = snapshot.image().readVersion() + 1;
+        if (nextVersion < subscription.nextVersion && !snapshot.isNewBranch() && !subscription.isInvalidated) {
+            suspendSubscription(subscription);
+            reportMismatch();
+            return false;
+        }
+        awaitsPlayer &= snapshot.image().resourceId().isChunk();
+        subscription.awaitsSnapshot = false;
+        subscription.onUnedited = null;
+        subscription.hasBlocksOnly = subscription.requestsBlocksOnly;
+        subscription.nextVersion = nextVersion;
+        if (snapshot.isNewBranch() || subscription.isSuspect) {
+            subscription.offeredVersion = 0;
+            subscription.isSuspect = false;
+            subscription.isInvalidated = false;
+            listener.onBranchChosen(snapshot.image().resourceId());
+        }
+        listener.onSnapshot(snapshot.image(), snapshot.position());
+        return true;
+    }
+
+    void handleTerrainFailure(ViewProtocol.TerrainFailed failure) {
+        Subscription subscription = subscriptions.get(failure.chunkId().value());
+        if (subscription != null && subscription.requestId == failure.requestId()) {
+            suspendSubscription(subscription);
+        }
+    }
+
+    private void suspendSubscription(Subscription subscription) {
+        deactivate(subscription);
+        inactiveCount--;
+        subscription.isSuspended = true;
+    }
+
+    private void requestReplacement(ResourceId resourceId, Subscription subscription) {
+        subscription.isSuspect = true;
+        subscription.awaitsSnapshot = true;
+        sendRequest(resourceId, subscription);
+    }
+
+    private void reportMismatch() {
+        requireNonNull(link).queueCommand(new ViewProtocol.ReportMismatch(partition));
     }
 
     void handleResumption(ViewProtocol.Resumed resumed) {
@@ -191,13 +252,16 @@ final class ViewRoute {
                 || delta.version() <= subscription.offeredVersion) {
             return;
         }
-        if (subscription.hasBlocksOnly
-                ? delta.version() < subscription.nextVersion
-                : delta.version() != subscription.nextVersion) {
-            throw new IllegalStateException("delta is not the next version: resourceId=%s version=%d nextVersion=%d"
-                    .formatted(delta.resourceId(), delta.version(), subscription.nextVersion));
+        boolean isNextVersion = subscription.hasBlocksOnly
+                ? delta.version() >= subscription.nextVersion
+                : delta.version() == subscription.nextVersion;
+        if (isNextVersion && listener.canApplyDelta(delta)) {
+            deliverDelta(subscription, delta, position);
+        } else {
+            reportMismatch();
+            deactivate(subscription);
+            requestReplacement(delta.resourceId(), subscription);
         }
-        deliverDelta(subscription, delta, position);
     }
 
     /** Returns whether the subscriber has the resource, but could get {@code committed} only from the store. */
@@ -213,7 +277,7 @@ final class ViewRoute {
     boolean tryApplyOffer(CommittedDelta committed, long position) {
         ResourceDelta delta = committed.delta();
         Subscription subscription = subscriptions.get(delta.resourceId().value());
-        if (subscription == null || !isSuccessor(subscription, committed)) {
+        if (subscription == null || !isSuccessor(subscription, committed) || !listener.canApplyDelta(delta)) {
             return false;
         }
         subscription.offeredVersion = delta.version();
@@ -270,6 +334,9 @@ final class ViewRoute {
 
     private void sendRequest(ResourceId resourceId, Subscription subscription) {
         subscription.requestId = ++lastRequestId;
+        subscription.minPosition = Math.max(subscription.minPosition, decisionPosition);
+        inactiveCount += subscription.isSuspended ? 1 : 0;
+        subscription.isSuspended = false;
         if (link != null) {
             link.queueCommand(new ViewProtocol.Subscribe(
                     resourceId,

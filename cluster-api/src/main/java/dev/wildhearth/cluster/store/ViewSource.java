@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -21,6 +22,11 @@ public interface ViewSource {
 
         /** Precedes a snapshot that may differ from what was delivered under the same version, or have a lower one. */
         default void onBranchChosen(ResourceId resourceId) {}
+
+        /** Returns whether {@code delta} fits the delivered contents, which may be from a wrong copy. If not, a snapshot replaces them. */
+        default boolean canApplyDelta(ResourceDelta delta) {
+            return true;
+        }
 
         void onDelta(ResourceDelta delta, long position);
 
@@ -59,4 +65,9 @@ public interface ViewSource {
 
     /** Returns the position up to which all changes have been delivered, for a resource that has had its snapshot. */
     long getWatermark(ResourceId resourceId);
+
+    /** Returns the latest known history of the resource's partition. */
+    default PartitionHistory getHistory(ResourceId resourceId) {
+        return PartitionHistory.INITIAL;
+    }
 }

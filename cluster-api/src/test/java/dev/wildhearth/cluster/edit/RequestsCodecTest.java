@@ -46,6 +46,7 @@ class RequestsCodecTest {
                 10L + number,
                 actor,
                 epoch,
+                7,
                 number,
                 20 + number,
                 new byte[number],

@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -152,6 +153,13 @@ final class ChunkCache {
         ResourceImage.BlockState state = image.readBlockState();
         entry.applySnapshot(state, position);
         contents.putContents(entry, image, state.blockChanges());
+    }
+
+    /** Returns the state of a subscribed chunk, if its containers are cached. */
+    @Nullable
+    Chunk findChunk(ResourceId chunkId) {
+        ChunkContents cached = entries.get(chunkId.value()).contents;
+        return cached != null && cached.hasContainers() ? cached.getChunk() : null;
     }
 
     void discardVersions(ResourceId chunkId) {

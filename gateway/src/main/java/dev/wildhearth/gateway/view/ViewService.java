@@ -1,10 +1,13 @@
 package dev.wildhearth.gateway.view;
 
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.store.CommittedDelta;
+import dev.wildhearth.cluster.store.DeltaValidator;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -90,6 +93,10 @@ public final class ViewService {
         return new NearbyBlocks(this, allowance);
     }
 
+    public PartitionHistory getHistory(ResourceId resourceId) {
+        return source.getHistory(resourceId);
+    }
+
     public LoginBacklog getLoginBacklog() {
         return loginBacklog;
     }
@@ -137,6 +144,15 @@ public final class ViewService {
             } else {
                 playersById.get(resourceId.getPlayerId()).log.invalidate();
             }
+        }
+
+        @Override
+        public boolean canApplyDelta(ResourceDelta delta) {
+            ResourceId id = delta.resourceId();
+            Resource resource = id.isChunk()
+                    ? chunkCache.findChunk(id)
+                    : playersById.get(id.getPlayerId()).findRecord();
+            return resource == null || DeltaValidator.canApply(resource, delta);
         }
 
         @Override

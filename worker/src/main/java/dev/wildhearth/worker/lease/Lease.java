@@ -8,6 +8,7 @@ import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One request for, and then one grant of, a resource. A later grant of the same resource is another object. */
@@ -51,6 +52,9 @@ public final class Lease {
     boolean needsTerrain;
     boolean needsCustomData;
     boolean isReading;
+
+    /** Present once a store has reported that the terrain cannot be generated. It is not read again under this lease. */
+    Optional<String> terrainFailure = Optional.empty();
     /** A read that finished before the fence did, so that it is not yet known to be current. */
     ReadProtocol.@Nullable Image deferredImage;
 
@@ -95,6 +99,10 @@ public final class Lease {
 
     public boolean needsTerrain() {
         return needsTerrain;
+    }
+
+    public Optional<String> getTerrainFailure() {
+        return terrainFailure;
     }
 
     public boolean isReleasePending() {

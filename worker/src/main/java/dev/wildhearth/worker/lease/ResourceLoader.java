@@ -86,13 +86,17 @@ final class ResourceLoader {
     }
 
     private void readMissingParts(Lease lease) {
-        if (!lease.isReading && !lease.hasParts(lease.needsTerrain, lease.needsCustomData)) {
+        boolean needsTerrain = lease.needsTerrain && lease.terrainFailure.isEmpty();
+        if (!lease.isReading && !lease.hasParts(needsTerrain, lease.needsCustomData)) {
             lease.isReading = true;
             var query = new ReadProtocol.ReadResource(
                     lease.resourceId,
-                    lease.needsTerrain && !lease.hasTerrain(),
+                    needsTerrain && !lease.hasTerrain(),
                     lease.needsCustomData && !lease.hasCustomData());
-            worker.resourceReader().readImage(query, Math.max(0, lease.minReadPosition), image -> onRead(lease, image));
+            worker.resourceReader().readImage(query, Math.max(0, lease.minReadPosition), image -> {
+                lease.terrainFailure = lease.terrainFailure.or(() -> image.findTerrainFailure(query));
+                onRead(lease, image);
+            });
         }
     }
 

@@ -145,7 +145,7 @@ final class ActionTask extends PlayerTask {
     protected boolean tryExecute() {
         PlayerRecord player = getPlayerRecord();
         long sequenceNumber = action.request.sequenceNumber();
-        if (action.request.epoch() != player.getEpoch()) {
+        if (action.request.epoch() != player.getEpoch() || action.request.clientId() != player.getClientId()) {
             commitSuperseded();
         } else if (sequenceNumber <= player.getLastSequenceNumber()) {
             repeatOutcome(player.findOutcome(sequenceNumber).orElse(null), player.getReply(sequenceNumber));

@@ -13,6 +13,7 @@ import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -101,7 +102,7 @@ final class QueryTask implements Environment {
             var read = new ReadProtocol.ReadResource(
                     resources.getResourceId(index), resources.needsBlocks(index), resources.needsCustomData());
             if (isMissing(read)) {
-                if (!service.tryRead(read, snapshot.getPosition(), this::handleRead)) {
+                if (!service.tryRead(read, snapshot.getPosition(), image -> handleRead(read, image))) {
                     failQuery("too many reads wait for a partition");
                     return;
                 }
@@ -120,8 +121,13 @@ final class QueryTask implements Environment {
                 || (read.needsCustomData() && !resource.hasCustomData());
     }
 
-    private void handleRead(ReadProtocol.Image image) {
+    private void handleRead(ReadProtocol.ReadResource read, ReadProtocol.Image image) {
         if (isFinished) {
+            return;
+        }
+        Optional<String> terrainFailure = image.findTerrainFailure(read);
+        if (terrainFailure.isPresent()) {
+            answerQuery(QueryProtocol.Status.REJECTED, terrainFailure.get(), PlayerRecord.NO_REPLY);
             return;
         }
         Resource resource = image.toResource();

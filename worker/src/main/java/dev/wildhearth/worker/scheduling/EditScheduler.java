@@ -121,6 +121,9 @@ public final class EditScheduler implements SessionLeases.Listener {
         if (refusal == null && worker.commitStream().hasStoppedPartition()) {
             refusal = findStoppedPartition(edit.getResources());
         }
+        if (refusal == null) {
+            refusal = findTerrainFailure(edit.getResources());
+        }
         if (refusal != null) {
             edit.pendingRefusal = null;
             chargeLoads(edit);
@@ -164,6 +167,16 @@ public final class EditScheduler implements SessionLeases.Listener {
                     worker.commitStream().describeStop(worker.world().getPartition(resources.getResourceId(index)));
             if (reason.isPresent()) {
                 return Refusals.createStopped(reason.get());
+            }
+        }
+        return null;
+    }
+
+    private @Nullable Outcome findTerrainFailure(ResourceSet resources) {
+        for (int index = 0; index < resources.size(); index++) {
+            Lease lease = resources.needsBlocks(index) ? leases.findLease(resources.getResourceId(index)) : null;
+            if (lease != null && lease.getTerrainFailure().isPresent()) {
+                return Refusals.createStopped(lease.getTerrainFailure().get());
             }
         }
         return null;

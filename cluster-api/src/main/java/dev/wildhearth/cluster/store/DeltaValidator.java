@@ -1,4 +1,4 @@
-package dev.wildhearth.chunkstore.comparison;
+package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.world.Container;
 import dev.wildhearth.world.ContainerSpec;
