@@ -125,7 +125,10 @@ final class CopyComparer implements ComparisonRound.Listener {
 
     /** Does the work that needs no round, and returns the need for a new one. */
     Need checkCopy() {
-        if (!partition.isCaughtUp || partition.isTruncated || !partition.hasVote()) {
+        if (!partition.isCaughtUp
+                || partition.isTruncated
+                || !partition.hasVote()
+                || partition.feedBranchPosition > partition.history.branchPosition()) {
             return Need.NONE;
         }
         if (partition.history.isStopped() && partition.history.stopReason().get() != StopReason.NO_AGREEMENT) {

@@ -237,6 +237,15 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         context.partitions().markTruncated(getCursor(partition).partition);
     }
 
+    @Override
+    public void onBranchChosen(int index, long branchPosition) {
+        Partition partition = getCursor(index).partition;
+        context.partitions()
+                .applyChange(
+                        partition,
+                        () -> partition.feedBranchPosition = Math.max(partition.feedBranchPosition, branchPosition));
+    }
+
     private Cursor getCursor(int partition) {
         return requireNonNull(cursors[partition], "the feed delivered an event of a partition that is not followed");
     }

@@ -40,6 +40,9 @@ final class Partition {
     final ConflictSet conflicts;
     PartitionHistory history = PartitionHistory.INITIAL;
 
+    /** The last choice of a branch that the feed has reported. {@link #history} has another connection, which may lag. */
+    long feedBranchPosition;
+
     /** Whether the copy has matched its source while no independent copy was reachable. */
     boolean isProvisional;
 
@@ -134,7 +137,7 @@ final class Partition {
         return status.isServable()
                 && conflicts.isEmpty()
                 && !history.isStopped()
-                && status.branchPosition() >= history.branchPosition();
+                && status.branchPosition() >= Math.max(history.branchPosition(), feedBranchPosition);
     }
 
     /** Returns whether the copy may justify the deletion of another. */

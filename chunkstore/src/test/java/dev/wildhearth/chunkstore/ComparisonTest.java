@@ -325,6 +325,17 @@ class ComparisonTest {
                 .isZero();
     }
 
+    @Test
+    void servesNoCopyFromBeforeChoiceThatOnlyFeedHasReported() {
+        cluster.clientView.setStores(0);
+
+        store.feed.listener.onBranchChosen(PARTITION, cluster.log.appendMarker());
+        CompletableFuture<ResourceImage> image = cluster.readLatest(CHUNK_ID);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(image).isNotDone();
+    }
+
     private void assertOnlyFirstStoreWasRepaired() {
         cluster.waitUntil(() -> store.getMetric("store_damaged_copies_total") > 0);
         cluster.stores.subList(0, 3).forEach(cluster::assertMatchesLog);

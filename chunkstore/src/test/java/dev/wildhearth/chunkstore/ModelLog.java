@@ -114,7 +114,7 @@ final class ModelLog {
         boolean isPaused;
 
         private final EventLoop loop;
-        private final Listener listener;
+        final Listener listener;
         private final Map<Integer, Long> positions = new TreeMap<>();
 
         Feed(EventLoop loop, Listener listener) {

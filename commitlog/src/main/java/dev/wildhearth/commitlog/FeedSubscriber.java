@@ -3,6 +3,7 @@ package dev.wildhearth.commitlog;
 import dev.wildhearth.cluster.log.FeedMessage;
 import dev.wildhearth.cluster.log.FeedRequest;
 import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.runtime.Connection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -21,6 +22,7 @@ final class FeedSubscriber {
     private final Connection<FeedMessage> connection;
     private final PartitionTable partitions;
     private final IncarnationTable incarnations;
+    private final HistoryTable histories;
     private final StorePositionGuard positionGuard;
 
     /** In the order in which the next message serves them. */
@@ -44,6 +46,7 @@ final class FeedSubscriber {
         this.positionGuard = positionGuard;
         partitions = state.getPartitions();
         incarnations = state.getIncarnations();
+        histories = state.getHistories();
     }
 
     void handleRequest(FeedRequest request) {
@@ -70,7 +73,7 @@ final class FeedSubscriber {
 
     void sendHeartbeatIfIdle() {
         if (!confirmWitness()) {
-            connection.send(createMessage(0, List.of(), List.of(), List.of()));
+            connection.send(createMessage(0, List.of(), List.of(), List.of(), List.of()));
         } else if (!hasSentSinceHeartbeat) {
             sendMessage();
         }
@@ -88,7 +91,8 @@ final class FeedSubscriber {
             long servedFollowCount,
             List<FeedMessage.Slice> slices,
             List<Integer> laggingPartitions,
-            List<Integer> truncatedPartitions) {
+            List<Integer> truncatedPartitions,
+            List<PartitionHistory.Entry> historyEntries) {
         long position = partitions.getPosition();
         return new FeedMessage(
                 servedFollowCount,
@@ -96,7 +100,8 @@ final class FeedSubscriber {
                 incarnations.getIncarnation(position),
                 slices,
                 laggingPartitions,
-                truncatedPartitions);
+                truncatedPartitions,
+                historyEntries);
     }
 
     private void sendMessage() {
@@ -122,11 +127,15 @@ final class FeedSubscriber {
                 .forEach(subscription -> subscriptions.putAndMoveToFirst(subscription.partition(), subscription));
         List<Integer> laggingPartitions =
                 lagging.stream().map(Subscription::partition).toList();
+        List<PartitionHistory.Entry> historyEntries =
+                histories.getLastBranchPosition() > sentPosition || sentFollowCount != followCount
+                        ? histories.listHistories()
+                        : List.of();
         sentPosition = partitions.getPosition();
         sentFollowCount = followCount;
         isLagging = !lagging.isEmpty();
         hasSentSinceHeartbeat = true;
-        connection.send(createMessage(followCount, slices, laggingPartitions, truncatedPartitions));
+        connection.send(createMessage(followCount, slices, laggingPartitions, truncatedPartitions, historyEntries));
     }
 
     /** Reads pages round-robin, so a partition that is catching up delays no other. Leaves the rest in {@code lagging}. */

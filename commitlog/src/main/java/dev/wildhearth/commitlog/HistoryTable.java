@@ -18,6 +18,13 @@ final class HistoryTable {
 
     private final Int2ObjectMap<PartitionHistory> historiesByPartition = new Int2ObjectAVLTreeMap<>();
 
+    private long lastBranchPosition;
+
+    /** Returns the position of the latest choice in any partition, or 0. */
+    long getLastBranchPosition() {
+        return lastBranchPosition;
+    }
+
     PartitionHistory getHistory(int partition) {
         return historiesByPartition.getOrDefault(partition, PartitionHistory.INITIAL);
     }
@@ -55,6 +62,7 @@ final class HistoryTable {
 
     /** The chosen store resumes the partition with a verdict from {@code markerPosition}. */
     void chooseBranch(int partition, NodeId store, long markerPosition) {
+        lastBranchPosition = markerPosition;
         historiesByPartition.put(
                 partition,
                 new PartitionHistory(
@@ -71,5 +79,8 @@ final class HistoryTable {
         if (snapshot.length > 0) {
             CODEC.decode(snapshot).forEach(entry -> historiesByPartition.put(entry.partition(), entry.history()));
         }
+        lastBranchPosition = historiesByPartition.values().stream()
+                .mapToLong(PartitionHistory::branchPosition)
+                .reduce(0, Math::max);
     }
 }

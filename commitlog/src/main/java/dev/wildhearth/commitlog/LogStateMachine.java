@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.ToLongBiFunction;
 import org.jspecify.annotations.Nullable;
@@ -156,7 +157,12 @@ final class LogStateMachine implements DecidingStateMachine {
                 incarnations.startIncarnation(partitions.getPosition() + 1, incarnation);
             case LogCommand.UpdateFences(var request) -> applyFences(request);
             case LogCommand.TransferFences(var request) ->
-                answerFences(request.sessionId(), request.requestNumber(), request.transfers(), fences::applyTransfer);
+                answerFences(
+                        request.sessionId(),
+                        request.requestNumber(),
+                        request.transfers(),
+                        CommitRequest.Transfer::fence,
+                        fences::applyTransfer);
             case LogCommand.EndSessions(var sessionIds) -> sessionIds.forEach(sessions::endSession);
             case LogCommand.ClaimSession(var request) -> applyClaim(request);
             case LogCommand.RecordLockWitness(var witness) -> recordLockWitness(witness);
@@ -309,12 +315,17 @@ final class LogStateMachine implements DecidingStateMachine {
 
     private void applyFences(CommitRequest.UpdateFences request) {
         fences.prefetchEntries(request.fences());
-        answerFences(request.sessionId(), request.requestNumber(), request.fences(), fences::applyFence);
+        answerFences(
+                request.sessionId(), request.requestNumber(), request.fences(), fence -> fence, fences::applyFence);
         request.retiredFences().forEach(fences::retireFence);
     }
 
     private <T> void answerFences(
-            SessionId sessionId, long requestNumber, List<T> requestedFences, ToLongBiFunction<SessionId, T> applier) {
+            SessionId sessionId,
+            long requestNumber,
+            List<T> requestedFences,
+            Function<T, CommitRequest.Fence> fenceGetter,
+            ToLongBiFunction<SessionId, T> applier) {
         sessions.registerSession(sessionId);
         boolean hasSessionEnded = sessions.hasEnded(sessionId);
         long[] results = new long[requestedFences.size()];
@@ -322,6 +333,14 @@ final class LogStateMachine implements DecidingStateMachine {
             results[index] =
                     hasSessionEnded ? FenceResults.REFUSED : applier.applyAsLong(sessionId, requestedFences.get(index));
             verdict.add(results[index]);
+            if (results[index] != FenceResults.REFUSED) {
+                // The choice of a branch changes a resource as a write does.
+                ResourceId resourceId =
+                        fenceGetter.apply(requestedFences.get(index)).resourceId();
+                results[index] = Math.max(
+                        results[index],
+                        histories.getHistory(world.getPartition(resourceId)).branchPosition());
+            }
         }
         listener.onSessionAnswered(sessionId, new FenceResults(requestNumber, results));
     }

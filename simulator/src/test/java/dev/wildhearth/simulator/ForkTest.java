@@ -233,7 +233,6 @@ class ForkTest {
     }
 
     @Test
-    @KnownBug(id = "store-2", failure = "to be false")
     void savesNoEditOnDiscardedBranchOfStoreThatReachesNoLog() {
         startSecondBranch();
         cluster.saveEdit(player, Town.installChest(CHEST, 30, 0));

@@ -10,6 +10,7 @@ import java.util.List;
  * @param incarnation the {@linkplain LogWitness incarnation} that assigned {@code position}
  * @param laggingPartitions partitions that have more records up to {@code position} than were sent
  * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
+ * @param histories present after each choice of a branch and each follow request
  */
 public record FeedMessage(
         long followCount,
@@ -17,7 +18,8 @@ public record FeedMessage(
         long incarnation,
         List<Slice> slices,
         List<Integer> laggingPartitions,
-        List<Integer> truncatedPartitions) {
+        List<Integer> truncatedPartitions,
+        List<PartitionHistory.Entry> histories) {
     /** Consecutive records of one partition, in the format of {@link RecordCursor}. */
     public record Slice(int partition, byte[] records) {}
 }

@@ -21,6 +21,9 @@ public interface RecordFeed {
 
         /** The log no longer has the next records, and the partition is no longer followed. Copy it from a peer. */
         void onTruncated(int partition);
+
+        /** Precedes every event at or after {@code branchPosition}, and may be repeated. */
+        default void onBranchChosen(int partition, long branchPosition) {}
     }
 
     /** Starts or restarts delivery after {@code position}. A new world starts at its initial counter. */

@@ -227,6 +227,11 @@ public final class RecordFeedClient implements RecordFeed {
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
             witnessFile.advanceWitness(new LogWitness(message.position(), message.incarnation()));
+            for (PartitionHistory.Entry entry : message.histories()) {
+                if (subscriptions.containsKey(entry.partition())) {
+                    listener.onBranchChosen(entry.partition(), entry.history().branchPosition());
+                }
+            }
             for (FeedMessage.Slice slice : message.slices()) {
                 ungrantedBytes += slice.records().length;
                 deliverSlice(message, slice);
