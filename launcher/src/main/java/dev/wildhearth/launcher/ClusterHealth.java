@@ -58,7 +58,7 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         // The log learns of a new copy with a delay, and counts one that has matched only its source.
         statuses.stream()
                 .filter(status -> status.state().isSettled() && status.unverifiedCopyCount() > 0)
-                .forEach(status -> reasons.add("%s has copies that await a comparison or the first scrub: copy_count=%d"
+                .forEach(status -> reasons.add("%s has copies that no comparison has verified yet: copy_count=%d"
                         .formatted(status.id(), status.unverifiedCopyCount())));
         return reasons;
     }
