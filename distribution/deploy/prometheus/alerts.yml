@@ -64,7 +64,11 @@ groups:
     labels: {severity: ticket}
     annotations: {summary: "A copy on {{ $labels.node }} was not compared for two days."}
   - alert: WildhearthDiskRepaired
-    expr: increase(wildhearth_raft_corrupt_disks_total[1h]) > 0 or increase(wildhearth_store_repairs_total[1h]) > 0
+    # A repair at start-up precedes the first scrape, so it shows no increase.
+    expr: >-
+      increase(wildhearth_raft_corrupt_disks_total[1h]) > 0 or increase(wildhearth_store_repairs_total[1h]) > 0
+      or ((wildhearth_raft_corrupt_disks_total > 0 or wildhearth_store_repairs_total > 0)
+      and on (node) time() - process_start_time_seconds < 3600)
     labels: {severity: ticket}
     annotations: {summary: "{{ $labels.node }} found damage on its disk."}
   - alert: WildhearthSessionsExpired
@@ -86,7 +90,12 @@ groups:
     for: 10m
     labels: {severity: ticket}
     annotations: {summary: "{{ $labels.node }} has 80% of the default gateway.max_connections."}
+  # A store forgets the time when it restarts, so this series keeps its own last value.
+  - record: wildhearth:backup_end_timestamp_seconds
+    expr: >-
+      max(max_over_time(wildhearth_store_backup_end_timestamp_seconds[5m]) > 0)
+      or max(last_over_time(wildhearth:backup_end_timestamp_seconds[12h]))
   - alert: WildhearthBackupLagging
-    expr: time() - max(max_over_time(wildhearth_store_backup_end_timestamp_seconds[1d]) > 0) > 300
+    expr: time() - wildhearth:backup_end_timestamp_seconds > 300
     labels: {severity: ticket}
     annotations: {summary: "The continuous backup lacks over five minutes of edits."}

@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.chunkstore.PartitionImporter;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
+import dev.wildhearth.cluster.log.InitialMapFile;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.codec.Codec;
@@ -12,6 +13,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDisk;
 import dev.wildhearth.runtime.disk.ProcessLock;
 import dev.wildhearth.world.WorldSettings;
 import java.io.ByteArrayInputStream;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Fills the initial databases of a restored cluster's stores. A store has a progress directory until it is full, and does
@@ -49,8 +52,13 @@ public final class StoreLoader {
         stores = config.getNodes(Role.CHUNKSTORE);
     }
 
-    /** Keeps every store from starting until it is loaded. */
+    /** Keeps every store from starting until it is loaded, and records which partitions each gets. */
     void prepareStores() {
+        Stream.concat(
+                        stores.stream().map(directory::getPendingRestoreDirectory),
+                        directory.loadConfig().getTargetNodes(Role.COMMITLOG).stream()
+                                .map(directory::getBootstrapDirectory))
+                .forEach(stateDirectory -> InitialMapFile.writeMap(stateDirectory, map));
         stores.forEach(store -> DurableFiles.replaceFile(
                 directory.getPendingRestoreDirectory(store).resolve(POINT_FILE_NAME), point.describeContents()));
     }
@@ -121,9 +129,11 @@ public final class StoreLoader {
     }
 
     private List<Integer> listPartitions(NodeId store) {
+        PartitionMap recordedMap = InitialMapFile.readMap(new FileDisk(directory.getPendingRestoreDirectory(store)))
+                .orElse(map);
         return IntStream.range(0, world.partitionCount())
                 .filter(partition ->
-                        map.assignments().get(partition).servingStores().contains(store))
+                        recordedMap.assignments().get(partition).servingStores().contains(store))
                 .boxed()
                 .toList();
     }

@@ -65,7 +65,7 @@ public final class CommitLogServer implements Server {
         leadership = new Leadership(replica, settings.retentionBudgetBytes());
         liveness = new StoreLiveness(context.topology(), settings.storeReplacementTimeout());
         controller = new PartitionController(
-                leadership, state.getPartitions(), context.topology(), liveness, settings.maxConcurrentMoves());
+                leadership, state.getPartitions(), context, liveness, settings.maxConcurrentMoves());
         var positionGuard = new StorePositionGuard(context, leadership, state, acceptance);
         feedService = new FeedService(context, replica, state, positionGuard);
         commitService = new CommitService(leadership, state, positionGuard);

@@ -1,7 +1,10 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.cluster.log.InitialMapFile;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.PartitionMap.Move;
+import dev.wildhearth.runtime.Disk;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
@@ -17,6 +20,7 @@ final class PartitionController {
 
     private final Leadership leadership;
     private final PartitionTable partitions;
+    private final Disk disk;
     private final Topology topology;
     private final StoreLiveness liveness;
     private final int maxConcurrentMoves;
@@ -27,12 +31,13 @@ final class PartitionController {
     PartitionController(
             Leadership leadership,
             PartitionTable partitions,
-            Topology topology,
+            NodeContext context,
             StoreLiveness liveness,
             int maxConcurrentMoves) {
         this.leadership = leadership;
         this.partitions = partitions;
-        this.topology = topology;
+        disk = context.disk();
+        topology = context.topology();
         this.liveness = liveness;
         this.maxConcurrentMoves = maxConcurrentMoves;
     }
@@ -45,7 +50,8 @@ final class PartitionController {
     void proposeChanges() {
         if (partitions.getPartition(0).getCopies().isEmpty()) {
             if (!topology.getNodes(Role.CHUNKSTORE).isEmpty()) {
-                PartitionMap map = PartitionMap.createInitial(topology, partitions.getPartitionCount());
+                PartitionMap map = InitialMapFile.readMap(disk)
+                        .orElseGet(() -> PartitionMap.createInitial(topology, partitions.getPartitionCount()));
                 leadership.proposeCommand(new LogCommand.InitializeMap(map));
             }
             return;

@@ -1,11 +1,13 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.launcher.plugin.ExportedJars;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.config.HostConfig;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,7 +52,7 @@ public final class HostExporter {
             if (nodeId.role() == Role.GATEWAY) {
                 DurableFiles.copyFile(
                         source.getPlayerCredentialFile(nodeId), target.getExportedPlayerCredentialFile(nodeId));
-                if (!hasRunNodes) {
+                if (!hasRunNodes && !CertificateAuthority.isExternal(target.getPlayerCredentialFile(nodeId))) {
                     // Release 0.1.0 exported under this name.
                     DurableFiles.deleteRecursively(target.getPlayerCredentialFile(nodeId));
                 }
@@ -60,15 +62,17 @@ public final class HostExporter {
                 DurableFiles.linkDirectory(source.getBootstrapDirectory(nodeId), target.getBootstrapDirectory(nodeId));
             }
         }
-        if (!hasRunNodes) {
-            DurableFiles.deleteRecursively(target.getPluginDirectory());
+        if (!hasRunNodes && new ExportedJars(target.getPluginDirectory()).isUnchanged(source.listPluginJars())) {
+            DurableFiles.deleteAtomically(target.getPluginDirectory());
         }
         DurableFiles.deleteRecursively(target.getInitialPluginDirectory());
         if (host.getNodeIds().stream().anyMatch(nodeId -> nodeId.role() == Role.WORKER)) {
-            Path pluginDirectory = hasRunNodes || Files.exists(source.getExportMarkerFile(host))
+            Path pluginDirectory = hasRunNodes
+                            || Files.exists(target.getPluginDirectory())
+                            || Files.exists(source.getExportMarkerFile(host))
                     ? target.getInitialPluginDirectory()
                     : target.getPluginDirectory();
-            pluginJars.forEach(jar -> DurableFiles.copyFile(jar, pluginDirectory.resolve(jar.getFileName())));
+            new ExportedJars(pluginDirectory).writeJars(pluginJars);
         }
         files.add(source.getConfigFile());
         files.forEach(file ->

@@ -2,12 +2,16 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.chunkstore.StoreIdentity;
 import dev.wildhearth.chunkstore.storage.ClosedDatabase;
+import dev.wildhearth.consensus.storage.GroupIdentity;
+import dev.wildhearth.consensus.storage.ReplicaDirectory;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.runtime.disk.FileDisk;
 import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,9 +27,7 @@ record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettin
 
     void requireOwnDirectory() {
         Path dataDirectory = directory.getDataDirectory(nodeId);
-        List<String> names = DurableFiles.listDirectory(dataDirectory).stream()
-                .map(file -> file.getFileName().toString())
-                .toList();
+        List<String> names = listFileNames();
         names.stream().filter(this::isForeignFile).findFirst().ifPresent(name -> {
             throw new ConfigurationException(
                     "the data directory belongs to another world or role: id=%s instance_id=%d file=%s"
@@ -34,6 +36,40 @@ record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettin
         if (nodeId.role() == Role.CHUNKSTORE && !names.contains(getMarkerName())) {
             StoreIdentity.verifyClosedDatabase(dataDirectory, directory.getTemporaryDirectory(nodeId), world);
         }
+    }
+
+    /**
+     * Deletes initial state that a repeated copy of an export has put beside the node's own data, so that the node cannot
+     * bootstrap again after it has lost its disk. Must follow {@link #requireOwnDirectory}.
+     */
+    void discardInitialState() throws IOException {
+        Path bootstrapDirectory = directory.getBootstrapDirectory(nodeId);
+        if (Files.notExists(bootstrapDirectory) || hasOwnData()) {
+            DurableFiles.deleteAtomically(bootstrapDirectory);
+        }
+    }
+
+    /** Returns false if only the other replicas can tell, and throws if the files are not this node's. */
+    private boolean hasOwnData() throws IOException {
+        Path dataDirectory = directory.getDataDirectory(nodeId);
+        List<String> names = listFileNames();
+        if (names.stream()
+                .noneMatch(name -> name.startsWith("raft-")
+                        || name.startsWith(ClosedDatabase.DIRECTORY_NAME)
+                        || name.equals(getMarkerName()))) {
+            throw new ConfigurationException("a first start needs an empty data directory: data_directory=%s files=%s"
+                    .formatted(dataDirectory, names));
+        }
+        return nodeId.role() == Role.CHUNKSTORE
+                || !ReplicaDirectory.inspectFiles(
+                                new FileDisk(dataDirectory), new GroupIdentity(world.instanceId(), nodeId.role()))
+                        .needsAdoption();
+    }
+
+    private List<String> listFileNames() {
+        return DurableFiles.listDirectory(directory.getDataDirectory(nodeId)).stream()
+                .map(file -> file.getFileName().toString())
+                .toList();
     }
 
     /** Is called once the store has verified its database. A full disk only postpones the marker to the next start. */

@@ -37,6 +37,7 @@ record ServerFactory(
         requireHeap();
         var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
         directoryCheck.requireOwnDirectory();
+        directoryCheck.discardInitialState();
         var assembly = new ServerAssembly(context, settings.world());
         return switch (context.nodeId().role()) {
             case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());

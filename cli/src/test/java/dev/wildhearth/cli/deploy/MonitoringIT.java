@@ -47,7 +47,7 @@ class MonitoringIT {
 
     @Test
     void firesEachAlertOnItsFaultOnly() throws Exception {
-        Process promtool = new ProcessBuilder("promtool", "test", "rules", "alerts-test.yml")
+        Process promtool = new ProcessBuilder("promtool", "test", "rules", "alerts-test.yml", "alerts-restart-test.yml")
                 .directory(DEPLOY_DIRECTORY.resolve("prometheus").toFile())
                 .redirectErrorStream(true)
                 .start();

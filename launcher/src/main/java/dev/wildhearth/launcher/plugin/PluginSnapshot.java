@@ -80,6 +80,7 @@ public final class PluginSnapshot {
     private static void installInitialJars(ClusterDirectory directory) {
         if (Files.exists(directory.getInitialPluginDirectory()) && !Files.exists(directory.getPluginDirectory())) {
             try {
+                new ExportedJars(directory.getInitialPluginDirectory()).deleteUnlistedJars();
                 DurableFiles.renameDirectory(directory.getInitialPluginDirectory(), directory.getPluginDirectory());
             } catch (UncheckedIOException e) {
                 // The host's workers start at the same time, and one rename succeeds.

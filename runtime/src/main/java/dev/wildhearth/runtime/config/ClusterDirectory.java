@@ -192,7 +192,8 @@ public record ClusterDirectory(Path root) {
 
     /**
      * Takes exclusive ownership of a data directory and creates it. The first call moves the bootstrap directory
-     * into place, so a replica that later loses its data cannot bootstrap a second time.
+     * into place, so a replica that later loses its data cannot bootstrap a second time. Beside a data directory
+     * that has files, the bootstrap directory stays until the node has checked whose they are.
      */
     public ProcessLock lockDataDirectory(NodeId nodeId) {
         Path dataDirectory = getDataDirectory(nodeId);
@@ -203,12 +204,13 @@ public record ClusterDirectory(Path root) {
                                 ProcessLock.findRecordedPid(getLockFile(nodeId)).orElse(0),
                                 dataDirectory)));
         try {
-            if (Files.exists(getPendingRestoreDirectory(nodeId))) {
-                throw new ConfigurationException("the restored store has no data yet; run `backup load`: id=" + nodeId);
-            }
             Path bootstrapDirectory = getBootstrapDirectory(nodeId);
             Path movingDirectory = DurableFiles.getHiddenSibling(bootstrapDirectory, ".moving");
             if (Files.exists(bootstrapDirectory) && DurableFiles.isAbsentOrEmpty(dataDirectory)) {
+                if (Files.exists(getPendingRestoreDirectory(nodeId))) {
+                    throw new ConfigurationException(
+                            "the restored store has no data yet; run `backup load`: id=" + nodeId);
+                }
                 // The operator's copy to this host may still be only in the page cache.
                 DurableFiles.syncRecursively(bootstrapDirectory);
                 DurableFiles.renameDirectory(bootstrapDirectory, movingDirectory);
@@ -217,7 +219,6 @@ public record ClusterDirectory(Path root) {
             if (Files.exists(movingDirectory)) {
                 DurableFiles.moveDirectory(movingDirectory, dataDirectory);
             }
-            DurableFiles.deleteAtomically(bootstrapDirectory);
             DurableFiles.createDirectories(dataDirectory);
             return lock;
         } catch (RuntimeException e) {
