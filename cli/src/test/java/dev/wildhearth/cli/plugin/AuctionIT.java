@@ -45,6 +45,7 @@ class AuctionIT {
         DurableFiles.copyFile(Path.of(System.getProperty("auction.jar")), jars.resolve("auction.jar"));
         initializeCluster(root);
         JsonNode expectedCensus;
+        long longAuctionId;
         try (var cluster = new RunningCluster(root)) {
             WildhearthClient seller = cluster.connectPlayer(cluster.issueToken(1));
             RunningCluster.saveEdit(
@@ -64,7 +65,7 @@ class AuctionIT {
             killWorker(cluster, "worker-1");
             cluster.runCommand("plugins deploy", "--from", jars).assertSuccess();
             restartWorkers(cluster);
-            long longAuctionId = openAuction(seller, 0, 3600);
+            longAuctionId = openAuction(seller, 0, 3600);
             var bids = new ArrayList<CompletableFuture<EditResult>>();
             for (int price = 1; price <= BID_COUNT; price++) {
                 bids.add(bidders.get(price % 2).submitAsync(createBid(longAuctionId, price)));
@@ -105,7 +106,7 @@ class AuctionIT {
                 .assertSuccess();
         try (var cluster = new RunningCluster(restoredRoot)) {
             assertThat(takeCensus(cluster)).isEqualTo(expectedCensus);
-            assertThat(cluster.queryJson("inspect record auction/1")
+            assertThat(cluster.queryJson("inspect record auction/" + longAuctionId)
                             .at("/containers/0/slots/1/count")
                             .asInt())
                     .isEqualTo(100);

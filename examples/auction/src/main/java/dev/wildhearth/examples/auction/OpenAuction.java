@@ -7,10 +7,11 @@ import dev.wildhearth.api.NamedRecord;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.world.ContainerSpec;
-import dev.wildhearth.world.ItemStack;
 import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.UUID;
 
 /** Puts a slot of the inventory in escrow. The payload is three 32-bit integers, and the reply the {@link Auction}. */
 final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
@@ -48,7 +49,7 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
         }
         CustomData index = transaction.getRecord(Auction.INDEX_NAME).getData();
         var auction = new Auction(
-                allocateAuctionId(transaction),
+                computeAuctionId(transaction),
                 transaction.getActor().playerId(),
                 inventory.getSlot(offer.slotIndex()),
                 transaction.getWallClockMillis() + 1000L * offer.durationSeconds(),
@@ -66,10 +67,12 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
         transaction.setReply(auction.toBytes());
     }
 
-    /** An undo would lower a stored counter, and a delayed bid could then buy another lot. Item ids never repeat. */
-    private static long allocateAuctionId(ActionTransaction transaction) {
-        ItemStack item = transaction.createUniqueItem(AuctionPlugin.CURRENCY);
-        transaction.declareDestroyed(item);
-        return item.uniqueId();
+    /** An undo would lower a stored counter, and a delayed bid could then buy another lot. Sequence numbers stay. */
+    private static long computeAuctionId(ActionTransaction transaction) {
+        UUID hash = UUID.nameUUIDFromBytes(ByteBuffer.allocate(2 * Long.BYTES)
+                .putLong(transaction.getActor().playerId())
+                .putLong(transaction.getSequenceNumber())
+                .array());
+        return (hash.getMostSignificantBits() ^ hash.getLeastSignificantBits()) & Long.MAX_VALUE;
     }
 }
