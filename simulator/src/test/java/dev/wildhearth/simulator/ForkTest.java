@@ -253,7 +253,6 @@ class ForkTest {
     }
 
     @Test
-    @KnownBug(id = "store-3", failure = "but was: 6")
     void undoRevertsNoDiscardedEdit() {
         PlayerClient thief = cluster.logIn(findPlayerInOtherPartition(100));
         startSecondBranch();

@@ -35,6 +35,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Blocking requests of an undo to a cluster, from any thread but the event loop. Failures throw {@link UndoException}.
@@ -47,6 +48,7 @@ public final class UndoClients implements UndoTarget {
     private final NodeContext context;
     private final WorldSettings world;
     private final Consumer<CompletableFuture<?>> beforeWait;
+    private final PartitionView partitionView;
     private final LogAdminClient log;
     private final StoreAdminClient stores;
     private final ResourceReader reader;
@@ -57,7 +59,7 @@ public final class UndoClients implements UndoTarget {
         this.context = context;
         this.world = world;
         this.beforeWait = beforeWait;
-        PartitionView partitionView = callOnLoop(() -> new PartitionViewClient(context));
+        partitionView = callOnLoop(() -> new PartitionViewClient(context));
         log = callOnLoop(() -> new LogAdminClient(context));
         stores = new StoreAdminClient(context, world, partitionView);
         reader = callOnLoop(() -> new StoreReadClient(context, world, partitionView));
@@ -103,6 +105,17 @@ public final class UndoClients implements UndoTarget {
 
     long readMonotonicNanos() {
         return callOnLoop(context.loop()::getMonotonicNanos);
+    }
+
+    /**
+     * Returns, by partition, the position up to which the audit trail may have deltas that a choice of a branch has
+     * discarded or will discard. Requires a completed scan, which has waited for the partition map.
+     */
+    long[] listDisputedPositions() {
+        return callOnLoop(() -> IntStream.range(0, world.partitionCount())
+                .mapToObj(partitionView::getHistory)
+                .mapToLong(history -> history.isStopped() ? Long.MAX_VALUE : history.branchPosition())
+                .toArray());
     }
 
     long drawRunId() {

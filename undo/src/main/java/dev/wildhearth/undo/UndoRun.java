@@ -65,6 +65,9 @@ final class UndoRun {
     /** An edit before this position may have been reverted by a step that the audit trail no longer has. */
     private long journalTrimmedPosition;
 
+    /** See {@link UndoClients#listDisputedPositions}. */
+    private long[] disputedPositions = {};
+
     UndoRun(UndoClients clients, UndoSelection selection, boolean isPreview, Consumer<UndoProgress> onProgress) {
         this.clients = clients;
         this.selection = selection;
@@ -84,6 +87,7 @@ final class UndoRun {
         if (!edits.isEmpty()) {
             readJournal(edits.getFirst().id().position());
         }
+        disputedPositions = clients.listDisputedPositions();
         edits.forEach(this::addEdit);
         if (!isPreview) {
             // A step that was saved before the pause may have changed further resources.
@@ -155,11 +159,20 @@ final class UndoRun {
         if (previous.isPresent()) {
             reversals.put(edit.id(), previous.get());
             previouslyRevertedEditCount++;
-        } else if (edit.hasAllDeltas() && edit.hasOldValues() && edit.id().position() >= journalTrimmedPosition) {
+        } else if (edit.hasAllDeltas()
+                && edit.hasOldValues()
+                && edit.id().position() >= journalTrimmedPosition
+                && !mayBeDiscarded(edit)) {
             pendingEdits.put(edit.id(), edit);
         } else {
             skipUnrecordedEdit(edit, edit.streamLocations().findFirst().orElseThrow());
         }
+    }
+
+    private boolean mayBeDiscarded(RecordedEdit edit) {
+        return edit.deltas().keySet().stream()
+                .anyMatch(id -> edit.id().position()
+                        <= disputedPositions[clients.getWorld().getPartition(id)]);
     }
 
     private void skipUnrecordedEdit(RecordedEdit edit, Location location) {
