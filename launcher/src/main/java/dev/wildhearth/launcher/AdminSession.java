@@ -183,6 +183,11 @@ public final class AdminSession {
         return image.toResource();
     }
 
+    /** Reads one copy, and does not compare it with another. */
+    public ExportPage exportPage(int partition, long markerPosition, long startKey) {
+        return queryAnyCopy(partition, 0, store -> stores.exportPage(store, partition, markerPosition, startKey));
+    }
+
     public ExportPage exportPage(int partition, long markerPosition, long startKey, Voter<ExportPage> voter) {
         return queryMajority(partition, store -> stores.exportPage(store, partition, markerPosition, startKey), voter);
     }

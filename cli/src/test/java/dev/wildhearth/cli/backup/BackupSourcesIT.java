@@ -8,6 +8,7 @@ import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.cli.plugin.PluginJars;
+import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -77,6 +78,8 @@ public class Plugin implements dev.wildhearth.api.GamePlugin {
                     "cluster status",
                     status -> status.at("/world/fully_replicated").asBoolean());
             cluster.getCluster().killNodes(List.of(NodeId.parse("chunkstore-0"), NodeId.parse("chunkstore-1")));
+            AdminSession session = AdminSession.open(cluster.getCluster());
+            assertThat(session.exportPage(0, session.holdMarker(), 0).nextKey()).isEmpty();
 
             cluster.runCommand("backup create", "--output", root.resolve("full"))
                     .assertFailure("no majority of copies");
