@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Writes a full backup, {@code threadCount} partitions at a time. It keeps the complete partitions of an interrupted backup
@@ -35,6 +36,24 @@ public record BackupWriter(
     private static final String PARTIAL_DIRECTORY_NAME = ".partial";
 
     private static final String LOCK_FILE_NAME = ".lock";
+
+    private static final Duration MAX_INTERRUPTION = Duration.ofMinutes(10);
+
+    /**
+     * Returns an interrupted backup that has made progress within {@link #MAX_INTERRUPTION}. The stores may keep its marker for
+     * much longer, because each failed attempt renews it, and a store that returns replays it.
+     */
+    static Optional<Manifest> findResumableBackup(Path directory) throws IOException {
+        Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);
+        long nowMillis = Instant.now().toEpochMilli();
+        return findInterruptedBackup(directory)
+                .filter(_ -> Stream.of(directory, partialDirectory)
+                        .flatMap(parent -> DurableFiles.listDirectory(parent).stream())
+                        .filter(file -> PartitionFile.hasPartitionName(file)
+                                || file.equals(partialDirectory.resolve(Manifest.FILE_NAME)))
+                        .anyMatch(file ->
+                                Math.abs(nowMillis - file.toFile().lastModified()) < MAX_INTERRUPTION.toMillis()));
+    }
 
     static Optional<Manifest> findInterruptedBackup(Path directory) throws IOException {
         Path partialDirectory = directory.resolve(PARTIAL_DIRECTORY_NAME);

@@ -102,7 +102,7 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public Manifest writeFullBackup(Path directory, LogWitness predecessor) throws IOException {
         try (var connections = new Cluster(cluster.getDirectory())) {
-            MarkerSnapshot snapshot = BackupWriter.findInterruptedBackup(directory)
+            MarkerSnapshot snapshot = BackupWriter.findResumableBackup(directory)
                     .filter(manifest -> manifest.world().equals(getWorld()))
                     .flatMap(manifest -> MarkerSnapshot.reopen(connections, manifest))
                     .orElseGet(() -> MarkerSnapshot.capture(connections));

@@ -34,6 +34,8 @@ import java.util.stream.Stream;
 public final class StoreLoader {
     private static final long DATABASE_MEMORY_BYTES = 256L << 20;
     private static final String POINT_FILE_NAME = "point";
+    private static final String BASE_FILE_NAME = "base-position";
+    private static final String RESULT_PREFIX = "partition-";
     private static final Codec<RestorePoint.Subtotals> SUBTOTALS_CODEC = Codecs.derive(RestorePoint.Subtotals.class);
     private static final Codec<ItemCounter.Subtotal> SUBTOTAL_CODEC = Codecs.derive(ItemCounter.Subtotal.class);
 
@@ -98,14 +100,13 @@ public final class StoreLoader {
         var subtotalsByPartition = new TreeMap<Integer, RestorePoint.Subtotals>();
         try (var _ = ProcessLock.tryAcquire(progressDirectory.resolve("lock"))
                         .orElseThrow(() -> new BackupException("another command is loading the store: id=" + store));
-                var rows = new RocksRowStore(
-                        directory.getBootstrapDirectory(store), world.partitionCount(), DATABASE_MEMORY_BYTES)) {
+                var rows = openDatabase(store)) {
             if (rows.getRepairCount() > 0 || rows.hasQuarantine()) {
                 throw new BackupException("a partly loaded store is damaged; start the restore anew: directory="
                         + directory.getBootstrapDirectory(store));
             }
             for (int partition : listPartitions(store)) {
-                Path resultFile = progressDirectory.resolve("partition-" + partition);
+                Path resultFile = progressDirectory.resolve(RESULT_PREFIX + partition);
                 if (!Files.exists(resultFile)) {
                     byte[] result = SUBTOTALS_CODEC.encode(loadPartition(rows, partition, progressDirectory));
                     DurableFiles.replaceFile(resultFile, new ByteArrayInputStream(result));
@@ -115,6 +116,23 @@ public final class StoreLoader {
             }
         }
         return subtotalsByPartition;
+    }
+
+    /** Discards an interrupted load from another full backup, whose subtotals and encodings differ. */
+    private RocksRowStore openDatabase(NodeId store) throws IOException {
+        Path progressDirectory = directory.getPendingRestoreDirectory(store);
+        Path baseFile = progressDirectory.resolve(BASE_FILE_NAME);
+        String basePosition = Long.toString(point.getBase().getManifest().getPosition());
+        if (!Files.exists(baseFile) || !DurableFiles.readText(baseFile).equals(basePosition)) {
+            DurableFiles.deleteRecursively(baseFile);
+            Stream.concat(
+                            BackupSeries.listMatches(progressDirectory, RESULT_PREFIX + "\\d+").stream(),
+                            DurableFiles.listDirectory(directory.getBootstrapDirectory(store)).stream())
+                    .filter(entry -> !entry.equals(progressDirectory))
+                    .forEach(DurableFiles::deleteRecursively);
+            DurableFiles.replaceFile(baseFile, basePosition);
+        }
+        return new RocksRowStore(directory.getBootstrapDirectory(store), world.partitionCount(), DATABASE_MEMORY_BYTES);
     }
 
     /** The rows of an interrupted attempt are overwritten with equal ones. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.ClusterSpec;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -19,6 +20,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -386,6 +388,26 @@ class ContinuousBackupTest {
 
         assertRestores(series.findPoint(20), 20);
         assertRestores(series.findLatestPoint(), 30);
+    }
+
+    @Test
+    void completesInterruptedLoadFromNewerFullBackup() throws IOException {
+        var target = new ClusterDirectory(root.resolve("target"));
+        new Restorer(series.findPoint(25), false, (_, _, _) -> {})
+                .restoreCluster(
+                        target,
+                        new ClusterSpec(3, 3, 1, 1, 3, 16_000, false, Map.of()).createConfig(target.getConfigFile()));
+        assertThatThrownBy(() -> new StoreLoader(series.findPoint(25), target)
+                        .loadStores((_, completedCount, totalCount) -> {
+                            if (completedCount == totalCount) {
+                                throw new IllegalStateException("interrupted");
+                            }
+                        }))
+                .hasMessage("interrupted");
+        writeFullBackup();
+
+        assertThat(new StoreLoader(series.findPoint(25), target).loadStores((_, _, _) -> {}))
+                .hasSize(3);
     }
 
     @Test

@@ -16,7 +16,7 @@ import java.util.ServiceLoader;
 
 /** The jar with a world's {@link TerrainPlugin}. It is fixed with the world, and part of every export and backup. */
 public final class TerrainJar {
-    public static final String FILE_NAME = "terrain.jar";
+    public static final String FILE_NAME = ClusterDirectory.TERRAIN_FILE_NAME;
 
     private TerrainJar() {}
 

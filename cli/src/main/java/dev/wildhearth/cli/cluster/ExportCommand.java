@@ -7,6 +7,8 @@ import dev.wildhearth.cli.node.ClusterSettings;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.CommandLock;
 import dev.wildhearth.launcher.HostExporter;
+import dev.wildhearth.launcher.plugin.PluginActivation;
+import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -15,6 +17,7 @@ import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +30,8 @@ import picocli.CommandLine.Option;
         name = "export",
         description = "Writes OUTPUT/HOST for each host: a cluster directory with only that host's keys.")
 final class ExportCommand implements Runnable {
+    private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(5);
+
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
 
@@ -73,13 +78,24 @@ final class ExportCommand implements Runnable {
         boolean hasHosts = cluster.getConfig().getHosts().stream()
                 .map(directory::getExportMarkerFile)
                 .anyMatch(Files::exists);
-        Optional<RunningPlugins> plugins = hasHosts ? RunningPlugins.findPlugins(cluster) : Optional.empty();
-        if (plugins.isEmpty()) {
+        if (!hasHosts) {
             return directory.listPluginJars();
         }
         Path downloadDirectory = directory.getTemporaryDirectory(NodeRuntime.ADMIN_ID);
         DurableFiles.deleteRecursively(downloadDirectory);
-        plugins.get().downloadJars(downloadDirectory);
+        // The lock service may be waiting for the exported host, and a worker without a session runs no deployed
+        // version.
+        var fetcher = new PluginFetcher(cluster);
+        List<PluginActivation> activations = fetcher.fetchActivations(WORKER_TIMEOUT);
+        if (activations.isEmpty()) {
+            Optional<RunningPlugins> plugins = RunningPlugins.findPlugins(cluster);
+            if (plugins.isEmpty()) {
+                return directory.listPluginJars();
+            }
+            plugins.get().downloadJars(downloadDirectory);
+        } else {
+            fetcher.copyVersion(activations.getLast().version(), downloadDirectory);
+        }
         return ClusterDirectory.listJars(downloadDirectory);
     }
 

@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.backup.ClusterSource;
 import dev.wildhearth.backup.ContinuousBackup;
@@ -9,20 +10,25 @@ import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.cli.plugin.PluginJars;
 import dev.wildhearth.launcher.AdminSession;
+import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Which jars and which copies a backup of real processes reads. */
+/** Which jars and which copies backups and exports of real processes read. */
 class BackupSourcesIT {
     private static final NodeId WORKER_ID = NodeId.parse("worker-0");
 
@@ -31,17 +37,10 @@ class BackupSourcesIT {
 
     @Test
     void savesDeployedPluginsOrFails() throws Exception {
-        DurableFiles.copyFile(
-                PluginJars.buildJar(Files.createDirectory(root.resolve("classes")), "auction.Plugin", """
-package auction;
-public class Plugin implements dev.wildhearth.api.GamePlugin {
-    public void registerRules(dev.wildhearth.api.GameRegistry registry) {}
-}
-"""),
-                root.resolve("build/auction.jar"));
+        buildPlugin();
         Instant timeBeforeDeployment;
         Instant timeAfterDeployment;
-        try (RunningCluster cluster = startCluster()) {
+        try (RunningCluster cluster = startCluster(1)) {
             var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
             var schedule = new ContinuousBackup.Schedule(Duration.ofDays(1), Duration.ofDays(1));
             try (var backup = new ContinuousBackup(source, root.resolve("series"), schedule)) {
@@ -73,7 +72,7 @@ public class Plugin implements dev.wildhearth.api.GamePlugin {
 
     @Test
     void trustsNoSingleCopy() throws IOException {
-        try (RunningCluster cluster = startCluster()) {
+        try (RunningCluster cluster = startCluster(1)) {
             cluster.waitForJson(
                     "cluster status",
                     status -> status.at("/world/fully_replicated").asBoolean());
@@ -86,10 +85,70 @@ public class Plugin implements dev.wildhearth.api.GamePlugin {
         }
     }
 
-    private RunningCluster startCluster() throws IOException {
+    @Test
+    void startsAgainAfterTenMinutesAlthoughStoresKeepMarker() throws IOException {
+        Path output = root.resolve("full");
+        try (RunningCluster cluster = startCluster(1)) {
+            var interrupted = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {
+                throw new IllegalStateException("interrupted");
+            });
+            assertThatThrownBy(() -> interrupted.writeFullBackup(output)).hasMessage("interrupted");
+            try (Stream<Path> files = Files.walk(output)) {
+                for (Path file : files.toList()) {
+                    Files.setLastModifiedTime(file, FileTime.from(Instant.now().minus(Duration.ofMinutes(11))));
+                }
+            }
+            var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
+            long startPosition = source.fetchHead().position();
+
+            assertThat(source.writeFullBackup(output).getPosition()).isGreaterThan(startPosition);
+        }
+    }
+
+    @Test
+    void exportsDeployedPluginsWhileRestartedWorkerHasNoSession() throws IOException {
+        buildPlugin();
+        try (RunningCluster cluster = startCluster(2)) {
+            cluster.runCommand("plugins deploy", "--from", root.resolve("build"))
+                    .assertSuccess();
+            cluster.waitForJson(
+                    "cluster status", status -> !status.at("/plugins/mismatch").asBoolean());
+            cluster.getCluster().killNodes(cluster.getCluster().getConfig().getNodes(Role.LOCK));
+            cluster.getCluster().killNodes(List.of(WORKER_ID));
+            cluster.getCluster().startNodes(List.of(WORKER_ID));
+            Polling.waitUntil(
+                    () -> RunningPlugins.groupWorkers(cluster.getCluster(), Duration.ofSeconds(3)).values().stream()
+                                    .mapToInt(List::size)
+                                    .sum()
+                            == 2,
+                    RunningCluster.TIMEOUT,
+                    () -> "the restarted worker does not answer");
+
+            for (String name : List.of("first", "second")) {
+                cluster.runCommand("cluster export --host local-1", "--output", root.resolve(name))
+                        .assertSuccess();
+            }
+        }
+        assertThat(root.resolve("second/local-1/bootstrap/plugins/auction.jar")).exists();
+    }
+
+    private void buildPlugin() throws IOException {
+        DurableFiles.copyFile(
+                PluginJars.buildJar(Files.createDirectory(root.resolve("classes")), "auction.Plugin", """
+package auction;
+public class Plugin implements dev.wildhearth.api.GamePlugin {
+    public void registerRules(dev.wildhearth.api.GameRegistry registry) {}
+}
+"""),
+                root.resolve("build/auction.jar"));
+    }
+
+    private RunningCluster startCluster(int workerCount) throws IOException {
         Path directory = root.resolve("source");
         CommandResult.runCommand(
-                        directory, "cluster init --workers 1 --gateways 1 " + String.join(" ", TestClusters.OPTIONS))
+                        directory,
+                        "cluster init --workers " + workerCount + " --gateways 1 "
+                                + String.join(" ", TestClusters.OPTIONS))
                 .assertSuccess();
         return new RunningCluster(directory);
     }

@@ -13,6 +13,8 @@ import java.util.List;
 
 /** The layout of a cluster directory: the cluster file, keys, data and logs. */
 public record ClusterDirectory(Path root) {
+    public static final String TERRAIN_FILE_NAME = "terrain.jar";
+
     public ClusterDirectory {
         root = root.toAbsolutePath().normalize();
     }
@@ -174,6 +176,7 @@ public record ClusterDirectory(Path root) {
         var files = new ArrayList<>(List.of(
                 getConfigFile(),
                 getWorldIdentityFile(),
+                root.resolve(TERRAIN_FILE_NAME),
                 getTrustedCertificatesFile(),
                 getTokenPublicKeysFile(),
                 getCredentialFile(nodeId),

@@ -49,6 +49,13 @@ class ClusterDirectorySyncTest {
     }
 
     @Test
+    void syncsTerrainJar() throws IOException {
+        createFiles("terrain.jar");
+
+        assertThat(recordSyncedPaths(() -> startSyncing("lock-0"))).contains("terrain.jar");
+    }
+
+    @Test
     void syncsBootstrapStateThroughSymbolicLinks() throws IOException {
         var nodeId = NodeId.parse("lock-0");
         createFiles("volume/state");
