@@ -88,6 +88,10 @@ final class EditWindow {
         }
     }
 
+    long getLastCompletedNumber() {
+        return lastCompleted;
+    }
+
     /** Returns whether any edit that has arrived lacks a final outcome. */
     boolean hasUnansweredEdits() {
         return lastAdmitted > lastCompleted || !retriedEdits.isEmpty();

@@ -125,9 +125,25 @@ final class BrokenAssemblies {
                         position));
     }
 
-    /** A gateway forgets how far a reply's delta has taken its copy ahead of the stores. */
-    static ServerAssembly breakDeltaPosition(NodeContext node, WorldSettings world) {
-        return replaceOffers(node, world, (source, deltas, _) -> source.offerEdit(deltas, 0));
+    /** A gateway forgets the position and version to which a reply's delta has taken its copy ahead of the stores. */
+    static ServerAssembly breakDeltaPosition(NodeContext node, WorldSettings worldSettings) {
+        return new ServerAssembly(node, worldSettings) {
+            @Override
+            @SuppressWarnings("unchecked")
+            protected ViewSource createViewSource(ViewSource.Listener listener) {
+                ViewSource source = super.createViewSource(listener);
+                ViewSource withoutVersion =
+                        Proxies.replaceVoidMethod(ViewSource.class, source, "subscribe", arguments -> {
+                            source.unsubscribe((ResourceId) arguments[0]);
+                            source.subscribe((ResourceId) arguments[0], (long) arguments[1]);
+                        });
+                return Proxies.replaceVoidMethod(
+                        ViewSource.class,
+                        withoutVersion,
+                        "offerEdit",
+                        arguments -> source.offerEdit((List<CommittedDelta>) arguments[0], 0));
+            }
+        };
     }
 
     /** A store serves a copy from before the upgrade without comparing it. */

@@ -41,6 +41,11 @@ public final class PlayerEntry {
         return playerRecord;
     }
 
+    /** Returns a log position that includes the latest event, or 0. */
+    public long getPosition() {
+        return position;
+    }
+
     /** Returns what rules have set for nearby players to see. The caller must not modify it. */
     public byte[] getPublicState() {
         return publicState;
