@@ -129,8 +129,11 @@ final class LocationReverter {
                 machineCount++;
             }
             case Mutation.SetCustomData set
-            when location.dataKey().isEmpty() ->
+            when location.dataKey().isEmpty() -> {
                 ledger.settleRestoredCharge((Chunk) resource, location.blockIndex(), set.value());
+                // The steps that were reverted so far belong to the replaced installation.
+                new MachineStops(workingSet).clearStops((Chunk) resource, location.blockIndex());
+            }
             default -> dataCount++;
         }
         workingSet.applyMutation(resource, oldValue);

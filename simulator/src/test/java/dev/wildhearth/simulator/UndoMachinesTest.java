@@ -91,15 +91,13 @@ class UndoMachinesTest {
                 Machine pump = createPump(chest, otherChest);
                 transaction.setMachine(
                         PUMP,
-                        new Machine(
-                                pump.ruleId(),
-                                pump.label(),
-                                new Machine.Schedule(Integer.MAX_VALUE, 0),
-                                pump.configuration()));
+                        new Machine(pump.ruleId(), pump.label(), new Machine.Schedule(4, 0), pump.configuration()));
             }
         });
+        world.cluster.runMillis(2000);
+        assertThat(world.operator.revertEdits(world.selectPlayer(OWNER_ID)).stoppedMachines())
+                .isEmpty();
         long stolenCount = world.countItems(otherChest, GOLD);
-        world.operator.revertEdits(world.selectPlayer(OWNER_ID));
         world.cluster.runMillis(2000);
         assertThat(world.countItems(otherChest, GOLD)).isGreaterThan(stolenCount);
 
@@ -134,7 +132,7 @@ class UndoMachinesTest {
         world.depositItems(OWNER_ID, chest, GOLD, 8);
         world.cluster.runMillis(2000);
 
-        world.revertThief();
+        assertThat(world.revertThief().stoppedMachines()).containsExactly("block" + PUMP);
 
         world.cluster.runMillis(2000);
         assertThat(world.countItems(chest, GOLD)).isEqualTo(8);
