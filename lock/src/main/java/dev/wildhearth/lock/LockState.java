@@ -129,7 +129,7 @@ final class LockState implements DecidingStateMachine {
                 sessions.getLastSessionId(),
                 leases.getLastToken(),
                 placement.getVersion(),
-                rollout);
+                new LockWitness.Rollout(rollout.number(), rollout.version(), rollout.previousVersion()));
     }
 
     void addObserver(Observer observer) {
@@ -296,7 +296,7 @@ final class LockState implements DecidingStateMachine {
     }
 
     /** Workers load only a rollout with a higher number than their own, so one that both histories have used is skipped. */
-    private void restoreRollout(PluginRollout lost) {
+    private void restoreRollout(LockWitness.Rollout lost) {
         if (lost.number() > rollout.number()
                 || (lost.number() == rollout.number() && !lost.version().equals(rollout.version()))) {
             rollout = new PluginRollout(

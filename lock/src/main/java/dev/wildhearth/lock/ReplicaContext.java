@@ -1,7 +1,6 @@
 package dev.wildhearth.lock;
 
 import dev.wildhearth.cluster.lock.LockWitness;
-import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.WorldSettings;
@@ -28,7 +27,7 @@ record ReplicaContext(
     void reportLostState(long placementVersion) {
         var lostIncarnation = new LockWitness.Incarnation(node.random().nextLong(), 0);
         proposeCommand(new LockCommand.RestoreWitness(
-                new LockWitness(List.of(lostIncarnation), 0, 0, placementVersion, PluginRollout.NONE)));
+                new LockWitness(List.of(lostIncarnation), 0, 0, placementVersion, LockWitness.Rollout.NONE)));
     }
 
     long getMonotonicNanos() {

@@ -1,6 +1,5 @@
 package dev.wildhearth.cluster.lock;
 
-import dev.wildhearth.cluster.placement.PluginRollout;
 import java.util.List;
 
 /**
@@ -9,16 +8,17 @@ import java.util.List;
  * @param incarnations the end of the history that leads to this state, oldest first
  */
 public record LockWitness(
-        List<Incarnation> incarnations,
-        long lastSessionId,
-        long lastToken,
-        long placementVersion,
-        PluginRollout rollout) {
+        List<Incarnation> incarnations, long lastSessionId, long lastToken, long placementVersion, Rollout rollout) {
     /** Every history includes this witness. */
-    public static final LockWitness NONE = new LockWitness(List.of(), 0, 0, 0, PluginRollout.NONE);
+    public static final LockWitness NONE = new LockWitness(List.of(), 0, 0, 0, Rollout.NONE);
 
     /** The first {@code commandCount} commands of one leader, which has drawn {@code id} at random. */
     public record Incarnation(long id, long commandCount) {}
+
+    /** The number and versions of the latest plug-in rollout. */
+    public record Rollout(long number, String version, String previousVersion) {
+        public static final Rollout NONE = new Rollout(0, "", "");
+    }
 
     public boolean isIncludedIn(List<Incarnation> history) {
         if (incarnations.isEmpty()) {
