@@ -8,6 +8,7 @@ import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.consensus.verdict.VerdictMonitor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -99,6 +100,11 @@ public final class CommitLogServer implements Server {
     @Override
     public Duration getOldestWriteAge() {
         return replica.getOldestWriteAge();
+    }
+
+    @Override
+    public List<NodeId> getMembers() {
+        return replica.getMembers();
     }
 
     @Override

@@ -46,6 +46,6 @@ public interface Replica extends Server {
     /** Returns the replica that this one believes to lead, which may not have committed an entry yet. */
     Optional<NodeId> getLeaderHint();
 
-    /** Returns the voting members of the latest committed configuration, or none before one is known. */
+    @Override
     List<NodeId> getMembers();
 }

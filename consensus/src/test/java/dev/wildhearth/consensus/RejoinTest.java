@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -86,6 +87,21 @@ class RejoinTest {
         assertThat(group.getService(rolledBackNode).isServing()).isFalse();
         assertThat(group.history.getSize()).isEqualTo(6);
         assertThat(leader.getConfirmationCount()).isZero();
+    }
+
+    @Test
+    @KnownBug(id = "hang-9", failure = "a running majority with current disks elects a leader")
+    void electsLeaderAfterRestartWhileAnotherReplicaIsDown() {
+        var group = SimulatedGroup.startServing(3);
+        SimulatedNode leader = group.waitForLeader();
+        group.getFollowers().getFirst().crash();
+        leader.crash();
+
+        group.startNode(leader);
+
+        assertThat(group.simulation.runUntil(() -> !group.getLeaders().isEmpty(), OBSERVATION_PERIOD))
+                .as("a running majority with current disks elects a leader")
+                .isTrue();
     }
 
     /** {@code SERVING} tells an operator that the next disk may be replaced. */

@@ -6,6 +6,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -24,7 +25,8 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         var reasons = new ArrayList<String>();
         for (Role role : Quorums.REPLICA_ROLES) {
             if (!hasMajority(role, Set.of())) {
-                reasons.add("the %s group has no majority: %s".formatted(role, describeUnsettledNodes(role)));
+                reasons.add("the %s group has no majority: %s%s"
+                        .formatted(role, describeUnsettledNodes(role), describeAwaitedVoters(role)));
             } else if (streamStatuses(role).noneMatch(NodeStatus::leader)) {
                 reasons.add("the %s group has no leader".formatted(role));
             }
@@ -135,14 +137,38 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
     }
 
     private boolean hasMajority(Role role, Set<NodeId> excludedNodes) {
-        long listedCount = streamStatuses(role)
-                .filter(status ->
-                        status.state() != NodeStatus.State.STANDBY && status.state() != NodeStatus.State.RETIRED)
-                .count();
+        List<NodeId> voters = listVoters(role);
         long servingCount = streamStatuses(role)
-                .filter(status -> status.state() == NodeStatus.State.SERVING && !excludedNodes.contains(status.id()))
+                .filter(status -> status.state() == NodeStatus.State.SERVING
+                        && voters.contains(status.id())
+                        && !excludedNodes.contains(status.id()))
                 .count();
-        return servingCount > 0 && servingCount >= Quorums.computeMajority((int) listedCount);
+        return servingCount > voters.size() / 2;
+    }
+
+    /** Prefers the leader's report, and then a serving replica's. Without any, every listed replica that may vote counts. */
+    private List<NodeId> listVoters(Role role) {
+        return streamStatuses(role)
+                .filter(status -> !status.voters().isEmpty())
+                .max(Comparator.comparing(NodeStatus::leader)
+                        .thenComparing(status -> status.state() == NodeStatus.State.SERVING))
+                .map(NodeStatus::voters)
+                .orElseGet(() -> streamStatuses(role)
+                        .filter(status -> status.state() != NodeStatus.State.STANDBY
+                                && status.state() != NodeStatus.State.RETIRED)
+                        .map(NodeStatus::id)
+                        .toList());
+    }
+
+    /** Explains a group without a majority that has a restarted and a missing voter. Returns "" for any other. */
+    private String describeAwaitedVoters(Role role) {
+        var awaitedIds = new ArrayList<>(listVoters(role));
+        streamStatuses(role).filter(NodeStatus::hasAnswered).forEach(status -> awaitedIds.remove(status.id()));
+        return awaitedIds.isEmpty()
+                        || streamStatuses(role).noneMatch(status -> status.state() == NodeStatus.State.RECOVERING)
+                ? ""
+                : "; after a restart it waits for all its replicas, so start the missing ones, or see `cluster force-rejoin` in the runbook if they cannot return: awaited_ids="
+                        + awaitedIds;
     }
 
     private String describeUnsettledNodes(Role role) {

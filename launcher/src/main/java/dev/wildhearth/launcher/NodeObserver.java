@@ -82,7 +82,8 @@ final class NodeObserver implements Closeable {
                 Optional.empty(),
                 Optional.empty(),
                 ProcessLock.isHeld(directory.getRestartLockFile(nodeId)),
-                0);
+                0,
+                List.of());
     }
 
     private synchronized OperationsClient getOperationsClient() {

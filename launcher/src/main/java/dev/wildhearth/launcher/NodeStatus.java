@@ -14,6 +14,7 @@ import java.util.OptionalLong;
  * @param warnings what an operator should fix, although the node works
  * @param version empty if the node does not answer
  * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
+ * @param voters of its replica group, or none if it reports none
  */
 public record NodeStatus(
         NodeId id,
@@ -25,7 +26,8 @@ public record NodeStatus(
         Optional<String> version,
         Optional<Instant> certificateExpiration,
         boolean restarting,
-        long unverifiedCopyCount) {
+        long unverifiedCopyCount,
+        List<NodeId> voters) {
     /** The states of {@link Server}, one for a node with problems, and two for a node that does not answer. */
     public enum State {
         /** A node of this machine that has no process. */

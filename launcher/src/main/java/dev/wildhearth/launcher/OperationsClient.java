@@ -79,7 +79,11 @@ final class OperationsClient implements Closeable {
                     Optional.ofNullable(status.path("certificate_expiration").textValue())
                             .map(Instant::parse),
                     status.path("restarting").asBoolean(),
-                    status.path("unverified_copy_count").asLong());
+                    status.path("unverified_copy_count").asLong(),
+                    status.path("voters")
+                            .valueStream()
+                            .map(voter -> NodeId.parse(voter.asText()))
+                            .toList());
         } catch (IOException e) {
             throw new ClusterException("malformed status: body=" + json, e);
         }

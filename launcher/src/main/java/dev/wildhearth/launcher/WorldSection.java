@@ -47,6 +47,10 @@ public final class WorldSection {
                                         formatIdentity(world),
                                         expectedIdentity));
             }
+        } else if (world.instanceId() != WorldSettings.DEFAULTS.instanceId()) {
+            throw new ConfigurationException(
+                    "%s: the file is missing; copy it from the administrator's directory or another host, or see \"world-identity\" in docs/configuration.md"
+                            .formatted(identityFile));
         }
         TerrainJar.requirePlugin(directory, world);
         return world;

@@ -161,6 +161,15 @@ class ClusterDirectoryTest {
     }
 
     @Test
+    void refusesWorldSectionWithoutIdentityFile() throws IOException {
+        Files.delete(directory.getWorldIdentityFile());
+
+        assertThatThrownBy(() -> WorldSection.readSettings(
+                        directory, directory.loadConfig().withField("world.seed", "2")))
+                .hasMessageStartingWith(directory.getWorldIdentityFile() + ": the file is missing");
+    }
+
+    @Test
     void namesDamagedIdentityFile() throws IOException {
         for (byte[] contents : List.of(
                 new byte[0],

@@ -39,7 +39,8 @@ class ClusterHealthTest {
                 Optional.empty(),
                 Optional.empty(),
                 false,
-                2);
+                2,
+                List.of());
 
         assertThat(new ClusterHealth(config, List.of(store), Optional.empty()).listReplicationDefects())
                 .containsExactly("chunkstore-0 has copies that no comparison has verified yet: copy_count=2");
@@ -104,6 +105,26 @@ class ClusterHealthTest {
         assertThat(observeHealth().listBrokenQuorums(getHostNodes("local-2"))).isEmpty();
     }
 
+    @Test
+    void ignoresAddedReplicasThatDoNotVoteYet() {
+        config = new ClusterSpec(5, 3, 2, 2, 3, 7000, false, Map.of()).createConfig(Path.of("cluster.yaml"));
+        List.of("lock-2", "lock-3", "lock-4").forEach(id -> statesById.put(id, NodeStatus.State.DOWN));
+
+        assertThat(observeHealth().listSavingFailures()).isEmpty();
+        assertThat(observeHealth().listBrokenQuorums(Set.of(NodeId.parse("lock-1"))))
+                .hasSize(1);
+    }
+
+    @Test
+    void namesReplicaThatRestartedGroupWaitsFor() {
+        statesById.putAll(Map.of("lock-1", NodeStatus.State.RECOVERING, "lock-2", NodeStatus.State.DOWN));
+
+        assertThat(observeHealth().listSavingFailures())
+                .singleElement()
+                .asString()
+                .contains("awaited_ids=[lock-2]", "force-rejoin");
+    }
+
     private Set<NodeId> getHostNodes(String name) {
         return Set.copyOf(config.getHost(name).getNodeIds());
     }
@@ -116,7 +137,8 @@ class ClusterHealthTest {
                                 nodeId,
                                 statesById.getOrDefault(nodeId.toString(), NodeStatus.State.SERVING),
                                 versionsById.getOrDefault(nodeId.toString(), "0.1.0"),
-                                false))
+                                false,
+                                3))
                         .toList(),
                 Optional.empty());
     }

@@ -4,6 +4,7 @@ import dev.wildhearth.runtime.NodeId;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** Creates statuses for tests. */
 final class NodeStatuses {
@@ -11,6 +12,12 @@ final class NodeStatuses {
 
     /** The node with index 0 leads while it answers. */
     static NodeStatus createStatus(NodeId nodeId, NodeStatus.State state, String version, boolean isRestarting) {
+        return createStatus(nodeId, state, version, isRestarting, 0);
+    }
+
+    /** The first {@code voterCount} nodes of its role vote. */
+    static NodeStatus createStatus(
+            NodeId nodeId, NodeStatus.State state, String version, boolean isRestarting, int voterCount) {
         return new NodeStatus(
                 nodeId,
                 OptionalLong.empty(),
@@ -21,6 +28,11 @@ final class NodeStatuses {
                 Optional.of(version),
                 Optional.empty(),
                 isRestarting,
-                0);
+                0,
+                state == NodeStatus.State.DOWN
+                        ? List.of()
+                        : IntStream.range(0, voterCount)
+                                .mapToObj(index -> new NodeId(nodeId.role(), index))
+                                .toList());
     }
 }

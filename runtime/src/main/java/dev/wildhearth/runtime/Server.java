@@ -36,6 +36,11 @@ public interface Server {
         return Duration.ZERO;
     }
 
+    /** Returns the voting members of a replica's latest committed configuration, or none if it knows none. */
+    default List<NodeId> getMembers() {
+        return List.of();
+    }
+
     /** Returns the number of players that are connected to this node. */
     default int getPlayerCount() {
         return 0;

@@ -2,13 +2,13 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.commitlog.RollbackAcceptance;
+import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.FileDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -41,11 +41,12 @@ final class AcceptRollbackCommand implements Callable<Integer> {
     public Integer call() throws IOException {
         ClusterDirectory directory = directoryOption.getDirectory();
         for (NodeId nodeId : nodeIds) {
-            if (directory.loadConfig().getNode(nodeId).id().role() != Role.COMMITLOG
-                    || !Files.isDirectory(directory.getDataDirectory(nodeId))) {
-                throw new ConfigurationException(
-                        "id must be a commitlog replica with a data directory on this host: id=" + nodeId);
+            if (directory.loadConfig().getNode(nodeId).id().role() != Role.COMMITLOG) {
+                throw new ConfigurationException("id must be a commitlog replica: id=" + nodeId);
             }
+        }
+        try (Cluster cluster = directoryOption.openCluster()) {
+            NodeSelection.requireOwnNodes(cluster, nodeIds);
         }
         for (NodeId nodeId : nodeIds) {
             try (var _ = directory.lockDataDirectory(nodeId)) {

@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.consensus.RaftReplicaFactory;
+import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.disk.FileDisk;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -43,6 +45,9 @@ final class ForceRejoinCommand implements Callable<Integer> {
             throw new ConfigurationException(
                     "if the disk of %s was restored, rolled back or emptied, this can lose saved edits and granted leases; confirm with --accept-data-loss"
                             .formatted(nodeId));
+        }
+        try (Cluster cluster = directoryOption.openCluster()) {
+            NodeSelection.requireOwnNodes(cluster, List.of(nodeId));
         }
         try (var _ = directory.lockDataDirectory(nodeId)) {
             RaftReplicaFactory.overrideRejoin(

@@ -42,8 +42,13 @@ final class NodeSelection {
 
     /** Like {@link #selectNodes}, but fails unless there are nodes and all of them run from this directory. */
     List<NodeId> selectOwnNodes(Cluster cluster, Supplier<List<NodeId>> defaultNodes) {
-        ClusterDirectory directory = cluster.getDirectory();
         List<NodeId> selectedNodes = selectNodes(cluster, defaultNodes);
+        requireOwnNodes(cluster, selectedNodes);
+        return selectedNodes;
+    }
+
+    static void requireOwnNodes(Cluster cluster, List<NodeId> selectedNodes) {
+        ClusterDirectory directory = cluster.getDirectory();
         var foreignNodes = new ArrayList<>(selectedNodes);
         foreignNodes.removeAll(directory.findStartedNodes());
         if (!foreignNodes.isEmpty()) {
@@ -58,7 +63,6 @@ final class NodeSelection {
                                             ? cluster.getConfig().getAllNodes()
                                             : foreignNodes));
         }
-        return selectedNodes;
     }
 
     boolean hasAnyOption() {

@@ -86,10 +86,15 @@ record DataDirectoryCheck(ClusterDirectory directory, NodeId nodeId, WorldSettin
 
     private boolean isForeignFile(String name) {
         boolean isMarker = name.matches(MARKER_PREFIX + "-?\\d+");
+        boolean isStoreFile = isMarker || name.equals(ClosedDatabase.DIRECTORY_NAME);
+        boolean isReplicaFile = name.startsWith("raft-");
+        boolean isPluginFile = name.startsWith("plugin-");
         return switch (nodeId.role()) {
-            case CHUNKSTORE -> name.startsWith("raft-") || (isMarker && !name.equals(getMarkerName()));
-            case LOCK, COMMITLOG -> isMarker || name.equals(ClosedDatabase.DIRECTORY_NAME);
-            case WORKER, GATEWAY, ADMIN -> false;
+            case CHUNKSTORE -> isReplicaFile || isPluginFile || (isMarker && !name.equals(getMarkerName()));
+            case LOCK -> isStoreFile;
+            case COMMITLOG -> isStoreFile || isPluginFile;
+            case WORKER -> isReplicaFile || isStoreFile;
+            case GATEWAY, ADMIN -> isReplicaFile || isStoreFile || isPluginFile;
         };
     }
 

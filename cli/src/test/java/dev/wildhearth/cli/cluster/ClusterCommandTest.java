@@ -129,7 +129,12 @@ class ClusterCommandTest {
                 admin.loadConfig().withHost(new HostConfig("empty", "127.0.0.1", "", "", "zone-0", List.of())));
 
         for (String command : List.of(
-                "cluster restart", "cluster restart --host local-0", "cluster down", "cluster down --id lock-0")) {
+                "cluster restart",
+                "cluster restart --host local-0",
+                "cluster down",
+                "cluster down --id lock-0",
+                "cluster force-rejoin --id lock-0 --accept-data-loss",
+                "cluster accept-rollback --id commitlog-0")) {
             runCommand(admin.root(), command).assertFailure("no node is selected", "from exports");
         }
         runCommand(admin.root(), "cluster down --host empty").assertFailure("no node is selected", "host=empty");

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  * @param warnings what an operator should fix, although the node works
  * @param certificateExpiration the earliest expiration among the certificates that it uses
  * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
+ * @param voters of its replica group, or none
  */
 public record StatusReport(
         NodeId id,
@@ -26,7 +27,8 @@ public record StatusReport(
         String version,
         Instant certificateExpiration,
         boolean restarting,
-        long unverifiedCopyCount) {
+        long unverifiedCopyCount,
+        List<NodeId> voters) {
     boolean isReady() {
         return state == Server.State.SERVING && problems.isEmpty();
     }
@@ -40,18 +42,19 @@ public record StatusReport(
     String toJson() {
         return """
 {"id": "%s", "role": "%s", "pid": %s, "state": "%s", "leader": %s, "problems": %s, "warnings": %s, \
-"version": %s, "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s}""".formatted(
-                        id,
-                        id.role(),
-                        ProcessHandle.current().pid(),
-                        getStateName(),
-                        leader,
-                        problems.stream().map(StatusReport::quoteText).toList(),
-                        warnings.stream().map(StatusReport::quoteText).toList(),
-                        quoteText(version),
-                        certificateExpiration,
-                        restarting,
-                        unverifiedCopyCount);
+"version": %s, "certificate_expiration": "%s", "restarting": %s, "unverified_copy_count": %s, "voters": %s}""".formatted(
+                id,
+                id.role(),
+                ProcessHandle.current().pid(),
+                getStateName(),
+                leader,
+                problems.stream().map(StatusReport::quoteText).toList(),
+                warnings.stream().map(StatusReport::quoteText).toList(),
+                quoteText(version),
+                certificateExpiration,
+                restarting,
+                unverifiedCopyCount,
+                voters.stream().map(voter -> quoteText(voter.toString())).toList());
     }
 
     private String getStateName() {

@@ -42,7 +42,8 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         VERSION,
                         Collections.min(files.getExpirations().values()),
                         isRestarting,
-                        server.countUnverifiedCopies()),
+                        server.countUnverifiedCopies(),
+                        server.getMembers()),
                 loop::execute);
     }
 

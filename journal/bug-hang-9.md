@@ -1,0 +1,13 @@
+# hang-9: a restart stops a group that has a replica down (open)
+
+**Found by** an independent, model-run tester, `known`.
+
+**Symptom.** With one of three replicas down, a restart of another stops the group until the first returns.
+
+**Cause.** The [rejoin rule](rejoin.md). The running replicas cannot tell this case from one in which the restarted disk was rolled back, and
+the only other copy of a committed entry is on the missing replica. `RejoinTest.losesCommandWithoutTheRejoinRule` shows that loss, so the rule stays.
+
+**Change.** `cluster status` names the awaited replicas and the operator's choices.
+
+**Tests.** `RejoinTest.electsLeaderAfterRestartWhileAnotherReplicaIsDown` is expected to fail.
+`ClusterHealthTest.namesReplicaThatRestartedGroupWaitsFor` checks the status.
