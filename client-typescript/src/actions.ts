@@ -1,4 +1,11 @@
-import { create, toBinary, type DescMessage, type MessageInitShape, type MessageShape } from "@bufbuild/protobuf";
+import {
+  create,
+  fromBinary,
+  toBinary,
+  type DescMessage,
+  type MessageInitShape,
+  type MessageShape,
+} from "@bufbuild/protobuf";
 import {
   ActionId,
   BreakBlockSchema,
@@ -17,6 +24,8 @@ import {
   TriggerExplosionSchema,
   TransferItemsSchema,
 } from "./generated/wildhearth/game_pb.js";
+import { traceBlast } from "./blast.js";
+import { AIR, FIRST_SPECIAL_TYPE, getBlockProperties } from "./content.js";
 import type { Action, ExpectedBlock } from "./edit-window.js";
 import type { ItemChange, ItemCount, Prediction, VisibleWorld } from "./prediction.js";
 import type { Position } from "./world-view.js";
@@ -25,6 +34,8 @@ import type { Position } from "./world-view.js";
 export interface Intent {
   expectedBlocks?: ExpectedBlock[];
   prediction?: Prediction;
+  /** Replaces the action's payload with one that names what the view shows. */
+  payload?: Uint8Array;
 }
 
 export interface ViewAction extends Action {
@@ -32,10 +43,6 @@ export interface ViewAction extends Action {
   describeIntent?: (view: VisibleWorld) => Intent;
 }
 
-const AIR = 0;
-const FIRST_SPECIAL_TYPE = 10_000;
-const WATER = 10_001;
-const LAST_BUILDABLE_TYPE = 10_005;
 const MAX_EXPECTED_BLOCKS = 32;
 const MAX_EXPECTED_STACKS = 64;
 
@@ -45,17 +52,9 @@ function defineAction<Schema extends DescMessage>(
   describeIntent?: (action: MessageShape<Schema>, view: VisibleWorld) => Intent,
 ) {
   return (fields: MessageInitShape<Schema>): ViewAction => {
-    const action = create(schema, fields);
-    return {
-      actionId,
-      payload: toBinary(schema, action),
-      describeIntent: (view) => describeIntent?.(action, view) ?? {},
-    };
+    const payload = toBinary(schema, create(schema, fields));
+    return { actionId, payload, describeIntent: (view) => describeIntent?.(fromBinary(schema, payload), view) ?? {} };
   };
-}
-
-function isBuildable(type: number): boolean {
-  return (type > AIR && type < FIRST_SPECIAL_TYPE) || (type > WATER && type <= LAST_BUILDABLE_TYPE);
 }
 
 /** Nothing is expected of a block that is not loaded. */
@@ -73,7 +72,9 @@ function listChanges(container: Position | undefined, ...stacks: (ItemCount | un
 
 export const placeBlock = defineAction(ActionId.PLACE_BLOCK, PlaceBlockSchema, ({ position, blockType }, view) => {
   if (!position) return {};
-  const isPossible = isBuildable(blockType) && [AIR, WATER].includes(view.getBlock(position) ?? AIR);
+  const isPossible =
+    getBlockProperties(view.content, blockType).isBuildable &&
+    getBlockProperties(view.content, view.getBlock(position) ?? AIR).isReplaceable;
   const removals = listChanges(undefined, { type: blockType, count: 1 });
   return {
     expectedBlocks: expectBlock(view, position),
@@ -84,13 +85,14 @@ export const placeBlock = defineAction(ActionId.PLACE_BLOCK, PlaceBlockSchema, (
 export const breakBlock = defineAction(ActionId.BREAK_BLOCK, BreakBlockSchema, ({ position }, view) => {
   if (!position) return {};
   const type = view.getBlock(position) ?? AIR;
+  const { isBuildable, drops } = getBlockProperties(view.content, type);
   const contents = view.getContainer(position)?.filter((items) => items !== undefined);
   const prediction = {
     blocks: [{ position, blockType: AIR }],
     removals: listChanges(position, ...(contents ?? [])),
-    additions: listChanges(undefined, ...(contents ?? []), { type, count: 1 }),
+    additions: listChanges(undefined, ...(contents ?? []), ...drops),
   };
-  return { expectedBlocks: expectBlock(view, position, contents), prediction: isBuildable(type) ? prediction : {} };
+  return { expectedBlocks: expectBlock(view, position, contents), prediction: isBuildable ? prediction : {} };
 });
 
 export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItemsSchema, (action, view) => {
@@ -108,12 +110,26 @@ export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItems
 export const grantItems = defineAction(ActionId.GRANT_ITEMS, GrantItemsSchema);
 export const offerTrade = defineAction(ActionId.OFFER_TRADE, OfferTradeSchema);
 export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema);
-export const cancelTrade = defineAction(ActionId.CANCEL_TRADE, CancelTradeSchema);
+export const cancelTrade = defineAction(ActionId.CANCEL_TRADE, CancelTradeSchema, (action, view) => {
+  action.offerId ||= view.findTradeOffer(action.senderId)?.offerId ?? 0n;
+  return { payload: toBinary(CancelTradeSchema, action) };
+});
 export const craftItems = defineAction(ActionId.CRAFT_ITEMS, CraftItemsSchema);
 export const grantItemsToPlayer = defineAction(ActionId.GRANT_ITEMS_TO_PLAYER, GrantItemsToPlayerSchema);
-export const igniteExplosive = defineAction(ActionId.IGNITE_EXPLOSIVE, IgniteExplosiveSchema, (action, view) =>
-  expectBlocks(view, action.position),
-);
+export const igniteExplosive = defineAction(ActionId.IGNITE_EXPLOSIVE, IgniteExplosiveSchema, (action, view) => {
+  const intent = expectBlocks(view, action.position);
+  const blast = action.position && traceBlast(view, action.position);
+  if (!blast) return intent;
+  action.blastChecksum ??= blast.checksum;
+  // Whether a chest survives depends on its owner and contents, so no special block is predicted.
+  const destroyedPositions = blast.blocks
+    .filter(
+      ({ blockType }) => blockType < FIRST_SPECIAL_TYPE && getBlockProperties(view.content, blockType).isBuildable,
+    )
+    .map(({ position }) => position);
+  const blocks = [...blast.explosives, ...destroyedPositions].map((position) => ({ position, blockType: AIR }));
+  return { ...intent, payload: toBinary(IgniteExplosiveSchema, action), prediction: { blocks } };
+});
 export const installContainer = defineAction(ActionId.INSTALL_CONTAINER, InstallContainerSchema, (action, view) =>
   expectBlocks(view, action.position),
 );

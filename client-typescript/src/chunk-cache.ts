@@ -46,8 +46,8 @@ export class ChunkCache {
     const value = new Uint8Array(CHECKSUM_BYTES + encoding.length);
     new DataView(value.buffer).setUint32(0, computeChecksum(key, encoding));
     value.set(encoding, CHECKSUM_BYTES);
-    // A chunk that cannot be stored is downloaded again.
-    this.storage.writeValue(key, value).catch(() => undefined);
+    // A chunk that cannot be stored is downloaded again. The promise also catches a synchronous exception.
+    new Promise((resolve) => resolve(this.storage.writeValue(key, value))).catch(() => undefined);
   }
 }
 

@@ -1,5 +1,5 @@
-import type { MessageInitShape } from "@bufbuild/protobuf";
-import { Outcome, type EditReply, type ExpectedBlockSchema } from "./generated/wildhearth/player_pb.js";
+import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { EditSchema, Outcome, type EditReply, type ExpectedBlockSchema } from "./generated/wildhearth/player_pb.js";
 import { isSamePosition } from "./speed-limit.js";
 import type { Position } from "./world-view.js";
 
@@ -74,6 +74,11 @@ export class EditWindow {
       const reason = `limit exceeded: pendingEdits=${this.pendingEdits.length} payloadBytes=${action.payload.length}`;
       return Promise.resolve({ status: "notSent", reason });
     }
+    try {
+      action = copyAction(action);
+    } catch (error) {
+      return Promise.resolve({ status: "notSent", reason: `invalid action: cause=${String(error)}` });
+    }
     const { deadlineUnixMillis } = this;
     return new Promise((resolve) =>
       this.pendingEdits.push({ action, origin, deadlineUnixMillis, isSent: false, onNumbered, resolve }),
@@ -95,6 +100,10 @@ export class EditWindow {
   /** Returns the position that the gateway must pass next, if an edit needs one. */
   findNextOrigin(): Position | undefined {
     return this.pendingEdits.find((edit) => this.needsPosition(edit))?.origin;
+  }
+
+  mapOrigins(mapPosition: (origin: Position) => Position): void {
+    for (const edit of this.pendingEdits) edit.origin &&= mapPosition(edit.origin);
   }
 
   markAllUnsent(): void {
@@ -135,4 +144,11 @@ export class EditWindow {
   private needsPosition(edit: PendingEdit): boolean {
     return !!edit.origin && (edit.sequenceNumber === undefined || edit.sequenceNumber > this.lastPositionedNumber);
   }
+}
+
+/** Returns a copy that shares no object with `action`. Throws if a field is outside its type's range. */
+function copyAction(action: Action): Action {
+  const encoding = toBinary(EditSchema, create(EditSchema, action));
+  const { actionId, payload, anchor, expectedBlocks } = fromBinary(EditSchema, encoding);
+  return { actionId, payload, anchor, expectedBlocks };
 }

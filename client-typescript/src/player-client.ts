@@ -1,9 +1,8 @@
-import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
+import { create, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import {
   ClientFrameSchema,
   Disconnect_Code,
   Outcome,
-  ServerFrameSchema,
   type Disconnect,
   type GameMessage,
   type NearbyPlayer,
@@ -16,15 +15,15 @@ import type { ViewAction } from "./actions.js";
 import { CachedView } from "./cached-view.js";
 import type { ChunkStorage } from "./chunk-cache.js";
 import { EditWindow, type EditResult } from "./edit-window.js";
+import { FrameDecoder } from "./frame-decoder.js";
 import { decodePackedDelta } from "./packed-changes.js";
 import { PredictedView } from "./predicted-view.js";
 import { QueryWindow, type QueryResult } from "./query-window.js";
 import { RequestPacer } from "./request-pacer.js";
-import { CHUNK_SIDE, WORLD_HEIGHT } from "./terrain.js";
 import { GatewayList, Standby, type ConnectToAddress } from "./redirects.js";
 import { isSamePosition, SpeedLimit } from "./speed-limit.js";
 import type { Connection, ConnectionHandler } from "./transport.js";
-import { WorldView, type Position } from "./world-view.js";
+import { copyPosition, WorldView, type Position } from "./world-view.js";
 
 export interface ClientOptions {
   /** Opens a connection. Successive values of `attemptIndex` should select different gateways. */
@@ -61,6 +60,10 @@ const TICK_MILLIS = 1000;
 const PACING_INTERVAL_MILLIS = 20;
 const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
+/** Replaces `MAX_SILENT_TICKS` from a login's timeout until the next welcome. */
+const MAX_SLOW_LOGIN_TICKS = 10;
+const SLOW_LINK_FRAME_BYTES = 8192;
+const TOKEN_RETRY_MILLIS = 10_000;
 const MIN_BACKOFF_MILLIS = 100;
 const MAX_BACKOFF_MILLIS = 3000;
 
@@ -77,7 +80,7 @@ export class PlayerClient {
   closeCause?: Disconnect;
   readonly nearbyPlayers = new Map<bigint, NearbyPlayer>();
   /** The player's custom data whose keys start with `client/`, such as trade offers. */
-  readonly playerData = new Map<string, Uint8Array>();
+  readonly playerData = this.view.playerData;
   playerId?: bigint;
   position?: Position;
 
@@ -88,7 +91,6 @@ export class PlayerClient {
   private pacingTimer?: ReturnType<typeof setTimeout>;
   private pose?: { yaw: number; pitch: number; state: Uint8Array };
   private isPoseSent = false;
-  private maxCoordinate = 2 ** 24 - 1;
   private unsentCloses: Position[] = [];
   private readonly tickTimer = setInterval(() => this.runTick(), TICK_MILLIS);
   private reconnectTimer?: ReturnType<typeof setTimeout>;
@@ -99,6 +101,10 @@ export class PlayerClient {
   private wasLoginRedirected = false;
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
+  private maxSilentTicks = MAX_SILENT_TICKS;
+  /** Set after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
+  private maxFrameBytes = 0;
+  private connectionCount = 0;
   private needsResend = false;
   /** Behind `position` while earlier edits wait, because each is sent from the position at which it was made. */
   private gatewayPosition?: Position;
@@ -125,7 +131,8 @@ export class PlayerClient {
     const intent = action.describeIntent?.(this.predictedView);
     const predicted = this.predictedView.addEdit(intent?.prediction ?? {});
     const expectedBlocks = action.expectedBlocks ?? intent?.expectedBlocks;
-    const result = this.edits.addEdit({ ...action, expectedBlocks }, this.position, (number) =>
+    const payload = intent?.payload ?? action.payload;
+    const result = this.edits.addEdit({ ...action, payload, expectedBlocks }, this.position, (number) =>
       predicted.markSent(number),
     );
     void result.then(({ status }) => {
@@ -150,15 +157,14 @@ export class PlayerClient {
   setPose(yaw: number, pitch: number, state = new Uint8Array()): void {
     if (state.length > MAX_POSE_STATE_BYTES)
       throw new RangeError(`state is too large: sizeBytes=${state.length} limit=${MAX_POSE_STATE_BYTES}`);
-    this.pose = { yaw: yaw & 0xffff, pitch: pitch & 0xffff, state };
+    this.pose = { yaw: yaw & 0xffff, pitch: pitch & 0xffff, state: new Uint8Array(state) };
     this.isPoseSent = false;
     this.sendRequests();
   }
 
   /** Moves to the block in the world that is nearest to the given position. */
-  moveTo({ x, y, z }: Position): void {
-    const clamp = (value: number, max = this.maxCoordinate) => Math.min(Math.max(Math.floor(value) || 0, 0), max);
-    this.position = { x: clamp(x), y: clamp(y, WORLD_HEIGHT - 1), z: clamp(z) };
+  moveTo(position: Position): void {
+    this.position = this.view.clampPosition(position);
     this.moveNumber++;
     this.sendRequests();
   }
@@ -173,14 +179,14 @@ export class PlayerClient {
 
   openContainer(position: Position): void {
     this.view.addContainer(position);
-    this.unsentOpens.push(position);
+    if (this.view.isInsideWorld(position)) this.unsentOpens.push(copyPosition(position));
     this.sendRequests();
   }
 
   closeContainer(position: Position): void {
     this.view.removeContainer(position);
     this.unsentOpens = this.unsentOpens.filter((other) => !isSamePosition(other, position));
-    this.unsentCloses.push(position);
+    if (this.view.isInsideWorld(position)) this.unsentCloses.push(copyPosition(position));
     this.sendRequests();
   }
 
@@ -196,18 +202,26 @@ export class PlayerClient {
     invokeCallback(this.options.onChange);
   }
 
+  /** Repeats a token request that does not settle, and uses the first token that arrives. */
   private startLogin(address?: string): void {
-    this.options
-      .fetchToken()
-      .then((token) => this.openConnection(token, address))
-      .catch(() => this.scheduleReconnect());
+    const { connectionCount } = this;
+    const needsToken = () => this.state !== "closed" && this.connectionCount === connectionCount;
+    this.reconnectTimer = setTimeout(() => this.startLogin(address), TOKEN_RETRY_MILLIS);
+    new Promise<string>((resolve) => resolve(this.options.fetchToken()))
+      .then((token) => {
+        if (needsToken()) this.openConnection(token, address);
+      })
+      .catch(() => {
+        if (needsToken()) this.scheduleReconnect();
+      });
   }
 
   private openConnection(token: string, address?: string): void {
-    if (this.state === "closed") return;
+    clearTimeout(this.reconnectTimer);
     this.silentTickCount = 0;
     const handler = this.createHandler(token);
     this.connection = (address && this.options.connectTo?.(address, handler)) || this.gateways.connectToNext(handler);
+    this.connectionCount++;
   }
 
   private closeConnections(): void {
@@ -221,7 +235,7 @@ export class PlayerClient {
   private async startMove(address: string, connectTo: ConnectToAddress): Promise<void> {
     const source = this.connection;
     const token = await this.options.fetchToken();
-    if (this.connection !== source) return;
+    if (!source || this.connection !== source) return;
     this.standby?.cancel();
     this.standby = new Standby(address, connectTo, {
       createHello: () => this.createHello(token, this.position),
@@ -237,11 +251,14 @@ export class PlayerClient {
   }
 
   private createHandler(token: string): ConnectionHandler {
+    const decoder = new FrameDecoder();
     return {
       onOpen: () => this.sendHello(token),
       onFrame: (bytes) => {
         try {
-          this.applyFrame(fromBinary(ServerFrameSchema, bytes));
+          const frame = decoder.decodeMessage(bytes);
+          if (frame) this.applyFrame(frame);
+          else this.silentTickCount = 0;
         } catch (error) {
           this.close(`invalid frame: cause=${String(error)}`);
         }
@@ -252,6 +269,7 @@ export class PlayerClient {
   }
 
   private sendHello(token: string): void {
+    this.silentTickCount = 0;
     const resume = this.playerId !== undefined;
     // An abandoned first Hello may still arrive, and must not be mistaken for this client's current login.
     if (!resume) this.clientId++;
@@ -278,6 +296,7 @@ export class PlayerClient {
       clientId: this.clientId,
       resume: this.playerId !== undefined,
       cursor: this.cursor,
+      maxFrameBytes: this.maxFrameBytes,
       viewRadiusChunks: this.viewRadiusChunks,
       knownChunks: this.view.listChunkVersions(),
       position,
@@ -307,7 +326,7 @@ export class PlayerClient {
     if (frame.cursor.length > 0) this.cursor = frame.cursor;
     if (frame.redirectAddress && this.options.connectTo)
       this.startMove(frame.redirectAddress, this.options.connectTo).catch(() => undefined);
-    if (frame.disconnect) this.applyDisconnect(frame.disconnect);
+    if (frame.disconnect && this.state !== "closed") this.applyDisconnect(frame.disconnect);
     if (frame.correctedPosition) this.position = this.gatewayPosition = frame.correctedPosition;
     this.sendRequests();
   }
@@ -317,18 +336,11 @@ export class PlayerClient {
     this.sendIfConnected({ token: await this.options.fetchToken() });
   }
 
-  private applyPlayers({ nearbyPlayers, playerUpdates }: ServerFrame): void {
+  private applyPlayers({ nearbyPlayers }: ServerFrame): void {
     for (const playerId of nearbyPlayers?.removedPlayerIds ?? []) this.nearbyPlayers.delete(playerId);
     for (const player of nearbyPlayers?.movedPlayers ?? []) {
       player.appearance ??= this.nearbyPlayers.get(player.playerId)?.appearance;
       this.nearbyPlayers.set(player.playerId, player);
-    }
-    for (const update of playerUpdates) {
-      if (update.isSnapshot) this.playerData.clear();
-      for (const { key, value } of update.data) {
-        if (value.length > 0) this.playerData.set(key, value);
-        else this.playerData.delete(key);
-      }
     }
   }
 
@@ -338,7 +350,10 @@ export class PlayerClient {
     this.nearbyPlayers.clear();
     this.isPoseSent = false;
     this.unsentCloses = [];
-    if (welcome.worldSideChunks > 0) this.maxCoordinate = welcome.worldSideChunks * CHUNK_SIDE - 1;
+    this.view.setWorldSide(welcome.worldSideChunks);
+    this.position &&= this.view.clampPosition(this.position);
+    this.edits.mapOrigins((origin) => this.view.clampPosition(origin));
+    this.maxSilentTicks = MAX_SILENT_TICKS;
     this.state = "connected";
     this.playerId = welcome.playerId;
     this.gateways.recordWelcome(welcome.gatewayAddresses, this.connection?.address);
@@ -348,7 +363,9 @@ export class PlayerClient {
     this.sentMoveNumber = 0n;
     this.canChangeRadius = welcome.features.includes(Feature.VIEW_RADIUS);
     this.speedLimit = welcome.speedLimit && new SpeedLimit(welcome.speedLimit);
-    this.unsentOpens = this.view.listContainers().map((container) => container.position);
+    this.unsentOpens = this.view
+      .listContainers()
+      .flatMap(({ position, closeReason }) => (closeReason ? [] : [position]));
     this.position ??= welcome.position;
   }
 
@@ -375,7 +392,11 @@ export class PlayerClient {
   }
 
   private runTick(): void {
-    if (this.connection && ++this.silentTickCount > MAX_SILENT_TICKS) this.scheduleReconnect();
+    if (this.connection && ++this.silentTickCount > this.maxSilentTicks) {
+      if (this.state === "connecting") this.maxSilentTicks = MAX_SLOW_LOGIN_TICKS;
+      this.maxFrameBytes = SLOW_LINK_FRAME_BYTES;
+      this.scheduleReconnect();
+    }
     if (this.pacer.canPing()) this.sendIfConnected({ ping: true });
     if (this.needsResend) {
       this.needsResend = false;

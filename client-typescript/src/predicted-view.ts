@@ -1,6 +1,16 @@
-import { Feature, Outcome, type EditReply, type ServerFrame } from "./generated/wildhearth/player_pb.js";
+import type { TradeOffer } from "./generated/wildhearth/game_pb.js";
+import { Feature, Outcome, type Content, type EditReply, type ServerFrame } from "./generated/wildhearth/player_pb.js";
+import { getStackLimit } from "./content.js";
 import { INVENTORY, PredictedEdit, toBlocksPart, toSlotsPart } from "./predicted-edit.js";
-import { addItems, removeItems, type ItemChange, type Prediction, type VisibleWorld } from "./prediction.js";
+import {
+  addItems,
+  copyPrediction,
+  removeItems,
+  toItemKey,
+  type ItemChange,
+  type Prediction,
+  type VisibleWorld,
+} from "./prediction.js";
 import { CHUNK_SIDE, getBlockIndex } from "./terrain.js";
 import { toChunkKey, toPositionKey, type Chunk, type Position, type Slots, type WorldView } from "./world-view.js";
 
@@ -33,6 +43,18 @@ export class PredictedView implements VisibleWorld {
     return this.getState().slots.get(INVENTORY) ?? this.confirmed.inventory;
   }
 
+  get content(): Content | undefined {
+    return this.confirmed.content;
+  }
+
+  isInsideWorld(position: Position): boolean {
+    return this.confirmed.isInsideWorld(position);
+  }
+
+  findTradeOffer(senderId: bigint): TradeOffer | undefined {
+    return this.confirmed.findTradeOffer(senderId);
+  }
+
   findChunk(chunkX: number, chunkZ: number): Chunk | undefined {
     return this.getState().chunks.get(toChunkKey({ chunkX, chunkZ })) ?? this.confirmed.findChunk(chunkX, chunkZ);
   }
@@ -51,7 +73,7 @@ export class PredictedView implements VisibleWorld {
   }
 
   addEdit(prediction: Prediction): PredictedEdit {
-    const edit = new PredictedEdit(prediction);
+    const edit = new PredictedEdit(copyPrediction(prediction));
     this.edits.add(edit);
     this.state = undefined;
     return edit;
@@ -142,13 +164,16 @@ export class PredictedView implements VisibleWorld {
     if (this.state) return this.state;
     const state: PredictedState = { chunks: new Map(), slots: new Map() };
     for (const edit of this.edits) {
-      if (this.tryMoveItems(edit, state)) edit.areBlocksShown = true;
+      if (this.tryMoveItems(edit, state) || edit.isKnownSaved) edit.areBlocksShown = true;
       if (edit.areBlocksShown) this.setBlocks(edit, state);
     }
     return (this.state = state);
   }
 
-  /** Items that have left their source may be visible elsewhere, so an edit that lacks any moves none. */
+  /**
+   * Items that their source lacks may be visible elsewhere. An unanswered edit that lacks any moves none, and a saved
+   * one moves only the others.
+   */
   private tryMoveItems(edit: PredictedEdit, state: PredictedState): boolean {
     const changedSlots = new Map<string, Slots>();
     const findSlots = ({ container }: ItemChange): Slots | undefined => {
@@ -158,14 +183,22 @@ export class PredictedView implements VisibleWorld {
       changedSlots.set(part, slots);
       return slots;
     };
+    const missingCounts = new Map<string, number>();
     for (const removal of edit.prediction.removals ?? []) {
       const slots = findSlots(removal);
-      if (slots && !removeItems(slots, removal.items) && !edit.isKnownSaved) return false;
+      const missingCount = slots ? removeItems(slots, removal.items) : 0;
+      if (missingCount > 0 && !edit.isKnownSaved) return false;
+      const key = toItemKey(removal.items);
+      missingCounts.set(key, (missingCounts.get(key) ?? 0) + missingCount);
     }
     for (const addition of edit.prediction.additions ?? []) {
       const slots = findSlots(addition);
       const stackLimit = this.headers.get(toSlotsPart(addition.container))?.stackLimit ?? DEFAULT_STACK_LIMIT;
-      if (slots) addItems(slots, addition.items, stackLimit);
+      const { items } = addition;
+      const missingCount = missingCounts.get(toItemKey(items)) ?? 0;
+      missingCounts.set(toItemKey(items), Math.max(0, missingCount - items.count));
+      const count = Math.max(0, items.count - missingCount);
+      if (slots) addItems(slots, { ...items, count }, getStackLimit(this.content, items.type, stackLimit));
     }
     for (const [part, slots] of changedSlots) state.slots.set(part, slots);
     return true;

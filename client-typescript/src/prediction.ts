@@ -1,5 +1,6 @@
-import type { Items } from "./generated/wildhearth/player_pb.js";
-import type { Position, Slots } from "./world-view.js";
+import type { TradeOffer } from "./generated/wildhearth/game_pb.js";
+import type { Content, Items } from "./generated/wildhearth/player_pb.js";
+import { copyPosition, type Position, type Slots } from "./world-view.js";
 
 export type ItemCount = Pick<Items, "type" | "count"> & { uniqueId?: bigint };
 
@@ -18,12 +19,28 @@ export interface Prediction {
 
 /** What a player sees. Each method returns undefined for something that has not arrived. */
 export interface VisibleWorld {
+  readonly content: Content | undefined;
+  isInsideWorld(position: Position): boolean;
+  findTradeOffer(senderId: bigint): TradeOffer | undefined;
   getBlock(position: Position): number | undefined;
   getContainer(position: Position): Slots | undefined;
 }
 
-/** Removes as many of `items` as are present, and returns whether all were. It selects slots as the server does. */
-export function removeItems(slots: Slots, items: ItemCount): boolean {
+/** Returns a copy that shares no object with `prediction`. */
+export function copyPrediction({ blocks, removals, additions }: Prediction): Prediction {
+  const copyChange = ({ container, items: { type, count, uniqueId } }: ItemChange) => ({
+    container: container && copyPosition(container),
+    items: { type, count, uniqueId },
+  });
+  return {
+    blocks: blocks?.map(({ position, blockType }) => ({ position: copyPosition(position), blockType })),
+    removals: removals?.map(copyChange),
+    additions: additions?.map(copyChange),
+  };
+}
+
+/** Removes as many of `items` as are present, and returns the missing count. It selects slots as the server does. */
+export function removeItems(slots: Slots, items: ItemCount): number {
   let remainingCount = items.count;
   slots.forEach((stack, index) => {
     if (!stack || !isSameItem(stack, items)) return;
@@ -31,7 +48,7 @@ export function removeItems(slots: Slots, items: ItemCount): boolean {
     slots[index] = removedCount === stack.count ? undefined : { ...stack, count: stack.count - removedCount };
     remainingCount -= removedCount;
   });
-  return remainingCount === 0;
+  return remainingCount;
 }
 
 /** Adds as many of `items` as fit, first to the stacks of that item and then to empty slots. */
@@ -41,7 +58,7 @@ export function addItems(slots: Slots, items: ItemCount, stackLimit: number): vo
     slots.forEach((stack, index) => {
       if (remainingCount === 0 || (usesEmptySlots ? stack : !stack || !isSameItem(stack, items))) return;
       const presentCount = stack?.count ?? 0;
-      const count = Math.min(presentCount + remainingCount, stackLimit);
+      const count = Math.min(presentCount + remainingCount, Math.max(presentCount, stackLimit));
       slots[index] = {
         $typeName: "wildhearth.player.v1.Items",
         type: items.type,
@@ -51,6 +68,10 @@ export function addItems(slots: Slots, items: ItemCount, stackLimit: number): vo
       remainingCount -= count - presentCount;
     });
   }
+}
+
+export function toItemKey({ type, uniqueId = 0n }: ItemCount): string {
+  return `${type}/${uniqueId}`;
 }
 
 function isSameItem(stack: Items, items: ItemCount): boolean {

@@ -28,7 +28,11 @@ export class QueryWindow {
       return Promise.resolve({ status: "rejected", reason, payload: new Uint8Array() });
     }
     return new Promise((resolve) =>
-      this.pending.push({ query: { requestId: ++this.lastRequestId, queryId, payload }, isSent: false, resolve }),
+      this.pending.push({
+        query: { requestId: ++this.lastRequestId, queryId, payload: new Uint8Array(payload) },
+        isSent: false,
+        resolve,
+      }),
     );
   }
 

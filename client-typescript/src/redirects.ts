@@ -43,6 +43,7 @@ export class Standby {
 /** Alternates between the application's own gateways and those that the latest welcome named. */
 export class GatewayList {
   private addresses: string[] = [];
+  private lastAddress?: string;
   private attemptIndex = Math.floor(Math.random() * 1000);
   private failureCount = 0;
 
@@ -51,19 +52,23 @@ export class GatewayList {
     private readonly connectTo?: ConnectToAddress,
   ) {}
 
-  /** Leaves out `currentAddress`, because the list is used only once that gateway has failed. */
+  /** Puts `currentAddress` last, because the list is used only once that gateway has failed. */
   recordWelcome(addresses: string[], currentAddress?: string): void {
     this.addresses = addresses.filter((address) => address !== currentAddress);
+    this.lastAddress = currentAddress;
     this.failureCount = 0;
   }
 
-  /** Tries the learned gateways in turn from a random one, and one of the application's after each round. */
+  /** Each round tries the other learned gateways from a random one, one of the application's, and the last one used. */
   connectToNext(handler: ConnectionHandler): Connection {
-    const offset = this.failureCount++ % (this.addresses.length + 1);
-    const address = this.addresses[(this.attemptIndex + offset) % this.addresses.length];
-    return this.connectTo && address && offset < this.addresses.length
-      ? this.connectTo(address, handler)
-      : this.connect(this.attemptIndex++, handler);
+    const { addresses, lastAddress } = this;
+    const round = [
+      ...addresses.map((_, index) => addresses[(this.attemptIndex + index) % addresses.length]),
+      undefined,
+    ];
+    if (lastAddress) round.push(lastAddress);
+    const address = round[this.failureCount++ % round.length];
+    return this.connectTo && address ? this.connectTo(address, handler) : this.connect(this.attemptIndex++, handler);
   }
 }
 

@@ -30,7 +30,9 @@ export function connectWebSocket(url: string, handler: ConnectionHandler): Conne
   return {
     send: (frame) => socket.send(frame),
     close() {
-      socket.onopen = socket.onmessage = socket.onclose = socket.onerror = null;
+      socket.onopen = socket.onmessage = socket.onclose = null;
+      // The `ws` package reports an aborted handshake as an error, and throws it if there is no listener.
+      socket.onerror = () => undefined;
       socket.close();
     },
   };

@@ -1,6 +1,8 @@
+import { fromBinary } from "@bufbuild/protobuf";
+import { TradeOfferSchema, type TradeOffer } from "./generated/wildhearth/game_pb.js";
 import type { ContainerUpdate, Content, Items, PlayerUpdate, ServerFrame } from "./generated/wildhearth/player_pb.js";
 import { BlockDataView } from "./block-data-view.js";
-import { applyBlockChanges, decodeTerrain } from "./terrain.js";
+import { applyBlockChanges, CHUNK_SIDE, decodeTerrain, WORLD_HEIGHT } from "./terrain.js";
 
 export interface Position {
   x: number;
@@ -35,8 +37,31 @@ export class WorldView {
   /** The game's blocks and items, which arrive with the login. */
   content: Content | undefined;
   readonly blockData = new BlockDataView();
+  /** The player's custom data whose keys start with `client/`. */
+  readonly playerData = new Map<string, Uint8Array>();
+  private sideBlocks = 2 ** 24;
   private readonly chunks = new Map<string, Chunk>();
   private readonly containers = new Map<string, Container>();
+
+  isInsideWorld({ x, y, z }: Position): boolean {
+    const isBelow = (value: number, limit: number) => Number.isInteger(value) && value >= 0 && value < limit;
+    return isBelow(x, this.sideBlocks) && isBelow(y, WORLD_HEIGHT) && isBelow(z, this.sideBlocks);
+  }
+
+  /** Returns the nearest block in the world, whose size is the largest possible until the first welcome. */
+  clampPosition({ x, y, z }: Position): Position {
+    const clamp = (value: number, limit: number) => Math.min(Math.max(Math.floor(value) || 0, 0), limit - 1);
+    return { x: clamp(x, this.sideBlocks), y: clamp(y, WORLD_HEIGHT), z: clamp(z, this.sideBlocks) };
+  }
+
+  setWorldSide(sideChunks: number): void {
+    if (sideChunks > 0) this.sideBlocks = sideChunks * CHUNK_SIDE;
+  }
+
+  findTradeOffer(senderId: bigint): TradeOffer | undefined {
+    const encoding = this.playerData.get(`client/trade/${senderId}`);
+    return encoding && fromBinary(TradeOfferSchema, encoding);
+  }
 
   findChunk(chunkX: number, chunkZ: number): Chunk | undefined {
     return this.chunks.get(toChunkKey({ chunkX, chunkZ }));
@@ -59,7 +84,8 @@ export class WorldView {
   }
 
   addContainer(position: Position): void {
-    this.containers.set(toPositionKey(position), { position, slots: [], closeReason: "" });
+    const closeReason = this.isInsideWorld(position) ? "" : "the position is outside the world";
+    this.containers.set(toPositionKey(position), { position: copyPosition(position), slots: [], closeReason });
   }
 
   removeContainer(position: Position): void {
@@ -78,12 +104,22 @@ export class WorldView {
     this.content = frame.content ?? this.content;
     for (const update of frame.containerUpdates) {
       const container = update.position && this.containers.get(toPositionKey(update.position));
-      if (container) {
+      // A delta before the snapshot belongs to an earlier subscription.
+      if (container && (update.isSnapshot || update.closeReason || container.slots.length > 0)) {
         container.closeReason = update.closeReason;
         container.slots = update.closeReason ? [] : applySlots(container.slots, update);
       }
     }
-    for (const update of frame.playerUpdates) this.inventory = applySlots(this.inventory, update);
+    for (const update of frame.playerUpdates) this.applyPlayerUpdate(update);
+  }
+
+  private applyPlayerUpdate(update: PlayerUpdate): void {
+    this.inventory = applySlots(this.inventory, update);
+    if (update.isSnapshot) this.playerData.clear();
+    for (const { key, value } of update.data) {
+      if (value.length > 0) this.playerData.set(key, value);
+      else this.playerData.delete(key);
+    }
   }
 
   private updateChunk(update: ChunkVersion & { blockChanges: number[] }, blocks: Uint16Array): void {
@@ -102,6 +138,10 @@ function applySlots(previous: Slots, update: ContainerUpdate | PlayerUpdate): Sl
 
 export function toChunkKey(chunk: { chunkX: number; chunkZ: number }): string {
   return `${chunk.chunkX},${chunk.chunkZ}`;
+}
+
+export function copyPosition({ x, y, z }: Position): Position {
+  return { x, y, z };
 }
 
 export function toPositionKey({ x, y, z }: Position): string {

@@ -1,7 +1,9 @@
 import assert from "node:assert/strict";
 import { test, type TestContext } from "node:test";
+import { create, fromBinary, toBinary } from "@bufbuild/protobuf";
+import { CancelTradeSchema, IgniteExplosiveSchema, TradeOfferSchema } from "../../src/generated/wildhearth/game_pb";
 import { Feature, Outcome } from "../../src/generated/wildhearth/player_pb";
-import { breakBlock, exchangeItems, placeBlock } from "../../src/actions";
+import { breakBlock, cancelTrade, exchangeItems, igniteExplosive, placeBlock } from "../../src/actions";
 import { getBlockIndex } from "../../src/terrain";
 import { FakeGateway } from "./fake-gateway";
 
@@ -138,4 +140,92 @@ test("numbers each move once for each connection", async (context) => {
   await gateway.acceptLogin(0n);
 
   assert.deepEqual(listNumbers(), [2n]);
+});
+
+test("shows a reopened container only from its snapshot on", async (context) => {
+  const gateway = await logIn(context);
+  gateway.client.closeContainer(CHEST);
+  gateway.client.openContainer(CHEST);
+
+  gateway.sendFrame({ containerUpdates: [{ position: CHEST, version: 6n, ...createSlots(3) }] });
+
+  assert.equal(gateway.client.predictedView.getContainer(CHEST), undefined);
+});
+
+test("does not reopen a container that the gateway has closed", async (context) => {
+  const gateway = await logIn(context);
+  gateway.sendFrame({ containerUpdates: [{ position: CHEST, closeReason: "out of reach" }] });
+
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+
+  assert.deepEqual(
+    gateway.frames.flatMap((frame) => frame.openContainers),
+    [],
+  );
+});
+
+test("moves only those items of a saved withdrawal that its source shows", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(exchangeItems({ container: CHEST, withdrawal: { type: STONE, count: 10 } }));
+  gateway.sendFrame({ containerUpdates: [{ position: CHEST, version: 6n, ...createSlots(4) }] });
+  const changedChunks = [{ ...CHEST_EFFECT, version: 8n }];
+
+  gateway.sendFrame({
+    editReplies: [{ sequenceNumber: 1n, outcome: Outcome.SAVED, changedChunks, changesInventory: true }],
+  });
+
+  assert.deepEqual(readView(gateway), [0, 14, undefined]);
+});
+
+test("predicts a plug-in's block, its drops and their stack limit", async (context) => {
+  const [ore, gem] = [12_000, 31_000];
+  const gateway = await logIn(context);
+  const { client } = gateway;
+  const block = { isBuildable: true, drops: [{ type: gem, count: 3 }] };
+  gateway.sendFrame({
+    content: {
+      itemTypes: [
+        { type: ore, block },
+        { type: gem, stackLimit: 2 },
+      ],
+    },
+    playerUpdates: [{ slots: [{ items: { type: ore, count: 1 } }] }],
+  });
+
+  void client.submitEdit(placeBlock({ position: BLOCK, blockType: ore }));
+  assert.equal(client.predictedView.getBlock(BLOCK), ore);
+  void client.submitEdit(breakBlock({ position: BLOCK }));
+
+  assert.deepEqual(
+    client.predictedView.inventory.flatMap((items) => [items?.type, items?.count]),
+    [gem, 2, gem, 1],
+  );
+});
+
+test("declines only the offer in view", async (context) => {
+  const gateway = await logIn(context);
+  const value = toBinary(TradeOfferSchema, create(TradeOfferSchema, { senderId: 3n, offerId: 40n }));
+  gateway.sendFrame({ playerUpdates: [{ data: [{ key: "client/trade/3", value }] }] });
+
+  void gateway.client.submitEdit(cancelTrade({ senderId: 3n, recipientId: 7n }));
+
+  assert.deepEqual(
+    gateway.listEdits().map((edit) => fromBinary(CancelTradeSchema, edit.payload).offerId),
+    [40n],
+  );
+});
+
+test("sends the checksum of a chain reaction at the world's edge", async (context) => {
+  const gateway = await logIn(context);
+  const explosives = [1, 4].map((x) => (10_004 << 16) | getBlockIndex(x, 2, 4));
+  gateway.sendFrame({ chunkDeltas: [{ version: 6n, blockChanges: [PLACEMENT, ...explosives] }] });
+
+  void gateway.client.submitEdit(igniteExplosive({ position: { x: 1, y: 2, z: 4 } }));
+
+  // The expected value is that of the server's Blast.computeChecksum.
+  assert.deepEqual(
+    gateway.listEdits().map((edit) => fromBinary(IgniteExplosiveSchema, edit.payload).blastChecksum),
+    [232679021],
+  );
 });
