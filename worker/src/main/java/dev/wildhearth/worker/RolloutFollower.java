@@ -4,8 +4,11 @@ import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.player.GatewayConnection;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,6 +23,7 @@ final class RolloutFollower {
 
     private final WorkerContext worker;
     private final RuleSource source;
+    private final Set<GatewayConnection> gateways = new LinkedHashSet<>();
     private PluginRollout rollout = PluginRollout.NONE;
 
     /** The rollout whose rules the engine has. */
@@ -36,6 +40,18 @@ final class RolloutFollower {
 
     boolean isPaused() {
         return isPaused;
+    }
+
+    /** Returns {@code gateway}, which receives the content of each version that is activated until it is closed. */
+    GatewayConnection subscribeGateway(GatewayConnection gateway) {
+        gateways.removeIf(GatewayConnection::isClosed);
+        gateways.add(gateway);
+        return gateway;
+    }
+
+    /** Returns whether another worker may already run a later version than this one. */
+    boolean mayHaveOutdatedRules(@Nullable WorkerSession session) {
+        return rollout.number() > activeNumber || (session != null && isPaused);
     }
 
     /** Returns whether other workers run a version that this one has not loaded. */
@@ -84,5 +100,6 @@ final class RolloutFollower {
         worker.engine().replaceRules(rules);
         activeNumber = rollout.number();
         source.onActivated(rollout.number(), rollout.version());
+        gateways.forEach(gateway -> gateway.announceContent(worker.engine().getContent()));
     }
 }

@@ -39,6 +39,7 @@ public final class Worker implements Server {
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final WorkerContext worker;
+    private final TickClock clock;
     private final MachineScheduler machines;
     private final BlockUpdateScheduler blockUpdates;
     private final RolloutFollower rollout;
@@ -69,13 +70,15 @@ public final class Worker implements Server {
                 new SuspendedOwners(context.loop(), clients.resourceReader()),
                 new WorkerMetrics(context.metrics()));
         rollout = new RolloutFollower(worker, ruleSource);
-        QueryService.startServing(context, worker, rollout::lacksRules);
+        QueryService.startServing(context, worker, rollout::lacksRules, () -> rollout.mayHaveOutdatedRules(session));
+        clock = new TickClock(context.loop());
         reportStorageReachability();
-        var clock = new TickClock(context.loop());
         blockUpdates = new BlockUpdateScheduler(worker, clock);
         machines = new MachineScheduler(worker, clock, clients.machineIndex(), blockUpdates);
-        lastReportTick = clock.getCurrentTick();
-        clock.startTicking(this::runTick);
+        clock.synchronizeClock(context, () -> {
+            lastReportTick = clock.getCurrentTick();
+            clock.startTicking(this::runTick);
+        });
         worker.placement().addListener(() -> rollout.followRollout(session));
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
         context.network()
@@ -87,7 +90,7 @@ public final class Worker implements Server {
                         EditProtocol.PROTOCOL,
                         connection -> new RequestHandler(
                                 context.loop(),
-                                new GatewayConnection(context.loop(), connection),
+                                rollout.subscribeGateway(new GatewayConnection(context.loop(), connection)),
                                 () -> Optional.ofNullable(session),
                                 () -> worker.engine().getContent()));
     }
@@ -195,7 +198,8 @@ public final class Worker implements Server {
     /** A worker that cannot commit, read or run rules must not keep areas and leases from workers that can. */
     private void reportStorageReachability() {
         worker.lockSession()
-                .setStorageReachable(!rollout.lacksRules()
+                .setStorageReachable(clock.isSynchronized()
+                        && !rollout.lacksRules()
                         && worker.commitStream().isConnected()
                         && worker.resourceReader().isConnected());
     }

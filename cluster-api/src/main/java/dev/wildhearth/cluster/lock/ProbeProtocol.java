@@ -17,5 +17,5 @@ public final class ProbeProtocol {
     public record Probe(long number) implements Idempotent {}
 
     /** {@code members} is the latest committed configuration that the replica knows. */
-    public record Answer(long number, List<NodeId> members) implements Idempotent {}
+    public record Answer(long number, List<NodeId> members, long wallClockMillis) implements Idempotent {}
 }

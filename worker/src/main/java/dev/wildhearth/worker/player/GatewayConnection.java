@@ -44,7 +44,7 @@ public final class GatewayConnection {
         connection.send(isStalled ? EditProtocol.Replies.STALLED : EditProtocol.Replies.READY);
     }
 
-    boolean isClosed() {
+    public boolean isClosed() {
         return isClosed;
     }
 

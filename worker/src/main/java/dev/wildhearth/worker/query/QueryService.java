@@ -23,15 +23,16 @@ public final class QueryService {
 
     final WorkerContext worker;
     final QueryRunQueue runQueue;
+
     private final Map<QueryProtocol.Status, Metrics.Counter> counters = new EnumMap<>(QueryProtocol.Status.class);
     private final int[] readCounts;
 
     /** The size of the copies of all unfinished queries. */
     private long loadedBytes;
 
-    private QueryService(NodeContext context, WorkerContext worker) {
+    private QueryService(NodeContext context, WorkerContext worker, BooleanSupplier mayHaveOutdatedRules) {
         this.worker = worker;
-        runQueue = new QueryRunQueue(worker.loop());
+        runQueue = new QueryRunQueue(worker.loop(), mayHaveOutdatedRules);
         readCounts = new int[worker.world().partitionCount()];
         for (QueryProtocol.Status status : QueryProtocol.Status.values()) {
             counters.put(
@@ -46,8 +47,12 @@ public final class QueryService {
     }
 
     /** While {@code hasOutdatedRules}, queries get no response, so gateways send them to another worker. */
-    public static void startServing(NodeContext context, WorkerContext worker, BooleanSupplier hasOutdatedRules) {
-        var service = new QueryService(context, worker);
+    public static void startServing(
+            NodeContext context,
+            WorkerContext worker,
+            BooleanSupplier hasOutdatedRules,
+            BooleanSupplier mayHaveOutdatedRules) {
+        var service = new QueryService(context, worker, mayHaveOutdatedRules);
         context.network().listen(QueryProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
             @Override
             public void onMessage(QueryProtocol.Request request) {

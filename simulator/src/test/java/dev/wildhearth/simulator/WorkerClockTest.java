@@ -1,0 +1,47 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.world.Machine;
+import java.time.Duration;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** A worker that starts with a wrong wall clock numbers its ticks like the rest of the cluster. */
+class WorkerClockTest {
+    private static final int ACTION_ID = 1000;
+
+    private long lastTick;
+
+    @ParameterizedTest
+    @CsvSource({"WORKER, 1", "WORKER, -1", "LOCK, 1"})
+    void oneWrongClockShiftsNoTick(Role role, int offsetHours) {
+        try (TestCluster cluster = PluginAssembly.startCluster(
+                SimulationSettings.DEFAULTS.withWorkerCount(1),
+                registry -> registry.addAction(
+                        ACTION_ID,
+                        PluginAssembly.createRule(
+                                (_, _) -> {}, (_, transaction) -> lastTick = transaction.getCurrentTick())))) {
+            PlayerClient player = cluster.logIn(1);
+            cluster.saveEdit(player, PluginAssembly.createAction(ACTION_ID, 0));
+            long initialTick = lastTick;
+
+            Duration restartTime = cluster.measureDuration(() -> {
+                cluster.getWorker(0).crashProcess();
+                cluster.servers
+                        .getNodes(role)
+                        .getFirst()
+                        .getMachine()
+                        .getClock()
+                        .stepWallClock(Duration.ofHours(offsetHours));
+                cluster.getWorker(0).ensureRunning();
+                cluster.saveEdit(player, PluginAssembly.createAction(ACTION_ID, 0));
+            });
+
+            assertThat(lastTick - initialTick).isBetween(0L, restartTime.dividedBy(Machine.Schedule.TICK_DURATION) + 2);
+        }
+    }
+}
