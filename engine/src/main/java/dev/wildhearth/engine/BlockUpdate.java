@@ -2,7 +2,9 @@ package dev.wildhearth.engine;
 
 import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.BlockUpdateQueue;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.WorldSettings;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +33,7 @@ public final class BlockUpdate {
         rule = rules.findBlockRule(blockType);
     }
 
-    /** Returns 0 if the block has no rule, in which case the edit only removes the update. */
+    /** Returns 0 if the block has no rule, in which case the edit only postpones the update. */
     public int getRuleId() {
         return rule == null ? 0 : rule.ruleId();
     }
@@ -43,11 +45,17 @@ public final class BlockUpdate {
         var origin = new EditOrigin(getRuleId(), null, position, isIsolated);
         return new PreparedEdit(resources, QuotaLedger.NO_PAYER, workingSet -> {
                     var transaction = new InterceptorContext(workingSet, origin);
-                    if (transaction.getBlock(position) == blockType
-                            && new BlockEvents(workingSet).tryTakeDueUpdate(position)
-                            && rule != null) {
+                    if (transaction.getBlock(position) != blockType) {
+                        return;
+                    }
+                    if (rule == null) {
+                        // A later version of the plug-ins may have the rule again, but none has a rule for air.
+                        skipUpdate(workingSet, blockType != NaturalBlocks.AIR);
+                    } else if (new BlockEvents(workingSet).tryReplaceDueUpdate(position, BlockUpdateQueue.NO_TICK)) {
                         workingSet.updatedPosition = position;
                         rule.selectForm(isIsolated).updateBlock(position, transaction);
+                        workingSet.blockRuleMutationCount =
+                                workingSet.getUndoLog().size();
                         workingSet.interceptChanges(origin);
                     }
                 })
@@ -56,11 +64,12 @@ public final class BlockUpdate {
 
     /** Returns the edit that follows a rejected run. It postpones the update after a fault, and otherwise removes it. */
     public PreparedEdit prepareRejection(boolean isFault, ResourceSet resources) {
-        return new PreparedEdit(resources, QuotaLedger.NO_PAYER, workingSet -> {
-            var events = new BlockEvents(workingSet);
-            if (events.tryTakeDueUpdate(position) && isFault) {
-                events.scheduleUpdate(position, RETRY_DELAY_TICKS);
-            }
-        });
+        return new PreparedEdit(resources, QuotaLedger.NO_PAYER, workingSet -> skipUpdate(workingSet, isFault));
+    }
+
+    private void skipUpdate(WorkingSet workingSet, boolean isRetried) {
+        long newDueTick =
+                isRetried ? workingSet.environment.getCurrentTick() + RETRY_DELAY_TICKS : BlockUpdateQueue.NO_TICK;
+        var _ = new BlockEvents(workingSet).tryReplaceDueUpdate(position, newDueTick);
     }
 }

@@ -11,6 +11,9 @@ public interface Environment {
     @Nullable
     Resource findResource(ResourceId resourceId);
 
+    /** A failed run has left this copy in an undefined state, so it must not be used again. */
+    default void discardResource(ResourceId resourceId) {}
+
     /** Returns a nonzero id that no worker has ever returned. */
     long allocateUniqueItemId();
 
@@ -20,7 +23,7 @@ public interface Environment {
         return getWallClockMillis() / Machine.Schedule.TICK_DURATION.toMillis();
     }
 
-    /** A run has scheduled a block update. The run may still be rejected. */
+    /** A run has scheduled a block update. Its commit may still fail. */
     default void onBlockUpdateScheduled(ResourceId chunkId, long dueTick) {}
 
     /** Returns whether a ban may have suspended the machines of {@code ownerId}, whose steps are then deferred. */

@@ -46,6 +46,11 @@ public final class TestWorld {
         }
 
         @Override
+        public void discardResource(ResourceId resourceId) {
+            throw new AssertionError("an error interrupted a mutation: resourceId=" + resourceId);
+        }
+
+        @Override
         public long allocateUniqueItemId() {
             return ++lastUniqueItemId;
         }

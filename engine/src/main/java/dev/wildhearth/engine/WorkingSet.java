@@ -54,6 +54,9 @@ final class WorkingSet {
     @Nullable
     BlockPosition updatedPosition;
 
+    /** The length of the undo log when the rule of {@link #updatedPosition} returned. */
+    int blockRuleMutationCount;
+
     private final ResourceSet resources;
     private final List<ResourceChange> changes = new ArrayList<>(4);
     private final List<UndoEntry> undoLog = new ArrayList<>(4);
@@ -70,6 +73,9 @@ final class WorkingSet {
 
     /** The first resource that the run could not use. */
     private @Nullable ResourceId missingResourceId;
+
+    /** Remains set if an error, such as a stack overflow, has interrupted a mutation. No rollback can repair that copy. */
+    private @Nullable Resource mutatingResource;
 
     private boolean isClosed;
 
@@ -134,7 +140,9 @@ final class WorkingSet {
         undoLog.add(new UndoEntry(resource, inverse));
         // If anything below throws, a rule that catches it can neither continue nor commit.
         isClosed = true;
+        mutatingResource = resource;
         ResourceChange.applyMutation(changes, resource, mutation, inverse);
+        mutatingResource = null;
         if (mutation instanceof SetSlot after && inverse instanceof SetSlot before) {
             ledger.addItems(after.stack());
             ledger.subtractItems(before.stack());
@@ -174,7 +182,7 @@ final class WorkingSet {
     }
 
     boolean isIncomplete() {
-        return missingResourceId != null;
+        return missingResourceId != null && mutatingResource == null;
     }
 
     @Nullable
@@ -203,6 +211,9 @@ final class WorkingSet {
     ExecutionResult.Applied commit() {
         countAccess();
         ledger.requireBalance();
+        var blockEvents = new BlockEvents(this);
+        blockEvents.removeUpdatesWithoutRule();
+        blockEvents.reportScheduledUpdates();
         isClosed = true;
         long logBytes = deltaBytes - (long) undoLog.size() * (MAX_FIXED_MUTATION_BYTES - TYPICAL_MUTATION_BYTES);
         return new ExecutionResult.Applied(changes, logBytes, addedBytes, machineOwnerId, output);
@@ -230,7 +241,14 @@ final class WorkingSet {
 
     void rollBack() {
         isClosed = true;
-        undoLog.reversed().forEach(entry -> entry.resource().apply(entry.inverse()));
+        for (UndoEntry entry : undoLog.reversed()) {
+            if (!entry.resource().equals(mutatingResource)) {
+                entry.resource().apply(entry.inverse());
+            }
+        }
+        if (mutatingResource != null) {
+            environment.discardResource(mutatingResource.getId());
+        }
     }
 
     private RejectionException markIncomplete(ResourceId resourceId) {

@@ -101,6 +101,45 @@ class ExtensionRulesTest {
     }
 
     @Test
+    void notifiesUpdatedBlockOfInterceptorsChange() {
+        var neighborTypes = new ArrayList<Integer>();
+        TestWorld world = createWorld(registry -> {
+            registry.addBlockRule(1001, Set.of(500), (position, transaction) -> {
+                neighborTypes.add(transaction.getBlock(NEIGHBOR));
+                transaction.getBlockData(position).setValue("state", new byte[] {1});
+            });
+            registry.addInterceptor(1002, (_, transaction) -> {
+                if (transaction.findActor().isEmpty()) {
+                    transaction.setBlock(NEIGHBOR, 7);
+                }
+            });
+        });
+        setBlock(world, 500);
+
+        world.advanceTicks(5);
+
+        assertThat(neighborTypes).containsExactly(NaturalBlocks.AIR, 7);
+    }
+
+    @Test
+    void keepsNoUpdateOfBlockWithoutRule() {
+        TestWorld world = createWorld(registry -> registry.addBlockRule(1001, Set.of(500), (_, _) -> {}));
+        setBlock(world, 500);
+
+        setBlock(world, NaturalBlocks.STONE);
+        assertThat(world.hasPendingBlockUpdates()).isFalse();
+        world.update(transaction -> transaction.scheduleBlockUpdate(POSITION, 5));
+        assertThat(world.hasPendingBlockUpdates()).isFalse();
+    }
+
+    @Test
+    void rejectsRecordWithReservedName() {
+        Outcome outcome = runAction(createWorld(_ -> {}), transaction -> transaction.createRecord("wildhearth/limits"));
+
+        assertThat(outcome.reason()).isEqualTo("record name is reserved: prefix=wildhearth/");
+    }
+
+    @Test
     void keepsBlockDataUntilNewTypeIsSaved() {
         TestWorld world = createWorld(_ -> {});
         world.update(transaction -> transaction.getBlockData(POSITION).setValue("client/a", new byte[] {1}));

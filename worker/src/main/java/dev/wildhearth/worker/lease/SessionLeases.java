@@ -176,6 +176,12 @@ public final class SessionLeases {
         invalidateLease(lease);
     }
 
+    /** Makes a damaged copy unusable at once. Its edits restart later, because one of them is running. */
+    public void discardDamagedCopy(Lease lease) {
+        discardCopy(lease);
+        worker.loop().execute(() -> invalidateLease(lease));
+    }
+
     /** Discards the cached copy and gives up the lease. Edits that need the resource then request a new grant. */
     private void invalidateLease(Lease lease) {
         discardCopy(lease);

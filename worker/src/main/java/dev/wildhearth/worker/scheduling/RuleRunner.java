@@ -1,5 +1,7 @@
 package dev.wildhearth.worker.scheduling;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.Environment;
@@ -11,6 +13,8 @@ import dev.wildhearth.worker.lease.SessionLeases;
 import dev.wildhearth.worker.routing.LoadTracker;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
+import java.util.Map;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Runs rules on the resources that a session has leased, and gives them that session's unique item ids. */
@@ -27,6 +31,11 @@ public final class RuleRunner implements Environment {
     private final BlockUpdateTimer updateTimer;
     private final SuspendedOwners suspendedOwners;
     private final SessionId sessionId;
+
+    /** The results of runs that have damaged a copy. Each is returned once that resource is loaded again. */
+    private final Map<PreparedEdit, ExecutionResult> pendingRejections = new WeakHashMap<>();
+
+    private boolean hasDiscardedResource;
     private long uniqueItemCount;
 
     public RuleRunner(
@@ -52,7 +61,14 @@ public final class RuleRunner implements Environment {
 
     /** Requires {@link #hasUniqueItemIds}. */
     public ExecutionResult executeEdit(PreparedEdit edit, ResourceId anchorChunk) {
-        ExecutionResult result = engine.executeEdit(edit, this);
+        hasDiscardedResource = false;
+        ExecutionResult result = pendingRejections.isEmpty() ? null : pendingRejections.remove(edit);
+        if (result == null) {
+            result = engine.executeEdit(edit, this);
+        }
+        if (hasDiscardedResource && result instanceof ExecutionResult.Rejected rejected) {
+            pendingRejections.put(edit, new ExecutionResult.Rejected(rejected.reason(), true));
+        }
         // A run can declare a resource and fail before it uses it. The commit of a rejection guards that resource too.
         if (result instanceof ExecutionResult.Rejected && !leases.areResourcesUsable(edit.getResources())) {
             return new ExecutionResult.Incomplete();
@@ -79,6 +95,12 @@ public final class RuleRunner implements Environment {
     @Override
     public @Nullable Resource findResource(ResourceId resourceId) {
         return leases.findUsableResource(resourceId);
+    }
+
+    @Override
+    public void discardResource(ResourceId resourceId) {
+        hasDiscardedResource = true;
+        leases.discardDamagedCopy(requireNonNull(leases.findLease(resourceId)));
     }
 
     @Override
