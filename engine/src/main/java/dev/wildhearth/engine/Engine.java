@@ -25,6 +25,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -90,7 +91,9 @@ public final class Engine {
                 actor.hasPermission(Actor.ADMIN_PERMISSION) ? QuotaLedger.NO_PAYER : actor.playerId(),
                 resources -> {
                     Consumer<WorkingSet> action = bindRule(
-                            selectForm(rules.getAction(actionId), isIsolated),
+                            rules.getAction(actionId),
+                            _ -> RuleCaller.ofRequest(actor),
+                            isIsolated,
                             payload,
                             () -> actor,
                             resources,
@@ -114,7 +117,9 @@ public final class Engine {
                 QuotaLedger.NO_PAYER,
                 resources -> addInterceptors(
                         bindRule(
-                                selectForm(rules.getMachine(machine.ruleId()), isIsolated),
+                                rules.getMachine(machine.ruleId()),
+                                ownerId -> RuleCaller.ofStep(ownerId, position),
+                                isIsolated,
                                 machine.configuration().clone(),
                                 null,
                                 resources,
@@ -150,7 +155,9 @@ public final class Engine {
                 ResourceId.ofPlayer(actor.playerId()),
                 QuotaLedger.NO_PAYER,
                 resources -> bindRule(
-                                selectForm(rules.getQuery(queryId), isIsolated),
+                                rules.getQuery(queryId),
+                                _ -> RuleCaller.ofRequest(actor),
+                                isIsolated,
                                 payload,
                                 () -> actor,
                                 resources,
@@ -257,16 +264,20 @@ public final class Engine {
                 : new RejectionException(rejection.reason());
     }
 
-    private static <P, T extends Transaction> Rule<P, T> selectForm(Rule<P, T> rule, boolean isIsolated) {
-        return isIsolated && rule instanceof IsolatableRule<P, T> isolatable ? isolatable.getIsolatedRule() : rule;
+    private static <P, T extends Transaction> Rule<P, T> selectForm(
+            Rule<P, T> rule, RuleCaller caller, boolean isIsolated) {
+        return rule instanceof IsolatableRule<P, T> isolatable ? isolatable.bindCaller(caller, isIsolated) : rule;
     }
 
     private static <P, T extends Transaction> Consumer<WorkingSet> bindRule(
-            Rule<P, T> rule,
+            Rule<P, T> unboundRule,
+            LongFunction<RuleCaller> callerByOwner,
+            boolean isIsolated,
             byte[] encodedPayload,
             @Nullable Authorization authorization,
             ResourceSet resources,
             Function<WorkingSet, T> transactionFactory) {
+        Rule<P, T> rule = selectForm(unboundRule, callerByOwner.apply(0), isIsolated);
         try {
             P payload = rule.decodePayload(encodedPayload);
             if (authorization != null) {
@@ -287,7 +298,8 @@ public final class Engine {
                 }
                 var stops = new MachineStops(workingSet);
                 stops.requireRunning(position);
-                rule.apply(payload, transaction);
+                selectForm(unboundRule, callerByOwner.apply(workingSet.machineOwnerId), isIsolated)
+                        .apply(payload, transaction);
                 stops.recordPosition(position);
             };
         } catch (IOException | DecodingException e) {

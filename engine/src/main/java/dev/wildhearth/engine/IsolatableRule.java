@@ -5,6 +5,6 @@ import dev.wildhearth.api.Transaction;
 
 /** A rule that might block the thread that calls it. */
 public interface IsolatableRule<P, T extends Transaction> extends Rule<P, T> {
-    /** Returns the same rule in a slower form, whose calls return within a timeout whatever its code does. */
-    Rule<P, T> getIsolatedRule();
+    /** Returns the same rule for {@code caller}. An isolated one is slower, but its calls always return within a timeout. */
+    Rule<P, T> bindCaller(RuleCaller caller, boolean isIsolated);
 }

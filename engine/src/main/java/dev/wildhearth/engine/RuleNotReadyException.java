@@ -1,6 +1,6 @@
 package dev.wildhearth.engine;
 
-/** The rule is initializing its classes, or was replaced. The run ends with {@link ExecutionResult.Deferred}. */
+/** The rule is initializing its classes, was replaced, or is suspended for a step. The run ends with {@link ExecutionResult.Deferred}. */
 public final class RuleNotReadyException extends RuntimeException {
     private static final long serialVersionUID = 1;
 

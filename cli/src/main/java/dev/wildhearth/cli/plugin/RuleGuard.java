@@ -1,8 +1,10 @@
 package dev.wildhearth.cli.plugin;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.wildhearth.engine.RuleCaller;
 import dev.wildhearth.engine.RuleFaultException;
 import dev.wildhearth.engine.RuleNotReadyException;
-import java.time.Duration;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -10,7 +12,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the calls of one plug-in rule. A call that times out or exhausts the heap is rejected, and the rule is then
- * suspended, so that repeated requests cannot occupy the worker.
+ * suspended (after a timeout, see {@link SuspendedCallers}), so that repeated requests cannot occupy the worker.
  *
  * <p>A call normally runs on the event loop, which it can block for good. An isolated call runs on a {@link RuleThread},
  * which can be abandoned, and takes tens of microseconds longer. It is used wherever blocking is likely. An edit that has
@@ -21,7 +23,6 @@ final class RuleGuard {
     static final int INITIAL_ISOLATED_CALL_COUNT = 100;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RuleGuard.class);
-    private static final Duration SUSPENSION_TIME = Duration.ofSeconds(30);
 
     /** A rule whose class loading outlasts so many calls times out, so that no edit is deferred for ever. */
     private static final int MAX_DEFERRAL_COUNT = 20;
@@ -34,14 +35,15 @@ final class RuleGuard {
 
     private final int ruleId;
     private final RuleWatchdog watchdog;
+    private final SuspendedCallers suspendedCallers = new SuspendedCallers();
     private long remainingIsolatedCallCount;
     private int deferralCount;
-    private boolean isSuspended;
-    private long suspendedUntilNanos;
     private volatile boolean hasExhaustedHeap;
 
     /** The rule does not run while this thread lives, so it holds at most one. */
     private @Nullable RuleThread abandonedThread;
+
+    private @Nullable RuleCaller abandonedCaller;
 
     /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
     RuleGuard(int ruleId, RuleWatchdog watchdog, boolean hasBlocked) {
@@ -51,22 +53,22 @@ final class RuleGuard {
     }
 
     <A, R, E extends Exception> @Nullable R runCall(
-            boolean isIsolated, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
-        requireRunnable();
+            RuleCaller caller, boolean isIsolated, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
+        requireRunnable(caller);
         if (isIsolated || remainingIsolatedCallCount > 0 || watchdog.hasAbandonedThread()) {
             remainingIsolatedCallCount--;
-            return runOnRuleThread(argumentType, argument, call);
+            return runOnRuleThread(caller, argumentType, argument, call);
         }
         RuleTimer timer = watchdog.getEventLoopTimer();
         try {
             return runTimed(timer, argument, call);
         } catch (RuleFaultException e) {
-            suspendAfterTimeout(timer);
+            suspendAfterTimeout(caller, timer);
             throw e;
         }
     }
 
-    private void requireRunnable() {
+    private void requireRunnable(RuleCaller caller) {
         if (hasExhaustedHeap) {
             throw new RuleFaultException("rule is suspended after exhausting the heap: ruleId=" + ruleId);
         }
@@ -75,13 +77,15 @@ final class RuleGuard {
             if (isAlive && !abandonedThread.timer.hasTimedOut()) {
                 throw new RuleNotReadyException();
             }
-            suspendAfterTimeout(abandonedThread.timer);
+            suspendAfterTimeout(isAlive ? caller : requireNonNull(abandonedCaller), abandonedThread.timer);
             abandonedThread = isAlive ? abandonedThread : null;
         }
-        if (isSuspended && System.nanoTime() - suspendedUntilNanos < 0) {
-            throw new RuleFaultException("rule is suspended after a timeout: ruleId=" + ruleId);
+        if (suspendedCallers.isSuspended(caller)) {
+            // A step is deferred, because another machine or block may have caused the suspension.
+            throw caller.isRequest()
+                    ? new RuleFaultException("rule is suspended after a timeout: ruleId=" + ruleId)
+                    : new RuleNotReadyException();
         }
-        isSuspended = false;
     }
 
     /** A timeout replaces the call's own result, because the rule may have caught the abort. */
@@ -107,28 +111,28 @@ final class RuleGuard {
     }
 
     private <A, R, E extends Exception> @Nullable R runOnRuleThread(
-            Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
+            RuleCaller caller, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
         RuleThread thread = watchdog.getIdleThread();
         var access = new RevocableAccess();
         A revocableArgument = argumentType.isInterface() ? access.wrapTarget(argumentType, argument) : argument;
         var task = new FutureTask<R>(() -> runTimed(thread.timer, revocableArgument, call));
         boolean hasEnded = thread.tryRunCall(task);
         access.revokeAccess();
-        suspendAfterTimeout(thread.timer);
+        suspendAfterTimeout(caller, thread.timer);
         if (hasEnded) {
             return task.state() == FutureTask.State.SUCCESS ? task.resultNow() : rethrowFailure(task.exceptionNow());
         }
         abandonedThread = thread;
+        abandonedCaller = caller;
         if (!thread.timer.hasTimedOut() && ++deferralCount <= MAX_DEFERRAL_COUNT) {
             throw new RuleNotReadyException();
         }
         throw createTimeoutFault();
     }
 
-    private void suspendAfterTimeout(RuleTimer timer) {
+    private void suspendAfterTimeout(RuleCaller caller, RuleTimer timer) {
         if (timer.hasTimedOut()) {
-            isSuspended = true;
-            suspendedUntilNanos = System.nanoTime() + SUSPENSION_TIME.toNanos();
+            suspendedCallers.suspendCaller(caller);
         }
         if (timer.hasIgnoredAbort()) {
             remainingIsolatedCallCount = Long.MAX_VALUE;

@@ -3,6 +3,7 @@ package dev.wildhearth.cli.plugin;
 import dev.wildhearth.api.BlockRule;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.engine.Isolatable;
+import dev.wildhearth.engine.RuleCaller;
 import dev.wildhearth.world.BlockPosition;
 
 /** Passes every call of a plug-in's block rule through its {@link RuleGuard}, like {@link TimeLimitedRule}. */
@@ -15,7 +16,7 @@ record TimeLimitedBlockRule(BlockRule rule, RuleGuard guard, boolean isIsolated)
 
     @Override
     public void updateBlock(BlockPosition position, Transaction transaction) {
-        guard.runCall(isIsolated, Transaction.class, transaction, argument -> {
+        guard.runCall(RuleCaller.ofStep(0, position), isIsolated, Transaction.class, transaction, argument -> {
             rule.updateBlock(position, argument);
             return null;
         });

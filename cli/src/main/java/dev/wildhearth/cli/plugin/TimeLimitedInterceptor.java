@@ -4,6 +4,7 @@ import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.InterceptorTransaction;
 import dev.wildhearth.api.WorldChange;
 import dev.wildhearth.engine.Isolatable;
+import dev.wildhearth.engine.RuleCaller;
 import java.util.List;
 
 /** Passes every call of a plug-in's interceptor through its {@link RuleGuard}, like {@link TimeLimitedRule}. */
@@ -16,7 +17,13 @@ record TimeLimitedInterceptor(Interceptor interceptor, RuleGuard guard, boolean 
 
     @Override
     public void interceptChanges(List<WorldChange> changes, InterceptorTransaction transaction) {
-        guard.runCall(isIsolated, InterceptorTransaction.class, transaction, argument -> {
+        RuleCaller caller = transaction
+                .findActor()
+                .map(RuleCaller::ofRequest)
+                .orElseGet(() -> RuleCaller.ofStep(
+                        transaction.findAuthorId().orElse(0),
+                        transaction.findSourcePosition().orElseThrow()));
+        guard.runCall(caller, isIsolated, InterceptorTransaction.class, transaction, argument -> {
             interceptor.interceptChanges(changes, argument);
             return null;
         });

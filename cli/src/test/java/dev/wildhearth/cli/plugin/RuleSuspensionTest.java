@@ -1,0 +1,98 @@
+package dev.wildhearth.cli.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Outcome;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A timeout suspends a rule only for its caller, until several callers have timed out. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class RuleSuspensionTest {
+    private static final int ENDLESS_TYPE = 9;
+    private static final String SOURCE = """
+            import dev.wildhearth.api.*;
+
+            public class TestPlugin implements GamePlugin {
+                public void registerRules(GameRegistry registry) {
+                    registry.addAction(1000, new Rule<Byte, ActionTransaction>() {
+                        public Byte decodePayload(byte[] payload) { return payload[0]; }
+
+                        public void apply(Byte type, ActionTransaction transaction) {
+                            transaction.setBlock(transaction.getActor().position(), type);
+                        }
+                    });
+                    registry.addInterceptor(1001, (changes, transaction) -> {
+                        int type = transaction.getBlock(changes.get(0).position());
+                        while (type == 9) {}
+                    });
+                    registry.addMachine(1002, new Rule<Byte, MachineTransaction>() {
+                        public Byte decodePayload(byte[] payload) { return payload[0]; }
+
+                        public void apply(Byte type, MachineTransaction transaction) {
+                            while (type == 9) {}
+                        }
+                    });
+                }
+            }
+            """;
+
+    private TestWorld world;
+
+    @BeforeEach
+    void loadPlugin(@TempDir Path directory) throws IOException {
+        Path jar = PluginJars.buildJar(directory, "TestPlugin", SOURCE);
+        world = new TestWorld(PluginLoader.loadPlugins(List.of(jar.toUri().toURL()), Set.of(), new RuleFaultListener() {
+                    @Override
+                    public void onEventLoopBlocked(int ruleId) {}
+
+                    @Override
+                    public void onProcessDamaged() {}
+                })
+                .toArray(GamePlugin[]::new));
+    }
+
+    @Test
+    void interceptorTimeoutSuspendsOnlyItsPlayer() {
+        assertThat(setBlock(1, ENDLESS_TYPE).reason()).isEqualTo("rule timed out: ruleId=1001");
+
+        assertThat(setBlock(1, 1).reason()).startsWith("rule is suspended");
+        assertThat(setBlock(2, 1)).isEqualTo(Outcome.SAVED);
+    }
+
+    @Test
+    void timeoutsOfEightPlayersSuspendAllPlayers() {
+        for (int playerId = 1; playerId <= 8; playerId++) {
+            assertThat(setBlock(playerId, ENDLESS_TYPE).reason()).startsWith("rule timed out");
+        }
+
+        assertThat(setBlock(9, 1).reason()).startsWith("rule is suspended");
+    }
+
+    @Test
+    void machineTimeoutSuspendsNoOtherMachine() {
+        world.update(transaction -> List.of(ENDLESS_TYPE, ENDLESS_TYPE + 1)
+                .forEach(type -> transaction.setMachine(
+                        new BlockPosition(type, 220, 0),
+                        new Machine(1002, "test", new Machine.Schedule(1, 0), new byte[] {type.byteValue()}))));
+
+        assertThat(world.advanceTicks(1)).map(Outcome::reason).containsExactly("rule timed out: ruleId=1002", "");
+    }
+
+    private Outcome setBlock(int playerId, int blockType) {
+        return world.runAction(
+                new Actor(playerId, new BlockPosition(playerId, 220, 0), List.of()), 1000, new byte[] {(byte) blockType
+                });
+    }
+}
