@@ -19,6 +19,8 @@ import dev.wildhearth.checker.format.Write.OutcomeWrite;
 import dev.wildhearth.checker.format.Write.SlotWrite;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -32,6 +34,8 @@ final class ResourceModel {
     private final long resourceId;
     private final ResourceContents contents;
     private final Int2ObjectMap<ContainerHistory> containerHistories = new Int2ObjectOpenHashMap<>(0);
+    private final Int2ObjectMap<LongSet> stepTicksByMachine = new Int2ObjectOpenHashMap<>(0);
+
     /** Present for a chunk. */
     private final @Nullable BlockHistory blocks;
 
@@ -90,6 +94,9 @@ final class ResourceModel {
             } else if (write instanceof SlotWrite slot && !contents.hasContainer(slot.index())) {
                 findings.addViolation(
                         Invariant.SINGLE_HISTORY, "slot has no container: slot=" + slot + formatDelta(delta));
+            } else if (write instanceof Write.StepWrite step && !tryRecordStep(step)) {
+                findings.addViolation(
+                        Invariant.EXACTLY_ONCE, "machine step was saved twice: step=" + step + formatDelta(delta));
             }
             applyWrite(write, delta.commit().playerId() != 0, changes::add);
         }
@@ -132,6 +139,12 @@ final class ResourceModel {
                 && resourceId == ResourceIds.ofPlayer(delta.commit().playerId());
     }
 
+    /** Returns false if the machine has made this step before. A step may remove its own machine. */
+    private boolean tryRecordStep(Write.StepWrite step) {
+        LongSet ticks = stepTicksByMachine.get(step.index());
+        return ticks == null || ticks.add(step.tick());
+    }
+
     private void applyWrite(Write write, boolean isPlayerEdit, Consumer<Change> changeConsumer) {
         switch (write) {
             case BlockWrite(int index, int blockType) ->
@@ -155,7 +168,13 @@ final class ResourceModel {
                             slot, new SlotWrite(slot.index(), slot.slotIndex(), 0, 0, 0), isPlayerEdit, changeConsumer);
                 }
             }
+            case Write.StepWrite _ -> {}
             case MachineWrite machine -> {
+                if (machine.ruleId() == 0) {
+                    stepTicksByMachine.remove(machine.index());
+                } else {
+                    stepTicksByMachine.computeIfAbsent(machine.index(), (int _) -> new LongOpenHashSet(0));
+                }
                 reportPrivateAccess(
                         machine.index(), contents.getConveyorOwnerId(machine.index()), false, changeConsumer);
                 changeConsumer.accept(new Effect.MachineChange(

@@ -49,6 +49,22 @@ class StorageCheckTest {
     }
 
     @Test
+    void detectsRepeatedMachineStep() {
+        run.commitWrites(
+                0,
+                1,
+                1000,
+                new RunFixture.ResourceWrite(RunFixture.CHUNK_ID, new Write.MachineWrite(1, 1000, new byte[0])));
+        var step = new RunFixture.ResourceWrite(RunFixture.CHUNK_ID, new Write.StepWrite(1, 40));
+        run.commitWrites(0, 1, 1000, step);
+        run.assertValid();
+
+        run.commitWrites(0, 1, 1000, step);
+
+        run.assertViolations(Invariant.EXACTLY_ONCE);
+    }
+
+    @Test
     void detectsStaleToken() {
         run.replaceLease(INVENTORY.resourceId());
         run.placeStone(createPosition(2), 8);

@@ -165,6 +165,7 @@ final class StorageConverter {
                             sequenceNumber, EditStatus.valueOf(outcome.status().name())));
                 case Mutation.SetBlockData(int index, String key, byte[] value) ->
                     writes.add(new Write.DataWrite(BLOCK_DATA_PREFIX + index + "/" + key, abbreviateData(value)));
+                case Mutation.RecordMachineStep(int index, long tick) -> writes.add(new Write.StepWrite(index, tick));
                 case Mutation.SetBlockUpdate _,
                         Mutation.SetConnection _,
                         Mutation.SetPosition _,

@@ -126,6 +126,8 @@ class HandoverTest {
     void choiceOfBranchInvalidatesImage() {
         chooseRecipientBranch();
         cluster.servers.waitUntilReplicated();
+        // The workers must have learned that the partition continues.
+        cluster.runMillis(200);
         long imageCount = countCarriedImages(0);
 
         cluster.saveEdit(sender, cluster.routeToWorker(0, OFFER));

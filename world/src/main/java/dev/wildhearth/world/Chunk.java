@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Chunk extends Resource {
 
     private final SortedIntMap<Machine> machines = new SortedIntMap<>();
+
+    /** By block index, for the machines that have made a step. Allocated with the first step. */
+    private @Nullable SortedIntMap<MachineTicks> machineTicks;
     /** Allocated with the first change. */
     private @Nullable BlockChangeTable blockChanges;
 
@@ -102,6 +105,24 @@ public final class Chunk extends Resource {
         return machines.asMap();
     }
 
+    /** Returns false if the machine at {@code blockIndex} may have made its step of {@code tick}. */
+    public boolean allowsMachineStep(int blockIndex, long tick) {
+        return getMachineTicks(blockIndex).allowsStep(tick);
+    }
+
+    List<MachineTicks> listMachineTicks() {
+        return machineTicks == null
+                ? List.of()
+                : List.copyOf(machineTicks.asMap().values());
+    }
+
+    void setMachineTicks(MachineTicks ticks) {
+        if (machineTicks == null) {
+            machineTicks = new SortedIntMap<>();
+        }
+        machineTicks.put(ticks.blockIndex(), ticks);
+    }
+
     /** The result is valid until the next mutation. */
     public BlockDataTable getBlockData() {
         return blockData;
@@ -128,6 +149,7 @@ public final class Chunk extends Resource {
             case SetMachine(int blockIndex, Optional<Machine> machine) -> setMachine(blockIndex, machine.orElse(null));
             case SetBlockData change -> setBlockData(change);
             case SetBlockUpdate change -> setBlockUpdate(change);
+            case Mutation.RecordMachineStep(int blockIndex, long tick) -> recordMachineStep(blockIndex, tick);
             default -> super.apply(mutation);
         }
     }
@@ -138,7 +160,11 @@ public final class Chunk extends Resource {
         for (Mutation mutation : appliedMutations) {
             if (mutation instanceof SetBlock) {
                 blockVersion = version;
-                return;
+            } else if (machineTicks != null
+                    && mutation instanceof SetMachine set
+                    && getMachine(set.blockIndex()) == null) {
+                // Not in setMachine, whose change a rejected run reverts.
+                machineTicks.put(set.blockIndex(), null);
             }
         }
     }
@@ -165,6 +191,19 @@ public final class Chunk extends Resource {
     private void setMachine(int blockIndex, @Nullable Machine machine) {
         Machine previousMachine = machines.put(blockIndex, machine);
         contentBytes += computeMachineBytes(machine) - computeMachineBytes(previousMachine);
+    }
+
+    private MachineTicks getMachineTicks(int blockIndex) {
+        MachineTicks ticks = machineTicks == null ? null : machineTicks.get(blockIndex);
+        return ticks == null ? MachineTicks.createInitial(blockIndex) : ticks;
+    }
+
+    private void recordMachineStep(int blockIndex, long tick) {
+        Machine machine = getMachine(blockIndex);
+        if (machine != null) {
+            setMachineTicks(getMachineTicks(blockIndex)
+                    .withStep(tick, machine.schedule().periodTicks()));
+        }
     }
 
     private void setBlockData(SetBlockData change) {

@@ -60,6 +60,10 @@ public sealed interface Mutation {
     @Tag(21)
     record SetBlockUpdate(int blockIndex, long dueTick) implements Reversible {}
 
+    /** Records that the machine at {@code blockIndex} has made its step of {@code tick}. */
+    @Tag(22)
+    record RecordMachineStep(int blockIndex, long tick) implements Mutation {}
+
     /** Records a player's login, which disables connections with a lower {@code epoch}. */
     @Tag(6)
     record SetConnection(long epoch, long clientId) implements Mutation {}

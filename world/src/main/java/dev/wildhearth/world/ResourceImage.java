@@ -61,6 +61,10 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     record ExtendedChunkDetails(ChunkDetails details, List<SetBlockData> blockData, List<SetBlockUpdate> blockUpdates)
             implements Details {}
 
+    @Tag(21)
+    record ChunkDetailsWithMachineTicks(ExtendedChunkDetails details, List<MachineTicks> machineTicks)
+            implements Details {}
+
     @Tag(25)
     record NamedRecordDetails() implements Details {}
 
@@ -134,7 +138,9 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             return new BlockState(0, 0, new int[0], List.of());
         }
         State decoded = STATE_CODEC.decode(state);
-        Details baseDetails = decoded.details();
+        Details baseDetails = decoded.details() instanceof ChunkDetailsWithMachineTicks withTicks
+                ? withTicks.details()
+                : decoded.details();
         List<SetBlockData> publicData = List.of();
         if (baseDetails instanceof ExtendedChunkDetails extended) {
             baseDetails = extended.details();
@@ -189,12 +195,15 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     }
 
     private static Details extendDetails(ChunkDetails details, Chunk chunk) {
-        return chunk.getBlockData().isEmpty() && chunk.getBlockUpdates().isEmpty()
-                ? details
-                : new ExtendedChunkDetails(
-                        details,
-                        chunk.getBlockData().listEntries(""),
-                        chunk.getBlockUpdates().listUpdates());
+        List<MachineTicks> machineTicks = chunk.listMachineTicks();
+        if (chunk.getBlockData().isEmpty() && chunk.getBlockUpdates().isEmpty() && machineTicks.isEmpty()) {
+            return details;
+        }
+        var extended = new ExtendedChunkDetails(
+                details,
+                chunk.getBlockData().listEntries(""),
+                chunk.getBlockUpdates().listUpdates());
+        return machineTicks.isEmpty() ? extended : new ChunkDetailsWithMachineTicks(extended, machineTicks);
     }
 
     private static Details captureDetails(PlayerRecord player) {
@@ -217,10 +226,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
         switch (state.details()) {
             case ChunkDetails details when resource instanceof Chunk chunk -> restoreChunk(chunk, details);
             case ExtendedChunkDetails extended
+            when resource instanceof Chunk chunk -> restoreExtendedChunk(chunk, extended);
+            case ChunkDetailsWithMachineTicks(var extended, var machineTicks)
             when resource instanceof Chunk chunk -> {
-                restoreChunk(chunk, extended.details());
-                extended.blockData().forEach(chunk::apply);
-                extended.blockUpdates().forEach(chunk::apply);
+                restoreExtendedChunk(chunk, extended);
+                machineTicks.forEach(chunk::setMachineTicks);
             }
             case PlayerDetails details when resource instanceof PlayerRecord player -> restorePlayer(player, details);
             case PlayerDetailsWithTravelOrigin(var details, var travelOrigin)
@@ -246,6 +256,12 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             chunk.apply(SetBlock.unpack((int) blockChange));
         }
         details.machines().forEach(chunk::apply);
+    }
+
+    private static void restoreExtendedChunk(Chunk chunk, ExtendedChunkDetails extended) {
+        restoreChunk(chunk, extended.details());
+        extended.blockData().forEach(chunk::apply);
+        extended.blockUpdates().forEach(chunk::apply);
     }
 
     private static void restorePlayer(PlayerRecord player, PlayerDetails details) {

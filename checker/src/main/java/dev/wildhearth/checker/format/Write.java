@@ -28,4 +28,8 @@ public sealed interface Write {
     /** Follows the {@link ContainerWrite} of a chunk's container that exists. An {@code ownerId} of 0 means shared. */
     @Tag(7)
     record OwnerWrite(int index, long ownerId) implements Write {}
+
+    /** The machine at {@code index} has made its step of {@code tick}. */
+    @Tag(8)
+    record StepWrite(int index, long tick) implements Write {}
 }

@@ -101,6 +101,8 @@ public record AuditEntry(
                         .put("value", set.value());
             case Mutation.SetBlockUpdate set ->
                 createChange("block_update", id, set.blockIndex()).put("due_tick", set.dueTick());
+            case Mutation.RecordMachineStep step ->
+                createChange("machine_step", id, step.blockIndex()).put("tick", step.tick());
             case Mutation.SetConnection set -> createChange("login").put("epoch", set.epoch());
             case Mutation.SetPosition set ->
                 createChange("position").put("location", set.position().toString());

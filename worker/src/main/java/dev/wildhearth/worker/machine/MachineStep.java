@@ -17,6 +17,7 @@ import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Machine;
+import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
@@ -63,6 +64,10 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
         Machine machine = getChunk().getMachine(entry.blockIndex());
         if (machine == null || scheduled.isCancelled || !machine.schedule().equals(entry.schedule())) {
             scheduled.hasPendingStep = false;
+            return true;
+        }
+        if (!getChunk().allowsMachineStep(entry.blockIndex(), tick)) {
+            finishStep(getMetrics().skipped());
             return true;
         }
         if (machine.equals(preparedMachine)) {
@@ -139,6 +144,8 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     private void commitChanges(Machine machine, ExecutionResult.Applied applied) {
         output = applied.output();
         List<ResourceChange> changes = applied.changes();
+        ResourceChange.applyMutation(
+                changes, getChunk(), new Mutation.RecordMachineStep(scheduled.entry.blockIndex(), tick));
         CommitPipeline pipeline = context.pipeline();
         pipeline.addEdit(
                 this,

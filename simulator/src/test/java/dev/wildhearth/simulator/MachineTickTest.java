@@ -1,0 +1,90 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.MachineTransaction;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A machine's tick is saved at most once, whichever workers attempt it. */
+class MachineTickTest {
+    private static final int ACTION_ID = 1000;
+    private static final int MACHINE_ID = 1001;
+    private static final BlockPosition POSITION = new BlockPosition(40, 220, 40);
+
+    private final List<Long> repeatedTicks = new ArrayList<>();
+    private final TestCluster cluster =
+            PluginAssembly.startCluster(SimulationSettings.DEFAULTS.withWorkerCount(1), registry -> {
+                registry.addAction(ACTION_ID, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> {
+                    transaction.createRecord("test/ticks");
+                    transaction.setMachine(
+                            POSITION,
+                            new Machine(
+                                    MACHINE_ID, "test", new Machine.Schedule(2, 0), PluginAssembly.encodePayload(0)));
+                }));
+                registry.addMachine(
+                        MACHINE_ID,
+                        PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> recordTick(transaction)));
+            });
+
+    @BeforeEach
+    void installMachine() {
+        cluster.saveEdit(cluster.logIn(1), PluginAssembly.createAction(ACTION_ID, 0));
+        cluster.runMillis(10_000);
+    }
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void newOwnerSkipsSavedTicks() {
+        restartWorker(Duration.ofSeconds(-8));
+
+        assertThat(repeatedTicks).isEmpty();
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void machineContinuesAfterClockThatWasAheadIsCorrected() {
+        restartWorker(Duration.ofDays(365));
+        restartWorker(Duration.ofDays(-365).minusSeconds(8));
+
+        assertThat(repeatedTicks).isEmpty();
+    }
+
+    /** Returns once the new process has saved some steps. */
+    private void restartWorker(Duration clockStep) {
+        ClusterNode worker = cluster.getWorker(0);
+        worker.crashProcess();
+        worker.getMachine().getClock().stepWallClock(clockStep);
+        cluster.servers
+                .getNodes(Role.LOCK)
+                .forEach(node -> node.getMachine().getClock().stepWallClock(clockStep));
+        worker.ensureRunning();
+        LongSupplier stepCount = () -> cluster.servers.sumMetric("machine_steps_total", "outcome", "saved");
+        long initialCount = stepCount.getAsLong();
+        cluster.waitUntil(() -> stepCount.getAsLong() > initialCount + 5);
+    }
+
+    private void recordTick(MachineTransaction transaction) {
+        CustomData savedTicks = transaction.getRecord("test/ticks").getData();
+        String key = Long.toString(transaction.getTick());
+        if (savedTicks.getValue(key).length > 0) {
+            repeatedTicks.add(transaction.getTick());
+        }
+        savedTicks.setValue(key, new byte[] {1});
+    }
+}
