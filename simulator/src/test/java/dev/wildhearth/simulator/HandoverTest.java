@@ -96,6 +96,7 @@ class HandoverTest {
         Fault delay = blockCommits(1);
         var refusedEdit = startEdit(recipient, 1, GRANT);
         var offer = startEdit(sender, 0, OFFER);
+        Fault historyDelay = blockHistoryUpdates();
         chooseRecipientBranch();
         cluster.servers.waitUntilReplicated();
 
@@ -105,6 +106,7 @@ class HandoverTest {
         assertThat(cluster.servers.sumMetric("worker_refused_batches_total"))
                 .as("only the holder's")
                 .isEqualTo(1);
+        historyDelay.reversal().run();
         cluster.assertInvariantsHold();
     }
 
@@ -124,6 +126,7 @@ class HandoverTest {
 
     @Test
     void choiceOfBranchInvalidatesImage() {
+        Fault historyDelay = blockHistoryUpdates();
         chooseRecipientBranch();
         cluster.servers.waitUntilReplicated();
         // The workers must have learned that the partition continues.
@@ -134,6 +137,7 @@ class HandoverTest {
 
         assertThat(countCarriedImages(0)).isGreaterThan(imageCount);
         assertThat(cluster.servers.sumMetric("worker_refused_batches_total")).isEqualTo(1);
+        historyDelay.reversal().run();
         cluster.assertInvariantsHold();
     }
 
@@ -192,6 +196,7 @@ class HandoverTest {
         long imageCount = countCarriedImages(0);
         var acceptance = startEdit(sender, 0, Actions.acceptTrade(RECIPIENT_ID, 1));
         assertThat(countCarriedImages(0)).isGreaterThan(imageCount);
+        Fault historyDelay = blockHistoryUpdates();
         chooseRecipientBranch();
         assertThat(acceptance).isNotDone();
 
@@ -199,6 +204,7 @@ class HandoverTest {
 
         assertThat(cluster.waitForResult(acceptance).isSaved()).isFalse();
         assertThat(cluster.servers.sumMetric("worker_refused_batches_total")).isEqualTo(1);
+        historyDelay.reversal().run();
         cluster.assertInvariantsHold();
     }
 
@@ -242,6 +248,12 @@ class HandoverTest {
 
     private Fault blockCommits(int workerIndex) {
         return cluster.links.blockOneWay(List.of(getWorkerId(workerIndex)), cluster.servers.getNodeIds(Role.COMMITLOG));
+    }
+
+    /** A gateway that learns of a chosen branch makes the recipient log in again, which would add batches. */
+    private Fault blockHistoryUpdates() {
+        return cluster.links.blockOneWay(
+                cluster.servers.getNodeIds(Role.COMMITLOG), cluster.servers.getNodeIds(Role.GATEWAY));
     }
 
     private ClusterNode getRecipientStore() {
