@@ -22,6 +22,7 @@ import java.util.OptionalInt;
 /** A rule's access to one named record. */
 record NamedRecordAccess(WorkingSet workingSet, NamedResource resource, String name) implements NamedRecord {
     private static final byte[] ABSENT = {};
+    private static final String RESERVED_NAME_PREFIX = "wildhearth/";
 
     /** As for a block index. {@link Resource#MAX_CONTENT_BYTES} allows fewer than half as many containers. */
     private static final int MAX_CONTAINER_KEY = 0xFFFF;
@@ -38,6 +39,9 @@ record NamedRecordAccess(WorkingSet workingSet, NamedResource resource, String n
     }
 
     NamedRecord createRecord() {
+        if (name.startsWith(RESERVED_NAME_PREFIX)) {
+            throw new RejectionException("record name is reserved: prefix=" + RESERVED_NAME_PREFIX);
+        }
         if (resource.findName().isPresent()) {
             throw new RejectionException(
                     (exists() ? "record exists: name=" : "another record's name has the same hash: name=") + name);
