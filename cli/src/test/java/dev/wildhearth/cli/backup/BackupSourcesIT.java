@@ -82,6 +82,7 @@ class BackupSourcesIT {
 
             cluster.runCommand("backup create", "--output", root.resolve("full"))
                     .assertFailure("no majority of copies");
+            assertThat(root.resolve("full")).isDirectoryNotContaining("glob:**.zst");
         }
     }
 
