@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cluster.lock.LeaseJournalEntry;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.simulation.SimulatedNode;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -164,5 +165,25 @@ class FailoverTest {
 
     private static long countGrants(LockCluster cluster) {
         return cluster.workers.stream().mapToLong(worker -> worker.grantCount).sum();
+    }
+
+    @Test
+    @KnownBug(id = "hang-13", failure = "the paused worker's session has expired")
+    void expiresPausedWorkerDespiteRepeatedElections() {
+        var cluster = new LockCluster(1, 3, 3);
+        RecordingWorker worker = cluster.workers.getFirst();
+        cluster.getNode(worker).pause();
+
+        for (int count = 0; count < 10; count++) {
+            SimulatedNode leader = cluster.awaitLeader();
+            leader.pause();
+            cluster.runMillis(500);
+            leader.resume();
+            cluster.runMillis(800);
+        }
+
+        assertThat(cluster.placement.hasSessionEnded(worker.sessionIds.getFirst()))
+                .as("the paused worker's session has expired")
+                .isTrue();
     }
 }
