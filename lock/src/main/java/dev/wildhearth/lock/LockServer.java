@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.consensus.verdict.VerdictMonitor;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -66,6 +67,11 @@ public final class LockServer implements Server {
     @Override
     public Duration getOldestWriteAge() {
         return context.replica().getOldestWriteAge();
+    }
+
+    @Override
+    public List<NodeId> getMembers() {
+        return context.replica().getMembers();
     }
 
     @Override
