@@ -28,29 +28,53 @@ export class IndexedDbStorage implements ChunkStorage {
   }
 
   async readValues(keys: string[]): Promise<unknown[]> {
-    const transaction = await this.startTransaction();
-    return Promise.all(
-      keys.map(async (key) => {
-        const value: unknown = await waitForRequest(transaction.objectStore(VALUES).get(key));
-        if (value instanceof Uint8Array) markUsed(transaction, key, value);
-        return value;
-      }),
+    const values = await this.runTransaction("readonly", (transaction) =>
+      keys.map((key) => transaction.objectStore(VALUES).get(key)),
     );
+    // A failure affects only the order of eviction.
+    this.runTransaction("readwrite", (transaction) =>
+      keys.flatMap((key, index) => {
+        const value = values[index];
+        return value instanceof Uint8Array ? [markUsed(transaction, key, value)] : [];
+      }),
+    ).catch(() => undefined);
+    return values;
   }
 
   async writeValue(key: string, value: Uint8Array): Promise<void> {
-    const transaction = await this.startTransaction();
     const shareBytes = EVICTED_SHARE * this.maxSizeBytes;
     if (value.length > shareBytes) return;
     const needsEviction = value.length > this.writableBytes;
     this.writableBytes = (needsEviction ? shareBytes : this.writableBytes) - value.length;
-    if (needsEviction) await evictValues(transaction, this.maxSizeBytes - shareBytes);
-    markUsed(transaction, key, value);
-    await waitForRequest(transaction.objectStore(VALUES).put(value, key));
+    await Promise.all([
+      needsEviction ? this.evictValues(this.maxSizeBytes - shareBytes) : Promise.resolve(),
+      this.runTransaction("readwrite", (transaction) => [
+        markUsed(transaction, key, value),
+        transaction.objectStore(VALUES).put(value, key),
+      ]),
+    ]);
   }
 
-  private async startTransaction(): Promise<IDBTransaction> {
-    return (await this.database).transaction([VALUES, USAGE], "readwrite", { durability: "relaxed" });
+  private async evictValues(keptBytes: number): Promise<void> {
+    const [usages] = await this.runTransaction("readonly", (transaction) => [transaction.objectStore(USAGE).getAll()]);
+    let totalBytes = 0;
+    const evicted = (usages as Usage[])
+      .sort((first, second) => second.lastUseMillis - first.lastUseMillis)
+      .filter(({ sizeBytes }) => (totalBytes += sizeBytes) > keptBytes);
+    await this.runTransaction("readwrite", (transaction) =>
+      evicted.flatMap(({ key }) => [VALUES, USAGE].map((store) => transaction.objectStore(store).delete(key))),
+    );
+  }
+
+  /** Commits at once: an open transaction waits for this tab's event loop, and other tabs wait for the transaction. */
+  private async runTransaction(
+    mode: IDBTransactionMode,
+    createRequests: (transaction: IDBTransaction) => IDBRequest[],
+  ): Promise<unknown[]> {
+    const transaction = (await this.database).transaction([VALUES, USAGE], mode, { durability: "relaxed" });
+    const requests = createRequests(transaction);
+    transaction.commit();
+    return Promise.all(requests.map(waitForRequest<unknown>));
   }
 }
 
@@ -63,17 +87,10 @@ async function openDatabase(name: string): Promise<IDBDatabase> {
   return waitForRequest(request);
 }
 
-async function evictValues(transaction: IDBTransaction, keptBytes: number): Promise<void> {
-  const usages = (await waitForRequest(transaction.objectStore(USAGE).getAll())) as Usage[];
-  let totalBytes = 0;
-  for (const { key, sizeBytes } of usages.sort((first, second) => second.lastUseMillis - first.lastUseMillis)) {
-    totalBytes += sizeBytes;
-    if (totalBytes > keptBytes) [VALUES, USAGE].forEach((store) => transaction.objectStore(store).delete(key));
-  }
-}
-
-function markUsed(transaction: IDBTransaction, key: string, value: Uint8Array): void {
-  transaction.objectStore(USAGE).put({ key, sizeBytes: value.length, lastUseMillis: Date.now() } satisfies Usage);
+function markUsed(transaction: IDBTransaction, key: string, value: Uint8Array): IDBRequest {
+  return transaction
+    .objectStore(USAGE)
+    .put({ key, sizeBytes: value.length, lastUseMillis: Date.now() } satisfies Usage);
 }
 
 function waitForRequest<T>(request: IDBRequest<T>): Promise<T> {

@@ -1,13 +1,14 @@
 // Runs the chunk storage in Chromium, on a page that the test itself serves.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { test, type TestContext } from "node:test";
 import { fileURLToPath } from "node:url";
 import { build } from "esbuild";
 import { chromium } from "playwright-core";
 
 const STORAGE = "new client.IndexedDbStorage('chunks', 80_000)";
 
-test("keeps the recently used values within its limit, for another tab", async (context) => {
+/** Returns a function that runs a script in a new tab of one profile. */
+async function startBrowser(context: TestContext) {
   const { outputFiles } = await build({
     entryPoints: [fileURLToPath(new URL("../../src/indexed-db-storage.ts", import.meta.url))],
     bundle: true,
@@ -20,12 +21,32 @@ test("keeps the recently used values within its limit, for another tab", async (
   await profile.route("**", (route) =>
     route.fulfill({ contentType: "text/html", body: `<script>${outputFiles[0]?.text ?? ""}</script>` }),
   );
-  const runInNewTab = async (body: string) => {
+  return async (body: string) => {
     const page = await profile.newPage();
+    const dialog = new Promise<number[]>((resolve) => page.on("dialog", () => resolve([])));
     await page.goto("http://localhost/");
-    return page.evaluate<number[]>(`(async (storage) => { ${body} })(${STORAGE})`);
+    return Promise.race([dialog, page.evaluate<number[]>(`(async (storage) => { ${body} })(${STORAGE})`)]);
   };
+}
 
+test("answers while another tab shows a dialog", async (context) => {
+  const runInNewTab = await startBrowser(context);
+  await runInNewTab(`
+    await storage.writeValue("a", Uint8Array.of(1));
+    storage.readValues(["a"]);
+    storage.writeValue("b", new Uint8Array(10_000).fill(2));
+    for (let count = 0; count < 20; count++) await undefined;
+    alert();`);
+
+  const firstBytes = await runInNewTab(`
+    const timeout = new Promise((resolve) => setTimeout(resolve, 20_000, []));
+    return (await Promise.race([storage.readValues(["a", "b"]), timeout])).map((value) => value[0]);`);
+
+  assert.deepEqual(firstBytes, [1, 2]);
+});
+
+test("keeps the recently used values within its limit, for another tab", async (context) => {
+  const runInNewTab = await startBrowser(context);
   await runInNewTab(`
     for (let index = 0; index < 50; index++) {
       await storage.writeValue(String(index), new Uint8Array(5000).fill(index));

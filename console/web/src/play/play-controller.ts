@@ -44,6 +44,7 @@ export class PlayController {
   private readonly chunkStorage = new IndexedDbStorage("wildhearth-chunks", CHUNK_CACHE_BYTES);
   client?: PlayerClient;
   private selectedType?: number;
+  private pendingEditCount = 0;
   private readonly inventoryGrid = new SlotGrid(getElement("inventory"), (items, event) =>
     this.handleInventoryClick(items, event),
   );
@@ -59,6 +60,9 @@ export class PlayController {
     );
     map.layers.push(createAvatarLayer(map, () => this.client));
     document.addEventListener("keydown", (event) => this.handleKey(event));
+    window.addEventListener("beforeunload", (event) => {
+      if (this.pendingEditCount > 0) event.preventDefault();
+    });
     getElement("join-form").addEventListener("submit", (event) => {
       event.preventDefault();
       this.reserveGuest(getTypedElement("guest-number", HTMLInputElement).valueAsNumber);
@@ -173,9 +177,12 @@ export class PlayController {
   }
 
   private submitEdit(description: string, action: ViewAction): void {
+    if (!this.client) return;
+    this.pendingEditCount++;
     const startMillis = performance.now();
     setText("play-message", `${description}: pending`);
-    void this.client?.submitEdit(action).then((result) => {
+    void this.client.submitEdit(action).then((result) => {
+      this.pendingEditCount--;
       const isSaved = result.status === "saved";
       setText(
         "play-message",

@@ -7,6 +7,7 @@ const COUNT_FORMAT = new Intl.NumberFormat("en-US", { notation: "compact" });
 /** Shows slots as buttons. Buttons are reused, so that an update loses neither the focus nor a click in progress. */
 export class SlotGrid {
   private readonly buttons: HTMLButtonElement[] = [];
+  private readonly itemKeys: string[] = [];
   private stacks: Slots = [];
   private slots: Slots = [];
   private selectedType?: number;
@@ -18,7 +19,7 @@ export class SlotGrid {
 
   renderSlots(stacks: Slots, selectedType?: number): void {
     if (stacks === this.stacks && selectedType === this.selectedType) return;
-    const slots = mergeStacks(stacks);
+    const slots = arrangeStacks(stacks, this.itemKeys);
     this.stacks = stacks;
     this.slots = slots;
     this.selectedType = selectedType;
@@ -47,8 +48,27 @@ export class SlotGrid {
 export function mergeStacks(slots: Slots): Slots {
   const totals = new Map<string, Items>();
   for (const items of slots.filter((items) => items !== undefined)) {
-    const key = `${items.type}/${items.uniqueId}`;
+    const key = toItemKey(items);
     totals.set(key, { ...items, count: items.count + (totals.get(key)?.count ?? 0) });
   }
   return [...totals.values(), ...slots.filter((items) => !items)];
+}
+
+/**
+ * Returns each item's total at a stable index, so that no other item moves under the pointer. `itemKeys` has the last
+ * item of each index, and is updated. A new item takes a vacated index only if no unused one is left.
+ */
+export function arrangeStacks(slots: Slots, itemKeys: string[]): Slots {
+  const totals = new Map(mergeStacks(slots).flatMap((items) => (items ? [[toItemKey(items), items] as const] : [])));
+  itemKeys.splice(slots.length);
+  for (const key of totals.keys()) {
+    if (itemKeys.includes(key)) continue;
+    itemKeys[itemKeys.length < slots.length ? itemKeys.length : itemKeys.findIndex((other) => !totals.has(other))] =
+      key;
+  }
+  return slots.map((_, index) => totals.get(itemKeys[index] ?? ""));
+}
+
+function toItemKey(items: Items): string {
+  return `${items.type}/${items.uniqueId}`;
 }

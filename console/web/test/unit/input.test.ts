@@ -4,7 +4,7 @@ import { getBlockIndex, type Items, type PlayerClient } from "@wildhearth/client
 import { parseLocation } from "../../src/map/location";
 import { isWithinReach } from "../../src/play/avatar";
 import { describeFailure } from "../../src/play/results";
-import { mergeStacks } from "../../src/play/slot-grid";
+import { arrangeStacks, mergeStacks } from "../../src/play/slot-grid";
 
 test("parses block and chunk coordinates inside the world", () => {
   for (const text of ["24,40", "24 40", "x=24, z=40", "(24, 70, 40)", "chunk(1,2)"])
@@ -23,6 +23,20 @@ test("describes failures without parameters", () => {
 test("shows the stacks of one item as their total", () => {
   const stacks = [{ type: 1, count: 64 }, undefined, { type: 1, count: 3 }] as Items[];
   assert.deepEqual(mergeStacks(stacks), [{ type: 1, count: 67 }, undefined]);
+});
+
+test("keeps each item at its index when another leaves or arrives", () => {
+  const itemKeys: string[] = [];
+  const listTypes = (...types: number[]) =>
+    arrangeStacks(
+      types.map((type) => (type ? ({ type, count: 1 } as Items) : undefined)),
+      itemKeys,
+    ).map((items) => items?.type ?? 0);
+  assert.deepEqual(listTypes(1, 2, 0), [1, 2, 0]);
+  assert.deepEqual(listTypes(0, 2, 0), [0, 2, 0]);
+  assert.deepEqual(listTypes(3, 2, 0), [0, 2, 3]);
+  assert.deepEqual(listTypes(3, 2, 4), [4, 2, 3]);
+  assert.deepEqual(listTypes(3), [3]);
 });
 
 test("includes height in the reach", () => {
