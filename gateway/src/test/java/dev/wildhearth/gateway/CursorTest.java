@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Hello;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.WorldSettings;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -57,6 +58,27 @@ class CursorTest {
         client.hello.setCursor(ByteString.copyFrom(ViewCursor.encodePosition(1, WorldSettings.DEFAULTS)));
 
         assertThat(client.startLogin(0).waitForDisconnect()).isEqualTo(Disconnect.Code.WORLD_RESTORED);
+    }
+
+    @Test
+    @KnownBug(id = "client-9", failure = "copy from the discarded history")
+    void confirmsNoChunkFromHistoryThatAllNodesHaveLost() {
+        fixture.log.setBlock(SPAWN, 5);
+        TestClient formerClient = fixture.logIn("1");
+        var rolledBack = new GatewayFixture();
+        rolledBack.log.setBlock(SPAWN, 6);
+        TestClient client = rolledBack.logIn("1");
+        client.closeConnection();
+        client.chunks.putAll(formerClient.chunks);
+        client.hello.setCursor(formerClient.hello.getCursor());
+        client.isCheckingFrames = false;
+
+        client.startLogin(0);
+        rolledBack.runMillis(2000);
+
+        assertThat(client.received.getConfirmedChunksList())
+                .as("copy from the discarded history")
+                .noneMatch(chunk -> chunk.getVersion() > 0);
     }
 
     private void reconnectToGatewayWithStaleCache(Consumer<Hello.Builder> helloEditor) {
