@@ -66,10 +66,15 @@ final class GatewayConnector {
         }
 
         @Override
+        public void onBytesReceived() {
+            lastReceiveNanos = scheduler.getMonotonicNanos();
+            isPingOutstanding = false;
+        }
+
+        @Override
         public void onFrameReceived(ReceivedFrame frame) {
             if (attempt == this) {
-                lastReceiveNanos = scheduler.getMonotonicNanos();
-                isPingOutstanding = false;
+                onBytesReceived();
                 ReceivedFrame completeFrame = fragments.addFrame(frame);
                 if (completeFrame != null) {
                     updateState(completeFrame.getOtherFields());

@@ -5,14 +5,17 @@ import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Outcome;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.game.AcceptTrade;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 
 /** The submitted edits that the confirmed view does not include yet. It implements docs/prediction.md. */
 final class PendingPredictions {
@@ -45,6 +48,11 @@ final class PendingPredictions {
 
     int getCount() {
         return sentEdits.size() + queuedEdits.size();
+    }
+
+    boolean hasAcceptance(AcceptTrade acceptance) {
+        return Stream.concat(sentEdits.values().stream(), queuedEdits.stream())
+                .anyMatch(edit -> Objects.equals(acceptance, edit.acceptance));
     }
 
     void forEachEdit(Consumer<PredictedEdit> action) {

@@ -2,6 +2,7 @@ package dev.wildhearth.client;
 
 import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.game.AcceptTrade;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import java.util.HashMap;
@@ -10,12 +11,16 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** A submitted edit, and the parts of the confirmed view that do not include it yet. */
 final class PredictedEdit {
     private static final long UNKNOWN_VERSION = Long.MAX_VALUE;
 
     final Prediction prediction;
+
+    /** The edit's payload, if it accepts an offer. */
+    final @Nullable AcceptTrade acceptance;
 
     /** Once the blocks have been shown, only the edit's outcome removes them. */
     boolean areBlocksShown;
@@ -27,7 +32,8 @@ final class PredictedEdit {
     private boolean hasReply;
     private boolean isKnownSaved;
 
-    PredictedEdit(Prediction prediction) {
+    PredictedEdit(Prediction prediction, @Nullable AcceptTrade acceptance) {
+        this.acceptance = acceptance;
         this.prediction = prediction;
         Stream.concat(
                         prediction.blockTypes().keySet().stream().map(ViewPart::ofBlock),

@@ -15,8 +15,8 @@ record PredictedSlots(List<Items> slots, int stackLimit, GameContent content) {
         return new PredictedSlots(slots, stackLimit, content);
     }
 
-    /** Removes as many of {@code items} as are present, and returns whether all were. */
-    boolean removeItems(Items items) {
+    /** Removes as many of {@code items} as are present, and returns the missing count. */
+    int removeItems(Items items) {
         int remainingCount = items.getCount();
         for (int index = 0; index < slots.size() && remainingCount > 0; index++) {
             if (holdsItem(index, items)) {
@@ -25,7 +25,7 @@ record PredictedSlots(List<Items> slots, int stackLimit, GameContent content) {
                 remainingCount -= removedCount;
             }
         }
-        return remainingCount == 0;
+        return remainingCount;
     }
 
     /** Adds as many of {@code items} as fit, first to the stacks of that item and then to empty slots. */

@@ -12,6 +12,12 @@ import org.jspecify.annotations.Nullable;
 
 /** What a series of predicted edits changes in one state of the confirmed view. */
 final class PredictedState {
+    private record ItemKey(int type, long uniqueId) {
+        ItemKey(Items items) {
+            this(items.getType(), items.getUniqueId());
+        }
+    }
+
     private final Function<ViewPart, @Nullable PredictedSlots> copyConfirmedSlots;
     private final Map<Position, Integer> blockTypes = new HashMap<>();
     private final Map<ViewPart, PredictedSlots> slotsByPart = new HashMap<>();
@@ -32,7 +38,7 @@ final class PredictedState {
 
     /** Applies {@code edit} to the parts that lack it. */
     void applyEdit(PredictedEdit edit) {
-        edit.areBlocksShown |= tryMoveItems(edit);
+        edit.areBlocksShown |= tryMoveItems(edit) || edit.isKnownSaved();
         if (edit.areBlocksShown) {
             edit.prediction.blockTypes().forEach((position, blockType) -> {
                 if (edit.isMissingFrom(ViewPart.ofBlock(position))) {
@@ -42,19 +48,30 @@ final class PredictedState {
         }
     }
 
-    /** Items that have left their source may be visible elsewhere, so an edit that lacks any moves none. */
+    /**
+     * Items that their source lacks may be visible elsewhere. An unanswered edit that lacks any moves none, and a saved
+     * one moves only the others.
+     */
     private boolean tryMoveItems(PredictedEdit edit) {
         var changedSlots = new HashMap<ViewPart, PredictedSlots>();
+        var missingCounts = new HashMap<ItemKey, Integer>();
         for (ItemChange removal : edit.prediction.removals()) {
             PredictedSlots slots = findChangedSlots(edit, removal, changedSlots);
-            if (slots != null && !slots.removeItems(removal.items()) && !edit.isKnownSaved()) {
+            int missingCount = slots == null ? 0 : slots.removeItems(removal.items());
+            if (missingCount > 0 && !edit.isKnownSaved()) {
                 return false;
             }
+            missingCounts.merge(new ItemKey(removal.items()), missingCount, Integer::sum);
         }
         for (ItemChange addition : edit.prediction.additions()) {
             PredictedSlots slots = findChangedSlots(edit, addition, changedSlots);
-            if (slots != null) {
-                slots.addItems(addition.items());
+            Items items = addition.items();
+            int missingCount = missingCounts.getOrDefault(new ItemKey(items), 0);
+            missingCounts.put(new ItemKey(items), Math.max(0, missingCount - items.getCount()));
+            if (slots != null && items.getCount() > missingCount) {
+                slots.addItems(items.toBuilder()
+                        .setCount(items.getCount() - missingCount)
+                        .build());
             }
         }
         slotsByPart.putAll(changedSlots);

@@ -10,6 +10,7 @@ import dev.wildhearth.protocol.PlayerUpdate;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.game.AcceptTrade;
 import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.world.GameContent;
 import java.util.HashMap;
@@ -118,11 +119,16 @@ public final class PredictedView implements ClientListener, VisibleWorld {
     @Override
     public void onEditSubmitted(Action action) {
         Prediction prediction = Prediction.NONE;
+        AcceptTrade acceptance = null;
         try {
-            prediction = predictor.predictChanges(action, this);
+            acceptance = BuiltInPayloads.decodePayload(action) instanceof AcceptTrade payload ? payload : null;
+            // At most one acceptance of an offer is saved.
+            if (acceptance == null || !pending.hasAcceptance(acceptance)) {
+                prediction = predictor.predictChanges(action, this);
+            }
         } finally {
             // Edits are matched with their sequence numbers by their order, so none may be left out.
-            var edit = new PredictedEdit(prediction);
+            var edit = new PredictedEdit(prediction, acceptance);
             getState().applyEdit(edit);
             pending.addEdit(edit);
         }

@@ -32,6 +32,9 @@ public interface Transport {
             onFrame(frame.toMessage(), frame.getSizeBytes());
         }
 
+        /** Reports that bytes of a frame have arrived, which need not complete it. */
+        default void onBytesReceived() {}
+
         /**
          * Reports a WebSocket ping, by which the gateway measures the link. A handler that delays frames delays
          * {@code pongSender} likewise.

@@ -9,6 +9,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.SimpleChannelInboundHandler;
@@ -49,6 +50,9 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
 
     private boolean isClosed;
 
+    /** A ping does not show that the gateway is serving the player, so a read with one is not reported. */
+    private boolean hasReadPing;
+
     WebSocketConnection(
             Bootstrap bootstrap,
             SslContext sslContext,
@@ -70,6 +74,7 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
                 newChannel
                         .pipeline()
                         .addLast(
+                                new ProgressHandler(),
                                 sslContext.newHandler(newChannel.alloc(), gateway.getHost(), gateway.getPort()),
                                 new HttpClientCodec(),
                                 new HttpObjectAggregator(MAX_HTTP_RESPONSE_BYTES),
@@ -178,9 +183,22 @@ final class WebSocketConnection extends SimpleChannelInboundHandler<BinaryWebSoc
         }
     }
 
+    /** Precedes TLS, because even one of its records can take seconds on a slow link. */
+    private final class ProgressHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelRead(ChannelHandlerContext context, Object bytes) {
+            hasReadPing = false;
+            context.fireChannelRead(bytes);
+            if (!isClosed && unconfirmedAddress == null && !hasReadPing) {
+                handler.onBytesReceived();
+            }
+        }
+    }
+
     private final class PingHandler extends SimpleChannelInboundHandler<PingWebSocketFrame> {
         @Override
         protected void channelRead0(ChannelHandlerContext context, PingWebSocketFrame ping) {
+            hasReadPing = true;
             byte[] payload = ByteBufUtil.getBytes(ping.content());
             if (!isClosed) {
                 handler.onPing(() -> sendMessage(new PongWebSocketFrame(Unpooled.wrappedBuffer(payload))));

@@ -28,6 +28,7 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.ContinuationWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -74,8 +75,29 @@ class ClientRuntimeTest {
                     .forEach(edit -> response.addEditReplies(EditReply.newBuilder()
                             .setSequenceNumber(edit.getSequenceNumber())
                             .setOutcome(Outcome.SAVED)));
+            if (isLinkSlow && !request.hasHello()) {
+                sendSlowly(context, response.build().toByteArray());
+                return;
+            }
             var _ = context.writeAndFlush(new BinaryWebSocketFrame(
                     Unpooled.wrappedBuffer(response.build().toByteArray())));
+        }
+
+        /** Sends one message at two bytes per second. */
+        private static void sendSlowly(ChannelHandlerContext context, byte[] message) {
+            for (int index = 0; index < message.length; index++) {
+                var data = Unpooled.wrappedBuffer(message, index, 1);
+                var part = index == 0
+                        ? new BinaryWebSocketFrame(false, 0, data)
+                        : new ContinuationWebSocketFrame(index == message.length - 1, 0, data);
+                var _ = context.executor()
+                        .schedule(
+                                () -> {
+                                    var _ = context.writeAndFlush(part);
+                                },
+                                500L * index,
+                                TimeUnit.MILLISECONDS);
+            }
         }
     }
 
@@ -83,6 +105,7 @@ class ClientRuntimeTest {
     private final EventLoopGroup serverGroup = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     private final AtomicInteger receivedTokenCount = new AtomicInteger();
     private Path authorityFile;
+    private volatile boolean isLinkSlow;
 
     @BeforeEach
     void saveAuthority(@TempDir Path directory) {
@@ -182,6 +205,20 @@ class ClientRuntimeTest {
                     .matches(EditResult::isSaved);
         } finally {
             System.clearProperty(TRUST_STORE_PROPERTY);
+        }
+    }
+
+    @Test
+    void receivesMessageThatTakesLongerThanSilenceTimeout() throws IOException {
+        isLinkSlow = true;
+        try (var runtime =
+                new ClientRuntime(List.of(startGateway(authority, LOOPBACK.getHostAddress())), authorityFile, 1)) {
+            WildhearthClient client = runtime.selectLoop()
+                    .startClient(() -> "token", SETTINGS.withSilenceTimeout(Duration.ofMillis(1500)));
+
+            assertThat(client.submitAsync(Actions.craftItems("planks", 1)))
+                    .succeedsWithin(TIMEOUT)
+                    .matches(EditResult::isSaved);
         }
     }
 

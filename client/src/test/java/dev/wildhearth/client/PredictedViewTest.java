@@ -1,0 +1,118 @@
+package dev.wildhearth.client;
+
+import static dev.wildhearth.world.NaturalBlocks.STONE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.FakeNetwork.FakeConnection;
+import dev.wildhearth.protocol.ChunkEffect;
+import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.Items;
+import dev.wildhearth.protocol.Outcome;
+import dev.wildhearth.protocol.PlayerUpdate;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.Slot;
+import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.game.TradeOffer;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Each test starts with an empty inventory, and an open chest that holds 10 stone. */
+class PredictedViewTest {
+    private static final Position CHEST = Actions.createPosition(0, 0, 0);
+
+    private final FakeNetwork network = new FakeNetwork();
+    private final PredictedView view = new PredictedView();
+    private final WildhearthClient client = new WildhearthClient(
+            network, network, new SplittableRandom(1), () -> "token", ClientSettings.DEFAULTS, view);
+    private FakeConnection connection;
+
+    @BeforeEach
+    void openChest() {
+        client.start();
+        acceptLogin();
+        client.openContainer(CHEST);
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addPlayerUpdates(PlayerUpdate.newBuilder().setIsSnapshot(true).setSlotCount(1)));
+        deliverChest(10);
+        connection.frames.clear();
+    }
+
+    @Test
+    void movesOnlyThoseItemsOfSavedWithdrawalThatItsSourceShows() {
+        view.submit(client, Actions.exchangeItems(CHEST, null, Actions.createItems(STONE, 10)), _ -> {});
+        deliverChest(4);
+
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addEditReplies(EditReply.newBuilder()
+                        .setSequenceNumber(1)
+                        .setOutcome(Outcome.SAVED)
+                        .setChangesInventory(true)
+                        .addChangedChunks(ChunkEffect.newBuilder().setVersion(9).addContainerIndexes(0))));
+
+        assertThat(view.getInventory()).extracting(Items::getCount).containsExactly(4);
+        assertThat(view.getContainer(CHEST).orElseThrow())
+                .extracting(Items::getCount)
+                .containsExactly(0);
+    }
+
+    @Test
+    void predictsOfferOnceAlthoughItIsAcceptedTwice() {
+        TradeOffer offer = TradeOffer.newBuilder()
+                .setSenderId(2)
+                .setOfferId(3)
+                .addOffered(Actions.createItems(STONE, 10))
+                .build();
+        ServerFrame.Builder frame = ServerFrame.newBuilder();
+        frame.addPlayerUpdatesBuilder()
+                .addDataBuilder()
+                .setKey("client/trade/2")
+                .setValue(offer.toByteString());
+        connection.deliverFrame(frame);
+
+        view.submit(client, Actions.acceptTrade(2, 3), _ -> {});
+        view.submit(client, Actions.acceptTrade(2, 3), _ -> {});
+
+        assertThat(view.getInventory()).extracting(Items::getCount).containsExactly(10);
+    }
+
+    @Test
+    void doesNotReopenRefusedContainer() {
+        deliverRefusal();
+
+        connection.handler.onClose("reset");
+        acceptLogin();
+
+        assertThat(connection.frames).allMatch(frame -> frame.getOpenContainersCount() == 0);
+    }
+
+    private void acceptLogin() {
+        connection = network.waitForConnection();
+        connection.handler.onOpen();
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .setWelcome(Welcome.newBuilder()
+                        .setPlayerId(1)
+                        .setWorldSideChunks(16)
+                        .setMaxOutstandingEdits(8)
+                        .addFeatures(Feature.PRECONDITIONS)
+                        .addFeatures(Feature.PREDICTION)));
+    }
+
+    private void deliverRefusal() {
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addContainerUpdates(
+                        ContainerUpdate.newBuilder().setPosition(CHEST).setCloseReason("out of reach")));
+    }
+
+    private void deliverChest(int stoneCount) {
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addContainerUpdates(ContainerUpdate.newBuilder()
+                        .setPosition(CHEST)
+                        .setIsSnapshot(true)
+                        .setSlotCount(1)
+                        .addSlots(Slot.newBuilder().setItems(Actions.createItems(STONE, stoneCount)))));
+    }
+}
