@@ -11,6 +11,7 @@ public final class AuctionPlugin implements GamePlugin {
     public static final int COLLECT_ACTION_ID = 1702;
     public static final int SETTLEMENT_RULE_ID = 1703;
     public static final int LIST_QUERY_ID = 1704;
+    private static final int PROTECTION_RULE_ID = 1705;
 
     /** To a player who was outbid. The payload is the {@link Auction}. */
     public static final String OUTBID_TOPIC = "auction/outbid";
@@ -26,6 +27,7 @@ public final class AuctionPlugin implements GamePlugin {
         registry.addAction(BID_ACTION_ID, new PlaceBid());
         registry.addAction(COLLECT_ACTION_ID, new Mailbox());
         registry.addMachine(SETTLEMENT_RULE_ID, new SettleAuctions());
+        registry.addInterceptor(PROTECTION_RULE_ID, SettleAuctions::protectMachine);
         registry.addQuery(LIST_QUERY_ID, new ListAuctions());
     }
 }

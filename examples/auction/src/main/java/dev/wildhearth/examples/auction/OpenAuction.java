@@ -45,8 +45,8 @@ final class OpenAuction implements Rule<OpenAuction.Offer, ActionTransaction> {
         }
         if (transaction.findRecord(Auction.INDEX_NAME).isEmpty()) {
             transaction.createRecord(Auction.INDEX_NAME);
-            SettleAuctions.startMachine(transaction);
         }
+        SettleAuctions.startMachine(transaction);
         CustomData index = transaction.getRecord(Auction.INDEX_NAME).getData();
         var auction = new Auction(
                 computeAuctionId(transaction),

@@ -1,30 +1,74 @@
 package dev.wildhearth.examples.auction;
 
 import dev.wildhearth.api.CustomData;
+import dev.wildhearth.api.InterceptorTransaction;
+import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.MachineTransaction;
+import dev.wildhearth.api.NamedRecord;
+import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Rule;
 import dev.wildhearth.api.Transaction;
+import dev.wildhearth.api.WorldChange;
+import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
+import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Machine;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
 
 /** One machine that ends the auctions that are due, whether or not their players are online. */
 final class SettleAuctions implements Rule<byte[], MachineTransaction> {
-    /** In the bedrock, which no player can break. */
-    private static final BlockPosition POSITION = new BlockPosition(0, 0, 0);
 
     private static final int PERIOD_TICKS = 20;
     private static final int MAX_AUCTIONS_PER_STEP = 16;
 
+    /** Starts the machine unless it runs. It takes the first position of the world's bottom layer that has no machine. */
     static void startMachine(Transaction transaction) {
+        var positions = IntStream.range(0, BlockPosition.CHUNK_SIDE * BlockPosition.CHUNK_SIDE)
+                .mapToObj(index ->
+                        new BlockPosition(index % BlockPosition.CHUNK_SIDE, 0, index / BlockPosition.CHUNK_SIDE))
+                .toList();
+        if (positions.stream().map(transaction::findMachine).anyMatch(SettleAuctions::isSettlement)) {
+            return;
+        }
         transaction.setMachine(
-                POSITION,
+                positions.stream()
+                        .filter(position -> transaction.findMachine(position).isEmpty())
+                        .findFirst()
+                        .orElse(positions.getFirst()),
                 new Machine(
                         AuctionPlugin.SETTLEMENT_RULE_ID,
                         "auction",
                         new Machine.Schedule(PERIOD_TICKS, 0),
                         new byte[0]));
+    }
+
+    /** Keeps players from removing the machine with its block, in a world without bedrock. */
+    static void protectMachine(List<WorldChange> changes, InterceptorTransaction transaction) {
+        for (WorldChange change : changes) {
+            if (change instanceof WorldChange.MachineChange machine
+                    && isSettlement(machine.previousMachine())
+                    && transaction
+                            .findActor()
+                            .filter(actor -> actor.hasPermission(Actor.ADMIN_PERMISSION))
+                            .isEmpty()) {
+                throw new RejectionException("machine settles auctions: position=" + change.position());
+            }
+        }
+    }
+
+    private static boolean isSettlement(Optional<Machine> machine) {
+        return machine.isPresent() && machine.get().ruleId() == AuctionPlugin.SETTLEMENT_RULE_ID;
+    }
+
+    /** The seller whose edit started the machine would otherwise own every settlement, for undo and bans. */
+    @Override
+    public OptionalLong findOwner(byte[] payload) {
+        return OptionalLong.of(ContainerSpec.NO_OWNER);
     }
 
     @Override
@@ -46,16 +90,29 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
         }
     }
 
-    /** The engine checks that the deliveries equal what the removed record held. */
+    /** Delivers what the escrow holds, so that one incomplete auction cannot reject the step of all. */
     private static void settleAuction(String recordName, CustomData index, Transaction transaction) {
-        Auction auction = Auction.loadFrom(transaction.getRecord(recordName));
+        NamedRecord auctionRecord = transaction.findRecord(recordName).orElse(null);
+        if (auctionRecord == null) {
+            return;
+        }
+        Auction auction = Auction.loadFrom(auctionRecord);
         index.removeValue(auction.getSellerKey());
-        transaction.removeRecord(recordName);
-        if (auction.bidderId() == 0) {
-            Mailbox.deliverItems(transaction, auction.sellerId(), auction.lot());
+        Inventory escrow = auctionRecord.getContainer(Auction.ESCROW);
+        ItemStack lot =
+                auction.lot().withCount((int) Math.min(auction.lot().count(), escrow.countItems(auction.lot())));
+        escrow.removeItems(lot);
+        boolean hasBid = auction.bidderId() != 0;
+        boolean isSold =
+                hasBid && lot.equals(auction.lot()) && escrow.countItems(auction.getPayment()) >= auction.price();
+        Mailbox.deliverItems(transaction, isSold ? auction.bidderId() : auction.sellerId(), lot);
+        for (ItemStack payment : transaction.removeRecord(recordName)) {
+            Mailbox.deliverItems(transaction, hasBid && !isSold ? auction.bidderId() : auction.sellerId(), payment);
+        }
+        if (!isSold) {
+            auction = new Auction(
+                    auction.id(), auction.sellerId(), auction.lot(), auction.endUnixMillis(), 0, auction.price());
         } else {
-            Mailbox.deliverItems(transaction, auction.sellerId(), auction.getPayment());
-            Mailbox.deliverItems(transaction, auction.bidderId(), auction.lot());
             transaction.sendMessage(
                     Audience.ofPlayer(auction.bidderId()), AuctionPlugin.ENDED_TOPIC, auction.toBytes());
         }

@@ -2,16 +2,21 @@ package dev.wildhearth.examples.auction;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.api.ActionTransaction;
+import dev.wildhearth.api.Rule;
 import dev.wildhearth.engine.TestWorld;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.TransientMessage;
 import java.nio.ByteBuffer;
+import java.util.HashSet;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +107,127 @@ class AuctionPluginTest {
         assertThat(offerFirstSlot(3)).isEqualTo(Outcome.SAVED);
 
         assertThat(placeBid(2, 9).reason()).startsWith("no record");
+    }
+
+    @Test
+    void attributesSettlementToNoPlayer() {
+        assertThat(new SettleAuctions().findOwner(new byte[0])).hasValue(0);
+    }
+
+    @Test
+    void collectsThousandsOfRefunds() {
+        world.giveItems(4, ItemStack.of(NaturalBlocks.STONE, 36 * 64));
+        for (int batchIndex = 0; batchIndex < 400; batchIndex++) {
+            world.update(transaction -> {
+                transaction.declareCreated(ItemStack.of(GOLD, 100));
+                for (int index = 0; index < 100; index++) {
+                    Mailbox.deliverItems(transaction, 4, ItemStack.of(GOLD, 1));
+                }
+            });
+        }
+        destroyItems(4, ItemStack.of(NaturalBlocks.STONE, 36 * 64));
+
+        assertThat(collectItems(4)).isEqualTo(Outcome.SAVED);
+        assertThat(world.countPlayerItems(4, GOLD)).isEqualTo(36 * 64);
+    }
+
+    @Test
+    void collectsUniqueItemsFromSeveralPages() {
+        int expectedCount = 4200;
+        for (int index = 0; index < expectedCount; index++) {
+            world.update(transaction -> Mailbox.deliverItems(transaction, 4, transaction.createUniqueItem(20_001)));
+        }
+
+        var collectedItems = new HashSet<ItemStack>();
+        for (int round = 0; round < expectedCount / 36 + 3; round++) {
+            for (ItemStack item : world.query(transaction -> IntStream.range(
+                            0, transaction.getInventory(4).getUsedSlotCount())
+                    .mapToObj(transaction.getInventory(4)::getSlot)
+                    .toList())) {
+                collectedItems.add(item);
+                destroyItems(4, item);
+            }
+            collectItems(4);
+        }
+
+        assertThat(collectedItems).hasSize(expectedCount);
+    }
+
+    @Test
+    void settlesIntoStoredMailboxWithMissingContainer() {
+        ItemStack stone = ItemStack.of(NaturalBlocks.STONE, 36 * 64);
+        world.giveItems(SELLER_ID, stone);
+        world.update(transaction -> transaction
+                .getInventory(3)
+                .moveItems(
+                        ItemStack.of(GOLD, 2),
+                        transaction
+                                .createRecord("auction/mailbox/1")
+                                .createContainer("1", new ContainerSpec(1, 2, SELLER_ID))));
+        placeBid(2, 7);
+
+        world.advanceTicks(200);
+        destroyItems(SELLER_ID, stone);
+        collectItems(SELLER_ID);
+
+        assertThat(countLots(2)).isEqualTo(1);
+        assertThat(world.countPlayerItems(SELLER_ID, GOLD)).isEqualTo(9);
+    }
+
+    @Test
+    void cancelsSaleWhoseEscrowLacksPayment() {
+        placeBid(2, 7);
+        world.update(transaction -> transaction
+                .getRecord(Auction.getRecordName(auction.id()))
+                .getContainer(Auction.ESCROW)
+                .moveItems(ItemStack.of(GOLD, 5), transaction.getInventory(3)));
+
+        world.advanceTicks(200);
+
+        assertThat(countLots(SELLER_ID)).isEqualTo(1);
+        assertThat(world.countPlayerItems(2, GOLD)).isEqualTo(15);
+    }
+
+    @Test
+    void restartsRemovedSettlementMachine() {
+        world.update(transaction -> transaction.removeMachine(new BlockPosition(0, 0, 0)));
+
+        offerFirstSlot(2);
+        world.advanceTicks(200);
+
+        assertThat(countLots(SELLER_ID)).isEqualTo(1);
+    }
+
+    @Test
+    void vetoesRemovalOfSettlementMachine() {
+        var sharedWorld = new TestWorld(
+                new AuctionPlugin(),
+                registry -> registry.addAction(2000, new Rule<byte[], ActionTransaction>() {
+                    @Override
+                    public byte[] decodePayload(byte[] payload) {
+                        return payload;
+                    }
+
+                    @Override
+                    public void apply(byte[] payload, ActionTransaction transaction) {
+                        transaction.removeMachine(new BlockPosition(0, 0, 0));
+                    }
+                }));
+        sharedWorld.update(SettleAuctions::startMachine);
+
+        assertThat(sharedWorld.runAction(createActor(2), 2000, new byte[0]).reason())
+                .startsWith("machine settles auctions");
+    }
+
+    private Outcome collectItems(long playerId) {
+        return world.runAction(createActor(playerId), AuctionPlugin.COLLECT_ACTION_ID, new byte[0]);
+    }
+
+    private void destroyItems(long playerId, ItemStack items) {
+        world.update(transaction -> {
+            transaction.getInventory(playerId).removeItems(items);
+            transaction.declareDestroyed(items);
+        });
     }
 
     private Outcome offerFirstSlot(long playerId) {

@@ -3,20 +3,23 @@ package dev.wildhearth.examples.claims;
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.api.Transaction;
+import dev.wildhearth.api.WorldChange;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * The claim of one chunk. It is public data of the chunk's first bedrock block, so it is loaded with the chunk, and clients
+ * The claim of one chunk. It is public data of the chunk's first block, so it is loaded with the chunk, and clients
  * can show it. The value is the owner's id as a big-endian 64-bit integer, and then the permission in UTF-8.
  *
  * @param memberPermission admits the players whose tokens have it, such as {@code guild:red}; empty to admit nobody
  */
 record Claim(long ownerId, String memberPermission) {
     private static final String DATA_KEY = "client/claim";
+    private static final String MEMBER_KEY_PREFIX = "claims/member/";
     private static final String COUNT_KEY = "claims/count";
 
     static Optional<Claim> findClaim(BlockPosition position, Transaction transaction) {
@@ -26,6 +29,18 @@ record Claim(long ownerId, String memberPermission) {
 
     static void removeClaim(BlockPosition position, Transaction transaction) {
         getClaimData(position, transaction).removeValue(DATA_KEY);
+        CustomData chunkData = transaction.getChunkData(position);
+        chunkData.listKeys(MEMBER_KEY_PREFIX).forEach(chunkData::removeValue);
+    }
+
+    /** Stores the claim again if {@code change} has removed it, as any new type of its block does. */
+    static void restoreClaim(WorldChange change, Transaction transaction) {
+        if (change instanceof WorldChange.BlockDataChange data
+                && data.position().getBlockIndex() == 0
+                && data.key().equals(DATA_KEY)
+                && data.value().length == 0) {
+            getClaimData(data.position(), transaction).setValue(DATA_KEY, data.previousValue());
+        }
     }
 
     /** Changes the number of a player's claims by {@code difference}, and returns the new number. */
@@ -46,12 +61,19 @@ record Claim(long ownerId, String memberPermission) {
     }
 
     void saveClaim(BlockPosition position, Transaction transaction) {
-        byte[] permission = memberPermission.getBytes(StandardCharsets.UTF_8);
-        byte[] value = ByteBuffer.allocate(Long.BYTES + permission.length)
-                .putLong(ownerId)
-                .put(permission)
-                .array();
-        getClaimData(position, transaction).setValue(DATA_KEY, value);
+        getClaimData(position, transaction).setValue(DATA_KEY, toBytes());
+    }
+
+    /** Records that this claim has admitted a player, because a machine's step has no token to show that. */
+    void recordMember(long playerId, BlockPosition position, Transaction transaction) {
+        if (playerId != ownerId && !hasMember(playerId, position, transaction)) {
+            transaction.getChunkData(position).setValue(MEMBER_KEY_PREFIX + playerId, toBytes());
+        }
+    }
+
+    /** Returns whether a claim with this owner and permission has admitted the player to the chunk at {@code position}. */
+    boolean hasMember(long playerId, BlockPosition position, Transaction transaction) {
+        return Arrays.equals(transaction.getChunkData(position).getValue(MEMBER_KEY_PREFIX + playerId), toBytes());
     }
 
     boolean isManagedBy(Actor actor) {
@@ -64,6 +86,14 @@ record Claim(long ownerId, String memberPermission) {
 
     RejectionException createRejection(BlockPosition position) {
         return new RejectionException("land is claimed: position=" + position + " ownerId=" + ownerId);
+    }
+
+    private byte[] toBytes() {
+        byte[] permission = memberPermission.getBytes(StandardCharsets.UTF_8);
+        return ByteBuffer.allocate(Long.BYTES + permission.length)
+                .putLong(ownerId)
+                .put(permission)
+                .array();
     }
 
     private static CustomData getClaimData(BlockPosition position, Transaction transaction) {

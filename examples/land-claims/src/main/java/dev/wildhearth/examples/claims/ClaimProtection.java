@@ -1,9 +1,11 @@
 package dev.wildhearth.examples.claims;
 
+import dev.wildhearth.api.GameRegistry;
 import dev.wildhearth.api.Interceptor;
 import dev.wildhearth.api.InterceptorTransaction;
 import dev.wildhearth.api.WorldChange;
 import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.ResourceId;
 import java.util.List;
@@ -14,15 +16,21 @@ import java.util.OptionalLong;
 final class ClaimProtection implements Interceptor {
     @Override
     public void interceptChanges(List<WorldChange> changes, InterceptorTransaction transaction) {
+        if (transaction.getRuleId() != ClaimsPlugin.RELEASE_CHUNK_ACTION_ID) {
+            changes.forEach(change -> Claim.restoreClaim(change, transaction));
+        }
         ResourceId allowedChunkId = null;
         for (WorldChange change : changes) {
             ResourceId chunkId = change.position().getChunkId();
-            if (chunkId.equals(allowedChunkId)) {
+            if (chunkId.equals(allowedChunkId) || startsPluginMachine(change)) {
                 continue;
             }
             Optional<Claim> claim = Claim.findClaim(change.position(), transaction);
             if (claim.isEmpty() || isAllowed(claim.get(), transaction)) {
                 allowedChunkId = chunkId;
+                claim.ifPresent(present -> transaction
+                        .findActor()
+                        .ifPresent(actor -> present.recordMember(actor.playerId(), change.position(), transaction)));
             } else if (transaction.findAuthorId().isPresent()) {
                 throw claim.get().createRejection(change.position());
             } else if (isInflow(change, transaction)) {
@@ -32,18 +40,29 @@ final class ClaimProtection implements Interceptor {
         }
     }
 
-    /** A machine or block is allowed if it belongs to the claim's owner, or is on that player's land. */
+    /** Plug-ins keep the game's own machines in the bottom layer, and a claim must not keep them from starting. */
+    private static boolean startsPluginMachine(WorldChange change) {
+        return change instanceof WorldChange.MachineChange machine
+                && machine.position().y() == 0
+                && machine.previousMachine().isEmpty()
+                && machine.machine().orElseThrow().ruleId() >= GameRegistry.FIRST_PLUGIN_RULE_ID;
+    }
+
+    /** A machine or block is allowed if it is the owner's, or is on the owner's land and a member's or nobody's. */
     private static boolean isAllowed(Claim claim, InterceptorTransaction transaction) {
         Optional<Actor> actor = transaction.findActor();
         if (actor.isPresent()) {
             return claim.admitsActor(actor.get());
         }
-        return transaction.findAuthorId().equals(OptionalLong.of(claim.ownerId()))
-                || transaction
-                        .findSourcePosition()
-                        .flatMap(source -> Claim.findClaim(source, transaction))
+        OptionalLong authorId = transaction.findAuthorId();
+        if (authorId.equals(OptionalLong.of(claim.ownerId()))) {
+            return true;
+        }
+        BlockPosition source = transaction.findSourcePosition().orElseThrow();
+        return Claim.findClaim(source, transaction)
                         .filter(sourceClaim -> sourceClaim.ownerId() == claim.ownerId())
-                        .isPresent();
+                        .isPresent()
+                && (authorId.isEmpty() || claim.hasMember(authorId.getAsLong(), source, transaction));
     }
 
     /** Changes without an author are the game's own, but a player can cause a flood. */

@@ -3,6 +3,8 @@ package dev.wildhearth.examples.claims;
 import static dev.wildhearth.world.Outcome.SAVED;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.api.Rule;
+import dev.wildhearth.api.Transaction;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.engine.TestWorld;
@@ -12,11 +14,13 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Outcome;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -95,6 +99,84 @@ class ClaimsPluginTest {
         assertThat(claimChunk(OWNER, 0, "").reason()).startsWith("too many claims");
         releaseChunk(OWNER, 32);
         assertThat(claimChunk(OWNER, 0, "")).isEqualTo(SAVED);
+    }
+
+    @Test
+    void keepsClaimWhoseBlockIsBreakable() {
+        var claimBlock = new BlockPosition(48, 0, 32);
+        world.update(transaction -> transaction.setBlock(claimBlock, NaturalBlocks.STONE));
+        claimChunk(OWNER, 48, "");
+        Action removal = Actions.breakBlock(Actions.createPosition(48, 0, 32));
+
+        assertThat(runAction(new Actor(2, claimBlock, List.of()), removal).reason())
+                .startsWith(VETO);
+        assertThat(runAction(OWNER, removal)).isEqualTo(SAVED);
+
+        assertThat(placeBlock(new Actor(2, toBlock(48), List.of()), 48, NaturalBlocks.STONE)
+                        .reason())
+                .startsWith(VETO);
+        assertThat(releaseChunk(OWNER, 48)).isEqualTo(SAVED);
+    }
+
+    @Test
+    void vetoesStrangersConveyorThatPredatesClaim() {
+        releaseChunk(OWNER, 32);
+        linkConveyorInsideChunk(STRANGER);
+        claimChunk(OWNER, 32, "guild:red");
+
+        world.advanceTicks(16);
+
+        assertThat(world.countContainerItems(toBlock(32), NaturalBlocks.LOG)).isEqualTo(5);
+    }
+
+    @Test
+    void admitsMembersConveyorUntilPermissionChanges() {
+        linkConveyorInsideChunk(MEMBER);
+
+        world.advanceTicks(16);
+        claimChunk(OWNER, 32, "guild:blue");
+        world.advanceTicks(16);
+
+        assertThat(world.countContainerItems(toBlock(32), NaturalBlocks.LOG)).isEqualTo(3);
+    }
+
+    @Test
+    void admitsOtherPluginsMachineInBottomLayerOnly() {
+        var sharedWorld = new TestWorld(new ClaimsPlugin(), registry -> {
+            registry.addMachine(2001, createRule((_, _) -> {}));
+            registry.addAction(
+                    2000,
+                    createRule((payload, transaction) -> transaction.setMachine(
+                            new BlockPosition(32, payload[0], 32),
+                            new Machine(2001, "timer", new Machine.Schedule(20, 0), payload))));
+        });
+        sharedWorld.runAction(OWNER, ClaimsPlugin.CLAIM_CHUNK_ACTION_ID, encodePayload(32, ""));
+
+        assertThat(sharedWorld.runAction(STRANGER, 2000, new byte[] {0})).isEqualTo(SAVED);
+        assertThat(sharedWorld.runAction(STRANGER, 2000, new byte[] {1}).reason())
+                .startsWith(VETO);
+    }
+
+    private static <T extends Transaction> Rule<byte[], T> createRule(BiConsumer<byte[], T> body) {
+        return new Rule<>() {
+            @Override
+            public byte[] decodePayload(byte[] payload) {
+                return payload;
+            }
+
+            @Override
+            public void apply(byte[] payload, T transaction) {
+                body.accept(payload, transaction);
+            }
+        };
+    }
+
+    private void linkConveyorInsideChunk(Actor actor) {
+        placeBlock(actor, 30, Materials.CHEST);
+        placeBlock(actor, 33, Materials.CONVEYOR);
+        assertThat(runAction(
+                        actor, Actions.linkMachine(toPosition(33), List.of(toPosition(32), toPosition(30)), false)))
+                .isEqualTo(SAVED);
     }
 
     private Outcome claimChunk(Actor actor, int x, String memberPermission) {
