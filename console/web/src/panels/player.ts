@@ -1,6 +1,7 @@
 import { describeError, fetchJson, type Players, type Point, type WorldSummary } from "../api";
 import { getElement, getTypedElement, setText } from "../dom";
 import type { MapView } from "../map/map-view";
+import { describeReport, type UndoReport } from "./undo-report";
 
 interface PlayerSummary {
   hasRecord: boolean;
@@ -9,18 +10,11 @@ interface PlayerSummary {
   banReason: string;
 }
 
-interface UndoReport {
-  revertedEditCount: number;
-  previouslyRevertedEditCount: number;
-  skippedEditCount: number;
-  changes: { blockCount: number; movedItemCount: number };
-  conflicts: unknown[];
-  trimmedUntil: string | null;
-}
-
 const getInput = (id: string) => getTypedElement(id, HTMLInputElement);
 
 export function selectPlayer(playerId: string): void {
+  // The result of the running request belongs to the player who is shown.
+  if (getTypedElement("player-controls", HTMLFieldSetElement).disabled) return;
   getInput("player-id").value = playerId;
   getTypedElement("player-search", HTMLFormElement).requestSubmit();
   getInput("player-id").focus();
@@ -51,6 +45,10 @@ export function startPlayerPanel(map: MapView, world: WorldSummary): void {
     player = getInput("player-id").value.trim();
     getElement("player-actions").hidden = true;
     return findPlayer().then(() => "");
+  });
+  // Enter in a field would otherwise submit the form with its first button, which kicks.
+  getElement("player-actions").addEventListener("keydown", (event) => {
+    if (event.key === "Enter" && event.target instanceof HTMLInputElement) event.preventDefault();
   });
   bindForm("player-actions", async (action) => {
     const result = await (action === "undo" ? undoEdits(player) : changeBan(player, action));
@@ -90,20 +88,15 @@ async function changeBan(player: string, action: string): Promise<string> {
 }
 
 async function undoEdits(player: string): Promise<string> {
-  const query = { player, since: Math.floor(Date.now() / 60_000) - getInput("undo-minutes").valueAsNumber };
-  const preview = describeReport(await fetchJson<UndoReport>("undo", query));
-  if (
-    !confirm(
-      `Undo all that player ${player} has done since ${new Date(query.since * 60_000).toLocaleString()}?\n\nPreview: ${preview}`,
-    )
-  )
-    return "Cancelled.";
-  return `Reverted ${describeReport(await fetchJson<UndoReport>("undo", query, "POST"))}`;
-}
-
-function describeReport(report: UndoReport): string {
-  return (
-    `${report.revertedEditCount} edits (${report.previouslyRevertedEditCount} by earlier undos): ${report.changes.blockCount} blocks and ${report.changes.movedItemCount} moved items. ` +
-    `${report.skippedEditCount} edits skipped, ${report.conflicts.length} conflicts.${report.trimmedUntil ? ` The audit trail is incomplete until ${report.trimmedUntil}.` : ""}`
+  const { since, endPosition, report } = await fetchJson<{ since: number; endPosition: string; report: UndoReport }>(
+    "undo",
+    {
+      player,
+      minutes: getInput("undo-minutes").valueAsNumber,
+    },
   );
+  const range = `from ${new Date(since).toLocaleString()} until this preview`;
+  if (!confirm(`Undo all that player ${player} did ${range}?\n\nPreview: ${describeReport(report)}`))
+    return "Cancelled.";
+  return `Reverted ${describeReport(await fetchJson<UndoReport>("undo", { player, since, endPosition }, "POST"))}`;
 }

@@ -230,6 +230,49 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     },
   );
 
+  await context.test("reverts exactly the previewed edits, and shows the whole report", async () => {
+    const tab = await createPage();
+    await tab.goto(address);
+    await tab.fill("#guest-number", "7");
+    await tab.getByRole("button", { name: "Join here" }).click();
+    await tab.click("#grant-items");
+    await waitForText(tab, "#play-message", "Get starter items: saved");
+    const expectedCensus = await takeCensus();
+    await tab.fill("#player-id", "4000000000000000007");
+    await tab.press("#player-id", "Enter");
+    await waitForText(tab, "#player-summary", "4000000000000000007");
+    const dialogMessages: string[] = [];
+    tab.on("dialog", (dialog) => {
+      dialogMessages.push(dialog.message());
+      void dialog.accept();
+    });
+    const entry = { timeMillis: 0, authorId: "5", blockCount: 0, blockTypes: [], slotCount: 1 };
+    await tab.route("**/api/history*", (route) => route.fulfill({ json: [entry] }));
+    await tab.route("**/api/undo*", async (route) => {
+      if (route.request().method() === "POST") {
+        await tab.click("#grant-items");
+        while ((await takeCensus()) === expectedCensus);
+        await tab.click("#leave");
+        await tab.press("#map", "Enter");
+        await tab.click("#history button");
+      }
+      await route.continue();
+    });
+
+    await tab.press("#undo-minutes", "Enter");
+    await tab.click("#undo");
+
+    await waitForText(tab, "#player-result", /Reverted 1 edits/);
+    assert.equal(await takeCensus(), expectedCensus);
+    assert.equal(dialogMessages.length, 1);
+    assert.match(dialogMessages.join(), /216 removed items/);
+    assert.equal(await tab.inputValue("#player-id"), "4000000000000000007");
+    await tab.unroute("**/api/undo*");
+    await tab.click("#undo");
+    await waitForText(tab, "#player-result", /Reverted 1 edits.*Together with 1 edits/s);
+    await tab.close();
+  });
+
   await context.test("zooms out to the whole world with a bounded number of tiles", async () => {
     const tileUrls = new Set<string>();
     page.on("response", (response) => {

@@ -111,8 +111,8 @@ public final class ClusterBackend implements Backend, Closeable {
                     Content.ofJson(
                             observer.moderation.setBan(query, Optional.of(Ban.createKick(query.getText("reason")))));
                 case "POST /api/unban" -> Content.ofJson(observer.moderation.setBan(query, Optional.empty()));
-                case "GET /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query, true));
-                case "POST /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query, false));
+                case "GET /api/undo" -> Content.ofJson(observer.moderation.previewUndo(query));
+                case "POST /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query));
                 case "POST /api/guest-token" ->
                     Content.ofJson(issueGuestToken(query.getInt("number", 1, MAX_GUEST_NUMBER)));
                 default -> throw new HttpException(HttpResponseStatus.NOT_FOUND, "unknown route: route=" + route);

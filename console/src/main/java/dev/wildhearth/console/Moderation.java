@@ -32,6 +32,9 @@ final class Moderation {
             @Nullable String banEnd,
             String banReason) {}
 
+    /** The range starts at {@code since}, in Unix milliseconds. Its end is a log position, which no clock affects. */
+    record UndoPreview(long since, String endPosition, UndoReport report) {}
+
     private static final int MAX_MINUTES = 50_000_000;
 
     private final BanClient bans;
@@ -81,15 +84,30 @@ final class Moderation {
         }
     }
 
-    /** {@code since} is in Unix minutes, so that an undo starts where its preview did. */
-    UndoReport undoEdits(QueryParameters query, boolean isPreview) {
-        UndoSelection selection = UndoSelection.ofPlayers(List.of(parsePlayerId(query)))
-                .withTimeRange(
-                        Duration.ofMinutes(query.getInt("since", 0, MAX_MINUTES))
-                                .toMillis(),
-                        Long.MAX_VALUE);
-        var undo = new Undo(getClients());
-        return isPreview ? undo.previewEdits(selection, _ -> {}) : undo.revertEdits(selection, _ -> {});
+    UndoPreview previewUndo(QueryParameters query) {
+        long sinceMillis = Math.max(
+                0,
+                System.currentTimeMillis()
+                        - Duration.ofMinutes(query.getInt("minutes", 1, MAX_MINUTES))
+                                .toMillis());
+        long endPosition = getClients().fetchLogPosition();
+        return new UndoPreview(
+                sinceMillis,
+                Long.toString(endPosition),
+                new Undo(getClients()).previewEdits(selectEdits(query, sinceMillis, endPosition), _ -> {}));
+    }
+
+    /** {@code since} and {@code endPosition} are those of the confirmed {@link UndoPreview}. */
+    UndoReport undoEdits(QueryParameters query) {
+        UndoSelection selection = selectEdits(
+                query, query.getLong("since", 0, Long.MAX_VALUE), query.getLong("endPosition", 0, Long.MAX_VALUE));
+        return new Undo(getClients()).revertEdits(selection, _ -> {});
+    }
+
+    private static UndoSelection selectEdits(QueryParameters query, long sinceMillis, long endPosition) {
+        return UndoSelection.ofPlayers(List.of(parsePlayerId(query)))
+                .withTimeRange(sinceMillis, Long.MAX_VALUE)
+                .withEndPosition(endPosition);
     }
 
     private synchronized UndoClients getClients() {

@@ -123,7 +123,7 @@ public final class UndoClients implements UndoTarget {
     }
 
     /** Returns a position at or after every edit that was saved before this call. */
-    long fetchLogPosition() {
+    public long fetchLogPosition() {
         return awaitResult(this.<LogStatus>startRequest("the commit log", result -> log.fetchStatus(result::complete)))
                 .position();
     }

@@ -80,7 +80,12 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
         if (afterPosition < 0) {
             throw new IllegalArgumentException("position must be at least 0: position=" + afterPosition);
         }
-        return withQuery(query.withPositions(afterPosition, query.endPosition()));
+        return withQuery(query.withPositions(afterPosition, Math.max(afterPosition, query.endPosition())));
+    }
+
+    /** Excludes the edits after the log position {@code endPosition}. */
+    public UndoSelection withEndPosition(long endPosition) {
+        return withQuery(query.withPositions(query.afterPosition(), endPosition));
     }
 
     public UndoSelection withFollowsItems(boolean newFollowsItems) {

@@ -8,13 +8,18 @@ import java.util.Map;
 public record QueryParameters(Map<String, List<String>> valuesByName) {
     /** Returns a required parameter from {@code min} to {@code max}, inclusive. */
     public int getInt(String name, int min, int max) {
+        return (int) getLong(name, min, max);
+    }
+
+    /** Returns a required parameter from {@code min} to {@code max}, inclusive. */
+    public long getLong(String name, long min, long max) {
         String text = getText(name);
-        if (!text.matches("\\d{1,9}") || Integer.parseInt(text) < min || Integer.parseInt(text) > max) {
+        if (!text.matches("\\d{1,18}") || Long.parseLong(text) < min || Long.parseLong(text) > max) {
             throw new HttpException(
                     HttpResponseStatus.BAD_REQUEST,
                     "%s must be an integer from %d to %d: %s=%s".formatted(name, min, max, name, text));
         }
-        return Integer.parseInt(text);
+        return Long.parseLong(text);
     }
 
     /** Returns an empty string for a parameter that is absent. */

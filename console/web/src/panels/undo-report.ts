@@ -1,0 +1,46 @@
+import { getMaterialName } from "../materials";
+
+const CHANGE_LABELS = {
+  blockCount: "blocks",
+  containerCount: "containers",
+  machineCount: "machines",
+  dataCount: "data entries",
+  movedItemCount: "returned items",
+  recreatedItemCount: "recreated items",
+  removedItemCount: "removed items",
+};
+
+interface LocatedItems {
+  location: string;
+  itemType: number;
+  itemCount: number;
+}
+
+export interface UndoReport {
+  revertedEditCount: number;
+  previouslyRevertedEditCount: number;
+  skippedEditCount: number;
+  changes: Record<string, number>;
+  recoveries: LocatedItems[];
+  conflicts: (LocatedItems & { kind: string })[];
+  stoppedMachines: string[];
+  trimmedUntil: string | null;
+}
+
+/** Returns the whole report, with one line for each fact. */
+export function describeReport(report: UndoReport): string {
+  const earlierCount = report.previouslyRevertedEditCount;
+  const changes = Object.entries(CHANGE_LABELS).map(([name, label]) => `${report.changes[name] ?? 0} ${label}`);
+  return [
+    `${report.revertedEditCount - earlierCount} edits, with ${report.skippedEditCount} skipped.`,
+    `${earlierCount > 0 ? `Together with ${earlierCount} edits that earlier undos reverted` : "Changes"}: ${changes.join(", ")}.`,
+    ...(report.trimmedUntil ? [`The audit trail is incomplete until ${report.trimmedUntil}.`] : []),
+    ...report.recoveries.map((items) => `Taken from a later holder: ${describeItems(items)}`),
+    ...report.conflicts.map((conflict) => `Not reverted (${conflict.kind}): ${describeItems(conflict)}`),
+    ...report.stoppedMachines.map((location) => `Stopped machine: ${location}`),
+  ].join("\n");
+}
+
+function describeItems({ location, itemType, itemCount }: LocatedItems): string {
+  return itemCount > 0 ? `${location}, ${getMaterialName(itemType)} × ${itemCount}` : location;
+}
