@@ -97,7 +97,9 @@ abstract class RuleContext implements Transaction {
 
     @Override
     public boolean hasPlayer(long playerId) {
-        return getPlayer(playerId).getVersion() > 0;
+        var player = (PlayerRecord) getPlayer(playerId);
+        // A ban or kick before the first login writes the record, and raises its epoch.
+        return player.getEpoch() > 0 ? player.hasLoggedIn() : player.getVersion() > 0;
     }
 
     @Override

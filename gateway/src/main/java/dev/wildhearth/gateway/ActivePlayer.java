@@ -50,12 +50,6 @@ final class ActivePlayer {
     private final Runnable contentSender = this::sendContent;
     private final EventLoop.@Nullable Timer stampTimer;
 
-    /** Edits since the last call of {@link #takeEditCount}. */
-    private int editCount;
-
-    /** Whether a teleport has rejected an edit since that call. */
-    private boolean hasStalePosition;
-
     /** Sends the welcome and starts the views. */
     ActivePlayer(
             GatewayServices services,
@@ -118,7 +112,7 @@ final class ActivePlayer {
                     sender::requestLoadFlush);
             viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
         }
-        var effects = new EditEffects(services.views(), viewer, effectReporter, () -> hasStalePosition = true);
+        var effects = new EditEffects(services.views(), viewer, effectReporter);
         edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, effects, onRefused);
         OptionalInt presenceRadius = viewer == null ? OptionalInt.empty() : OptionalInt.of(radius);
         presence = services.presence().addPlayer(actor, epoch, presenceRadius, sender::requestDelayedFlush);
@@ -137,20 +131,10 @@ final class ActivePlayer {
         }
         if (movement.hasPendingTeleport()) {
             sendCorrection();
+        } else if (playerRecord.findPendingTeleport() != null) {
+            saveCompletedTeleport();
         }
         positionSaver.saveIfDistant();
-    }
-
-    boolean hasViews() {
-        return viewer != null;
-    }
-
-    /** Returns 0 after a teleport's rejection, so that a connection without views subscribes to its record again. */
-    int takeEditCount() {
-        int count = hasStalePosition ? 0 : editCount;
-        hasStalePosition = false;
-        editCount = 0;
-        return count;
     }
 
     void applyTeleport(Teleport teleport) {
@@ -203,7 +187,6 @@ final class ActivePlayer {
             openContainer(position);
         }
         for (Edit edit : frame.getEditsList()) {
-            editCount++;
             BlockPosition position = edits.handleEdit(edit, movement.getActor(), nowNanos);
             if (position != null) {
                 positionSaver.recordEdit(position);
@@ -261,13 +244,17 @@ final class ActivePlayer {
         boolean hadPendingTeleport = movement.hasPendingTeleport();
         movement.moveToward(services.clampPosition(target));
         if (hadPendingTeleport && !movement.hasPendingTeleport()) {
-            // Until this request has run, a worker rejects edits from other positions than the destination.
-            positionSaver.savePosition(() -> {});
+            saveCompletedTeleport();
         }
         if (!movement.getActor().position().equals(services.findPosition(target))) {
             sendCorrection();
         }
         publishPosition();
+    }
+
+    /** Until this request has run, a worker rejects edits from other positions than the destination. */
+    private void saveCompletedTeleport() {
+        positionSaver.savePosition(() -> {});
     }
 
     private void sendContent() {

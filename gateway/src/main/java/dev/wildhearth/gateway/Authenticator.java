@@ -161,6 +161,8 @@ final class Authenticator {
     private static RefusalException toRefusal(Exception failure) {
         return switch (failure) {
             case RefusalException refusal -> refusal;
+            case InvalidTokenException invalid
+            when invalid.isUnverifiable() -> RefusalException.createUnavailable(String.valueOf(invalid.getMessage()));
             case InvalidTokenException invalid -> RefusalException.createUnauthenticated(invalid);
             default -> new RefusalException(Disconnect.Code.UNAUTHENTICATED, "invalid token");
         };

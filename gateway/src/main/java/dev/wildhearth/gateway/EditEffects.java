@@ -6,7 +6,6 @@ import dev.wildhearth.gateway.view.ViewService;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.world.Outcome;
-import dev.wildhearth.world.Teleport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +13,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param viewer null if the connection omits views
  * @param reporter null unless the client predicts its edits
- * @param onStalePosition runs when an edit is rejected because of a teleport
  */
 record EditEffects(
         ViewService views,
         @Nullable Viewer viewer,
-        @Nullable EffectReporter reporter,
-        Runnable onStalePosition) {
+        @Nullable EffectReporter reporter) {
     boolean hasView() {
         return viewer != null;
     }
@@ -32,9 +29,6 @@ record EditEffects(
     }
 
     void applyReply(PlayerReply.Completed completed, EditReply.Builder reply, long nowNanos) {
-        if (completed.outcome().equals(Teleport.STALE_POSITION)) {
-            onStalePosition.run();
-        }
         if (viewer != null && reporter != null) {
             reporter.completeReply(reply, completed.deltas());
             if (completed.deltas().isEmpty() && completed.outcome().status() == Outcome.Status.SAVED) {

@@ -94,28 +94,13 @@ final class LoginAttempt {
             limits = playerLimits;
             playerLimits.chargeLoginAttempt(services.loop().getMonotonicNanos());
         }
-        subscribeToRecord();
+        player = services.views().subscribePlayer(identity.playerId(), recordListener);
+        advanceLogin();
     }
 
     /** {@code listener} receives each teleport that follows the login, possibly more than once. */
     void setTeleportListener(Consumer<Teleport> listener) {
         onTeleported = listener;
-    }
-
-    /** Has no effect while subscribed. A later login that happened meanwhile is detected. */
-    void subscribeToRecord() {
-        if (player == null) {
-            player = services.views().subscribePlayer(identity.playerId(), recordListener);
-            advanceLogin();
-        }
-    }
-
-    /** After this, only a later login at this gateway is detected. */
-    void unsubscribeFromRecord() {
-        if (player != null) {
-            services.views().unsubscribePlayer(player, recordListener);
-            player = null;
-        }
     }
 
     /** Ends the connection if the player's partition is stopped, or a branch of it was chosen after the login. */
@@ -144,7 +129,10 @@ final class LoginAttempt {
 
     /** Ends the subscription to the player record, and any login in progress. */
     void close() {
-        unsubscribeFromRecord();
+        if (player != null) {
+            services.views().unsubscribePlayer(player, recordListener);
+            player = null;
+        }
         if (nearbyBlocks != null) {
             nearbyBlocks.close();
         }

@@ -25,9 +25,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
     /** After this much silence, others no longer see the player. The connection stays, as it may only be stalled. */
     private static final int PRESENCE_TIMEOUT_MILLIS = 7000;
 
-    /** With this many edits per check, a worker's reply reports a later login soon enough. */
-    private static final int MIN_UNSUBSCRIBED_EDIT_COUNT = 10;
-
     private static final int MAX_EARLY_FRAME_COUNT = 1024;
 
     /** Replies are never dropped, so a client that keeps sending while this much of them is unread is disconnected. */
@@ -150,7 +147,8 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
         }
         if (player != null && !isClosed) {
             checkActivity(player);
-            requireNonNull(tokenRenewal).checkExpiration();
+            requireNonNull(tokenRenewal).checkRevocation();
+            tokenRenewal.checkExpiration();
         }
         stalledOutputMillis =
                 isClosed || sender.checkOutputProgress() ? 0 : stalledOutputMillis + CHECK_PERIOD.toMillis();
@@ -175,12 +173,6 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             connection.requestKeepalive();
         }
         activePlayer.setVisible(elapsedMillis < PRESENCE_TIMEOUT_MILLIS);
-        // Without views, the subscription only detects a later login, and costs a delta per edit.
-        if (activePlayer.takeEditCount() >= MIN_UNSUBSCRIBED_EDIT_COUNT && !activePlayer.hasViews()) {
-            requireNonNull(login).unsubscribeFromRecord();
-        } else {
-            requireNonNull(login).subscribeToRecord();
-        }
     }
 
     private void checkUnreadReplies() throws RefusalException {

@@ -4,6 +4,9 @@ import dev.wildhearth.protocol.Edit;
 import dev.wildhearth.world.Actor;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 
 /**
@@ -15,14 +18,15 @@ final class RetriedEdits {
     /** Bounds how long a player can act at a position after leaving it. */
     private static final long RETENTION_NANOS = Duration.ofSeconds(30).toNanos();
 
-    private record FirstArrival(Edit edit, Actor actor, long arrivalNanos) {}
+    /** A digest stands for the edit, so a client that never resends cannot make the gateway retain its payloads. */
+    private record FirstArrival(long editDigest, Actor actor, long arrivalNanos) {}
 
     /** By sequence number. Every key is in the edit window, and above the last admitted edit. */
     private final Long2ObjectMap<FirstArrival> firstArrivals = new Long2ObjectOpenHashMap<>(0);
 
     void recordArrival(Edit edit, Actor actor, long nowNanos) {
         if (!firstArrivals.containsKey(edit.getSequenceNumber())) {
-            firstArrivals.put(edit.getSequenceNumber(), new FirstArrival(edit, actor, nowNanos));
+            firstArrivals.put(edit.getSequenceNumber(), new FirstArrival(computeDigest(edit), actor, nowNanos));
         }
     }
 
@@ -35,8 +39,17 @@ final class RetriedEdits {
         FirstArrival first = firstArrivals.isEmpty() ? null : firstArrivals.remove(edit.getSequenceNumber());
         return first != null
                         && nowNanos - first.arrivalNanos() <= RETENTION_NANOS
-                        && first.edit().equals(edit)
+                        && first.editDigest() == computeDigest(edit)
                 ? first.actor()
                 : currentActor;
+    }
+
+    private static long computeDigest(Edit edit) {
+        try {
+            return ByteBuffer.wrap(MessageDigest.getInstance("SHA-256").digest(edit.toByteArray()))
+                    .getLong();
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException("every Java platform has SHA-256", e);
+        }
     }
 }

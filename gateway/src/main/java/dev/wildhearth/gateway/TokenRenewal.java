@@ -36,6 +36,13 @@ final class TokenRenewal {
         this.onRefused = onRefused;
     }
 
+    /** The client's next login decides whether its latest token is valid. */
+    void checkRevocation() {
+        if (identity.revocationCheck().getAsBoolean()) {
+            onRefused.accept(RefusalException.createUnavailable("the token's key was removed"));
+        }
+    }
+
     void checkExpiration() {
         long nowMillis = services.loop().getWallClockMillis();
         long remainingMillis = identity.expirationUnixMillis() - nowMillis;

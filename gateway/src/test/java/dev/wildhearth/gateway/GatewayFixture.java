@@ -15,7 +15,9 @@ import dev.wildhearth.world.WorldSettings;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -27,6 +29,7 @@ final class GatewayFixture {
     /** Its area belongs to worker 0. */
     static final BlockPosition SPAWN = Movement.computeSpawnPosition(WORLD);
 
+    final Set<String> revokedTokens = new HashSet<>();
     final Simulation simulation;
     final FakeLog log = new FakeLog();
     final List<FakeWorker> workers = new ArrayList<>();
@@ -62,12 +65,7 @@ final class GatewayFixture {
                 return viewSources.getLast();
             };
             gateways.add(new Gateway(
-                    context,
-                    createSettings(configOverrides),
-                    world,
-                    placement,
-                    sourceFactory,
-                    GatewayFixture::parseToken));
+                    context, createSettings(configOverrides), world, placement, sourceFactory, this::verifyToken));
         }
     }
 
@@ -94,6 +92,15 @@ final class GatewayFixture {
 
     void runMillis(long durationMillis) {
         simulation.runFor(Duration.ofMillis(durationMillis));
+    }
+
+    private PlayerIdentity verifyToken(String token) throws InvalidTokenException {
+        PlayerIdentity identity = parseToken(token);
+        return new PlayerIdentity(
+                identity.playerId(),
+                identity.permissions(),
+                identity.expirationUnixMillis(),
+                () -> revokedTokens.contains(token));
     }
 
     private static PlayerIdentity parseToken(String token) throws InvalidTokenException {

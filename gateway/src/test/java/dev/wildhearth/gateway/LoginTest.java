@@ -97,18 +97,34 @@ class LoginTest {
     }
 
     @Test
-    void keepsNoSubscriptionWhileClientWithOmittedViewsEditsOften() {
+    void sendsNoUpdatesToClientWithOmittedViews() {
         TestClient client = fixture.createClient("1");
         client.hello.setOmitViews(true);
         sendFrequentEdits(client.logIn(0));
 
         assertThat(client.waitForReplies(40)).allMatch(reply -> reply.endsWith("SAVED"));
         assertThat(client.received.getPlayerUpdatesList()).isEmpty();
-        assertThat(fixture.viewSources.get(0).getSubscriptionCount()).isZero();
+    }
+
+    @Test
+    void supersedesClientWithOmittedViewsThatResendsAnsweredEdit() {
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+        client.logIn(0);
+
+        for (int index = 0; index < 60 && !client.isClosed; index++) {
+            if (index == 50) {
+                fixture.createClient("1").logIn(1);
+            }
+            client.sendEdit(1, GatewayFixture.SPAWN);
+            fixture.runMillis(50);
+        }
+
+        assertThat(client.received.getDisconnect().getCode()).isEqualTo(Disconnect.Code.SUPERSEDED);
     }
 
     @ParameterizedTest
-    @CsvSource({"false, 200", "true, 2200"})
+    @CsvSource({"false, 200", "true, 200"})
     void supersedesClientWithOmittedViewsFromAnotherGateway(boolean hasEditedOften, int maxDelayMillis) {
         TestClient client = fixture.createClient("1");
         client.hello.setOmitViews(true);

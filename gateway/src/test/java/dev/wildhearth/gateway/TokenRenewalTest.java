@@ -54,6 +54,17 @@ class TokenRenewalTest {
         assertThat(player.frames.getLast().getDisconnect().getCode()).isEqualTo(Disconnect.Code.UNAUTHENTICATED);
     }
 
+    @Test
+    void endsTheConnectionOfARevokedToken() {
+        TestClient client = fixture.logIn("8 admin");
+
+        fixture.revokedTokens.add("8 admin");
+        fixture.runMillis(1100);
+
+        assertThat(client.received.getDisconnect().getMessage()).isEqualTo("the token's key was removed");
+        assertThat(player.client.isConnected()).isTrue();
+    }
+
     private String createToken(String claims, int validitySeconds) {
         return claims + "@" + (startMillis + 1000L * validitySeconds);
     }

@@ -1,6 +1,7 @@
 package dev.wildhearth.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientListener;
@@ -100,6 +101,18 @@ class BanTest {
         cluster.runMillis(30_000);
         assertThat(cluster.countItems(logInGriefer(), TARGET_CHEST)).isGreaterThan(expectedCount);
         cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void refusesBanThatEndsBeforeTheActiveOne() {
+        setBan(new Ban(Ban.PERMANENT, false, "theft"));
+
+        assertThatThrownBy(() -> setBan(new Ban(admin.loop().getWallClockMillis() + 2000, false, "spam")))
+                .hasMessageContaining("unban");
+
+        cluster.runMillis(3000);
+        cluster.waitUntil(startGriefer(0)::isClosed);
+        assertThat(disconnects).extracting(Disconnect::getMessage).containsExactly("theft");
     }
 
     private boolean setBan(@Nullable Ban ban) {

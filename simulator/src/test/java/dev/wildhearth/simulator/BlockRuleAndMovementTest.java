@@ -109,6 +109,24 @@ class BlockRuleAndMovementTest {
         assertThat(player.getSdk().getPosition()).contains(toPosition(101));
     }
 
+    @Test
+    void loginAtDestinationCompletesTeleport() {
+        PlayerClient player = cluster.logIn(PLAYER_ID);
+        update(transaction -> transaction.teleportPlayer(PLAYER_ID, toBlock(100)));
+        cluster.waitUntil(() -> player.getSdk().getPosition().equals(Optional.of(toPosition(100))));
+        actionBody = _ -> {};
+        cluster.runMillis(1000);
+
+        cluster.restartAfterPowerLoss();
+        cluster.waitUntil(player.getSdk()::isConnected);
+        cluster.runMillis(1000);
+        player.getSdk().moveTo(toPosition(101));
+
+        assertThat(cluster.runEdit(player, PluginAssembly.createAction(ACTION_ID, 0))
+                        .reason())
+                .isEmpty();
+    }
+
     private void updateWire(BlockPosition position, Transaction transaction) {
         CustomData data = transaction.getBlockData(position);
         byte[] power = transaction.getBlockData(toBlock(position.x() - 1)).getValue(POWER_KEY);

@@ -67,6 +67,13 @@ public final class PlayerRecord extends Resource {
         return connection.clientId();
     }
 
+    /** The epoch does not show this, because a ban or kick raises it too. */
+    public boolean hasLoggedIn() {
+        return getClientId() != Ban.NO_CLIENT_ID
+                || getTravelOrigin().isPresent()
+                || getPosition().isPresent();
+    }
+
     public Optional<BlockPosition> getPosition() {
         return Optional.ofNullable(position);
     }

@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Optional;
 import org.yaml.snakeyaml.reader.UnicodeReader;
 
 /** Creates a gateway's token verifier, whose keys follow the issuers' key set files. */
@@ -34,7 +35,12 @@ record TokenVerifierFactory(ClusterDirectory directory, FileMonitor monitor) {
         monitor.addWarningSource(() -> keys.getLoadedValue().getSkippedKeyReasons().stream()
                 .map(reason -> "skipping an unusable token key: file=%s %s".formatted(file, reason))
                 .toList());
-        return new JwtVerifier.TrustedIssuer(keys, scope);
+        monitor.addWarningSource(() -> keys.findFailure().stream()
+                .map(_ -> "refusing logins until the token keys can be read: file=" + file)
+                .toList());
+        // An unreadable file may be an attempt to remove a key, so the previous keys admit no further login.
+        return new JwtVerifier.TrustedIssuer(
+                () -> Optional.of(keys.get()).filter(_ -> keys.findFailure().isEmpty()), keys::getLoadedValue, scope);
     }
 
     /** Follows a byte order mark, which Windows tools write. */

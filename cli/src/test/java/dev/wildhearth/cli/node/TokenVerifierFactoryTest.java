@@ -80,11 +80,9 @@ class TokenVerifierFactoryTest {
     void reportsFailedReloadWithoutLogin() {
         replaceKeySet("{\"keys\": [");
         monitor.pollFiles();
-        assertThat(monitor.getWarnings())
-                .singleElement()
-                .asString()
-                .contains("failed reload", "token-public-keys.json");
-        assertThat(isAccepted(OLD_KEYS)).isTrue();
+        assertThat(monitor.getWarnings().toString())
+                .contains("failed reload", "refusing logins", "token-public-keys.json");
+        assertThat(isAccepted(OLD_KEYS)).isFalse();
 
         replaceKeySet(NEW_KEYS.toPublicJson());
         monitor.pollFiles();
@@ -121,6 +119,20 @@ class TokenVerifierFactoryTest {
             })
     void acceptsIssuersThatDeclareSharedPlayers(String issuers) {
         assertThat(bindIssuers(issuers)).containsOnlyKeys("a", "b");
+    }
+
+    @Test
+    void revokesVerifiedIdentityWithItsKey() throws InvalidTokenException {
+        var identity = verifier.verifyToken(new TokenIssuer(OLD_KEYS, INSTANCE_ID)
+                .issueToken(7, List.of(), Instant.now().plusSeconds(600)));
+        replaceKeySet(OLD_KEYS.toPublicJson() + "\n");
+        monitor.pollFiles();
+        assertThat(identity.revocationCheck().getAsBoolean()).isFalse();
+
+        replaceKeySet(NEW_KEYS.toPublicJson());
+        monitor.pollFiles();
+
+        assertThat(identity.revocationCheck().getAsBoolean()).isTrue();
     }
 
     private Map<String, TokenSettings.Issuer> bindIssuers(String issuers) {

@@ -10,33 +10,48 @@ import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.jwt.proc.DefaultJWTClaimsVerifier;
 import com.nimbusds.jwt.proc.DefaultJWTProcessor;
 import com.nimbusds.jwt.proc.JWTProcessor;
+import java.security.PublicKey;
 import java.text.ParseException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
 /** Verifies the signature, issuer, audience and expiration of player tokens. A key is valid for its own issuer only. */
 public final class JwtVerifier implements TokenVerifier {
-    /** An issuer of tokens. {@code keySource} returns its current keys, and is called for each token. */
-    public record TrustedIssuer(Supplier<PublicKeySet> keySource, IssuerScope scope) {}
+    /**
+     * An issuer of tokens.
+     *
+     * @param keySource returns the current keys, or nothing while they are unknown; it is called for each token
+     * @param loadedKeySource returns the last keys that were known, without blocking
+     */
+    public record TrustedIssuer(
+            Supplier<Optional<PublicKeySet>> keySource, Supplier<PublicKeySet> loadedKeySource, IssuerScope scope) {}
 
-    private record IssuerVerifier(JWTProcessor<SecurityContext> processor, IssuerScope scope) {}
+    /** The keys that may have signed one token. */
+    private record CandidateKeys(List<PublicKey> keys) implements SecurityContext {}
+
+    private record IssuerVerifier(JWTProcessor<CandidateKeys> processor, TrustedIssuer issuer) {}
 
     private final Map<String, IssuerVerifier> verifiersByIssuer = new HashMap<>();
 
     /** {@code issuersByName} has {@link TokenIssuer#ISSUER} and each other trusted issuer. */
     public JwtVerifier(long instanceId, Map<String, TrustedIssuer> issuersByName) {
         issuersByName.forEach((name, issuer) -> {
-            var processor = new DefaultJWTProcessor<SecurityContext>();
-            processor.setJWSTypeVerifier(
-                    new DefaultJOSEObjectTypeVerifier<>(JOSEObjectType.JWT, new JOSEObjectType("at+jwt"), null));
-            processor.setJWSKeySelector((header, _) -> issuer.keySource().get().selectKeys(header));
+            var processor = new DefaultJWTProcessor<CandidateKeys>();
+            processor.setJWSTypeVerifier(new DefaultJOSEObjectTypeVerifier<>(
+                    JOSEObjectType.JWT,
+                    new JOSEObjectType("application/jwt"),
+                    new JOSEObjectType("at+jwt"),
+                    new JOSEObjectType("application/at+jwt"),
+                    null));
+            processor.setJWSKeySelector((_, candidates) -> candidates.keys());
             processor.setJWTClaimsSetVerifier(
                     new DefaultJWTClaimsVerifier<>(TokenIssuer.formatAudience(instanceId), null, Set.of("sub", "exp")));
-            verifiersByIssuer.put(name, new IssuerVerifier(processor, issuer.scope()));
+            verifiersByIssuer.put(name, new IssuerVerifier(processor, issuer));
         });
     }
 
@@ -49,7 +64,13 @@ public final class JwtVerifier implements TokenVerifier {
             if (verifier == null) {
                 throw new InvalidTokenException("invalid token: the issuer is not trusted");
             }
-            JWTClaimsSet claims = verifier.processor().process(jwt, null);
+            validateTimeRanges(jwt);
+            TrustedIssuer issuer = verifier.issuer();
+            List<PublicKey> keys = issuer.keySource()
+                    .get()
+                    .orElseThrow(InvalidTokenException::createUnverifiable)
+                    .selectKeys(jwt.getHeader());
+            JWTClaimsSet claims = verifier.processor().process(jwt, new CandidateKeys(keys));
             // The claims verifier counts a JSON null as present.
             if (claims.getExpirationTime() == null) {
                 throw new InvalidTokenException("invalid token: exp is null");
@@ -61,11 +82,23 @@ public final class JwtVerifier implements TokenVerifier {
             var identity = new PlayerIdentity(
                     parsePlayerId(claims.getSubject()),
                     permissions == null ? List.of() : permissions,
-                    claims.getExpirationTime().toInstant().toEpochMilli());
-            verifier.scope().validateIdentity(identity);
+                    claims.getExpirationTime().toInstant().toEpochMilli(),
+                    () -> !issuer.loadedKeySource().get().containsKeys(keys));
+            issuer.scope().validateIdentity(identity);
             return identity;
         } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {
             throw new InvalidTokenException("invalid token: " + e.getMessage(), e);
+        }
+    }
+
+    /** The parser converts seconds to milliseconds without checking for overflow. */
+    private static void validateTimeRanges(SignedJWT jwt) throws InvalidTokenException {
+        Map<String, Object> claims = jwt.getPayload().toJSONObject();
+        for (String name : List.of("exp", "nbf")) {
+            if (claims.get(name) instanceof Number seconds && Math.abs(seconds.doubleValue()) >= Long.MAX_VALUE / 1e3) {
+                throw new InvalidTokenException(
+                        "invalid token: a time is out of range: %s=%s".formatted(name, seconds));
+            }
         }
     }
 

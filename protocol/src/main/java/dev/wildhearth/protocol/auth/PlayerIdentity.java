@@ -1,9 +1,15 @@
 package dev.wildhearth.protocol.auth;
 
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
-/** The claims of a verified token. */
-public record PlayerIdentity(long playerId, List<String> permissions, long expirationUnixMillis) {
+/**
+ * The claims of a verified token.
+ *
+ * @param revocationCheck returns, without blocking, whether a key that may have signed the token has been removed since
+ */
+public record PlayerIdentity(
+        long playerId, List<String> permissions, long expirationUnixMillis, BooleanSupplier revocationCheck) {
     static final long MAX_PLAYER_ID = Long.MAX_VALUE >> 1;
 
     public PlayerIdentity {
@@ -12,6 +18,11 @@ public record PlayerIdentity(long playerId, List<String> permissions, long expir
         }
         // Every move and edit reads these. Shared strings stay in the processor's cache.
         permissions = List.copyOf(permissions.stream().map(String::intern).toList());
+    }
+
+    /** Creates an identity that cannot be revoked. */
+    public PlayerIdentity(long playerId, List<String> permissions, long expirationUnixMillis) {
+        this(playerId, permissions, expirationUnixMillis, () -> false);
     }
 
     /** Creates an identity that does not expire. */

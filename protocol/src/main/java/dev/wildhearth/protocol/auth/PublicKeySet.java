@@ -68,6 +68,10 @@ public final class PublicKeySet {
                 .toList();
     }
 
+    boolean containsKeys(List<PublicKey> publicKeys) {
+        return keys.stream().map(UsableKey::publicKey).toList().containsAll(publicKeys);
+    }
+
     private static UsableKey parseKey(Map<String, Object> fields) throws ParseException, JOSEException {
         UsableKey key = switch (JWK.parse(fields)) {
             case RSAKey rsaKey ->

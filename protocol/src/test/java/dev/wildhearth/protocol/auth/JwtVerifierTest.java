@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
+import com.nimbusds.jose.JOSEObjectType;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -25,6 +26,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -44,7 +46,7 @@ class JwtVerifierTest {
                 .matches(identity -> Math.abs(identity.expirationUnixMillis() - System.currentTimeMillis())
                         < Duration.ofDays(2).toMillis())
                 .usingRecursiveComparison()
-                .ignoringFields("expirationUnixMillis")
+                .ignoringFields("expirationUnixMillis", "revocationCheck")
                 .isEqualTo(IDENTITY);
         assertThatThrownBy(() -> SigningKeys.parse(keys.toPublicJson())).hasMessageContaining("private");
     }
@@ -89,7 +91,7 @@ class JwtVerifierTest {
                 .matches(identity -> Math.abs(identity.expirationUnixMillis() - System.currentTimeMillis())
                         < Duration.ofDays(2).toMillis())
                 .usingRecursiveComparison()
-                .ignoringFields("expirationUnixMillis")
+                .ignoringFields("expirationUnixMillis", "revocationCheck")
                 .isEqualTo(IDENTITY);
         assertThat(isAccepted(signClaims(claims.subject("0"), studioKey))).isFalse();
         assertThat(isAccepted(signClaims(claims.subject("42").expirationTime(null), studioKey)))
@@ -168,6 +170,34 @@ class JwtVerifierTest {
         assertThat(isAccepted(token.serialize())).isTrue();
     }
 
+    @Test
+    void refusesTimesThatOverflowMilliseconds() throws Exception {
+        RSAKey studioKey = new RSAKeyGenerator(2048).generate();
+        trustStudio(IssuerScope.UNRESTRICTED, studioKey);
+        long overflowSeconds = Long.MAX_VALUE / 500;
+        long nowSeconds = Instant.now().getEpochSecond();
+
+        assertThat(List.of(
+                        signClaims(
+                                createStudioClaims("42").claim("exp", nowSeconds + 600 - overflowSeconds), studioKey),
+                        signClaims(createStudioClaims("42").claim("nbf", overflowSeconds), studioKey)))
+                .noneMatch(this::isAccepted);
+    }
+
+    @Test
+    void acceptsTypeWithMediaTypePrefix() throws Exception {
+        RSAKey studioKey = new RSAKeyGenerator(2048).generate();
+        trustStudio(IssuerScope.UNRESTRICTED, studioKey);
+        var token = new SignedJWT(
+                new JWSHeader.Builder(JWSAlgorithm.RS256)
+                        .type(new JOSEObjectType("application/at+jwt"))
+                        .build(),
+                createStudioClaims("42").build());
+        token.sign(new RSASSASigner(studioKey));
+
+        assertThat(isAccepted(token.serialize())).isTrue();
+    }
+
     private void trustStudio(IssuerScope scope, JWK... studioKeys) {
         verifier = new JwtVerifier(
                 INSTANCE_ID,
@@ -179,8 +209,8 @@ class JwtVerifierTest {
     }
 
     private static JwtVerifier.TrustedIssuer trustIssuer(Supplier<String> jsonSource, IssuerScope scope) {
-        return new JwtVerifier.TrustedIssuer(
-                () -> assertDoesNotThrow(() -> PublicKeySet.parse(jsonSource.get())), scope);
+        Supplier<PublicKeySet> keySource = () -> assertDoesNotThrow(() -> PublicKeySet.parse(jsonSource.get()));
+        return new JwtVerifier.TrustedIssuer(() -> Optional.of(keySource.get()), keySource, scope);
     }
 
     private static JWTClaimsSet.Builder createStudioClaims(String subject, String... permissions) {

@@ -15,6 +15,7 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 
 /** A ban, a kick or the lifting of a ban. The new epoch fences every edit of the player's current connection. */
 final class BanTask extends PlayerTask {
@@ -39,8 +40,8 @@ final class BanTask extends PlayerTask {
         PlayerRecord player = getPlayerRecord();
         long epoch = player.getEpoch();
         long nowMillis = getWorker().loop().getWallClockMillis();
-        boolean wasBanned =
-                Ban.readFrom(player).filter(ban -> ban.isActiveAt(nowMillis)).isPresent();
+        Optional<Ban> activeBan = Ban.readFrom(player).filter(ban -> ban.isActiveAt(nowMillis));
+        boolean wasBanned = activeBan.isPresent();
         // A kick must not replace an active ban.
         boolean isRedundant =
                 request.ban().map(ban -> ban.isKick() && wasBanned).orElse(!wasBanned);
@@ -48,6 +49,12 @@ final class BanTask extends PlayerTask {
             commitRead(_ -> new PlayerReply.EpochMismatch(requestId, epoch));
         } else if (isRedundant) {
             commitRead(_ -> new PlayerReply.BanSet(requestId, wasBanned));
+        } else if (wasBanned
+                && request.ban()
+                        .filter(ban -> ban.endUnixMillis() < activeBan.get().endUnixMillis())
+                        .isPresent()) {
+            commitRead(_ -> new PlayerReply.BanRefused(
+                    requestId, "the player has a ban that ends later; unban first to shorten it"));
         } else {
             commitBan(player, wasBanned, nowMillis);
         }

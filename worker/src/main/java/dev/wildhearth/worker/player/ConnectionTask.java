@@ -138,7 +138,7 @@ final class ConnectionTask extends PlayerTask {
     /** Returns false if the spawn rule needs other resources. */
     private boolean tryCommitLogin(PlayerRequest.Login login, PlayerRecord player) {
         BlockPosition position = player.getPosition().isEmpty() ? freePosition : null;
-        boolean needsSpawnRule = player.getEpoch() == 0 && !hasSpawnRuleFailed;
+        boolean needsSpawnRule = !player.hasLoggedIn() && !hasSpawnRuleFailed;
         if (needsSpawnRule && spawn != null) {
             return tryRunSpawnRule(login, player, spawn);
         }
