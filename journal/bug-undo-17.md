@@ -1,0 +1,15 @@
+# undo-17: the console reverts more than its preview
+
+**Found by.** An independent, model-run tester, without a script.
+
+**Symptom.** A preview of 4 edits was applied as 6, and "the last 1 minutes" included an edit that was 108 s old.
+
+**Cause.** The selection had no end, and the browser rounded its start down to a minute.
+
+**Fix.** The console's server fixes the start in milliseconds and the end as a log position, returns both with the preview,
+and applies that range.
+
+**Alternatives and cost.** An end time was written first, and replaced because a worker with a slow clock would date later
+edits before it. Machine steps after the preview need another undo.
+
+**Test.** "reverts exactly the previewed edits, and shows the whole report" in `console.test.ts`, in Chromium.
