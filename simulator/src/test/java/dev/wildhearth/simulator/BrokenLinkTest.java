@@ -1,0 +1,180 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.fault.Fault;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Links that stay down or slow while enough nodes reach one another. All durations are simulated. */
+class BrokenLinkTest {
+    private static final int RECOVERY_MILLIS = 20_000;
+    private static final NodeId FIRST_WORKER = TestCluster.getWorkerId(0);
+    private static final Action GRANT = Actions.grantItems(List.of(TestCluster.createStone(1)), 0, 0);
+
+    @Test
+    @KnownBug(id = "hang-1", failure = "area of the worker without a log leader")
+    void workerWithoutNewLogLeaderLosesItsAreas() {
+        try (var cluster = new TestCluster()) {
+            ClusterNode oldLeader = findLeader(cluster, Role.COMMITLOG);
+            cluster.links.blockBothWays(
+                    List.of(FIRST_WORKER),
+                    cluster.servers.getNodeIds(Role.COMMITLOG).stream()
+                            .filter(replica -> !replica.equals(oldLeader.getId()))
+                            .toList());
+            oldLeader.pauseProcess();
+            cluster.runMillis(1000);
+            oldLeader.ensureRunning();
+            cluster.runMillis(5000);
+
+            assertThat(oldLeader.isLeader()).isFalse();
+            assertThat(cluster.findOwnedPosition(FIRST_WORKER))
+                    .as("area of the worker without a log leader")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "hang-2", failure = "edit is saved")
+    void savesEditsWithoutLinkBetweenZonesOfGatewayAndLockLeader() {
+        try (var cluster = new TestCluster()) {
+            NodeId leader = findLeader(cluster, Role.LOCK).getId();
+            var gateway = new NodeId(Role.GATEWAY, leader.index() == 0 ? 1 : 0);
+            assertEditsSavedDuringCut(
+                    cluster, gateway.index(), listZoneNodes(cluster, gateway), listZoneNodes(cluster, leader));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "hang-2", failure = "edit is saved")
+    void savesEditsThroughOnlyReachableWorker() {
+        try (var cluster = new TestCluster()) {
+            assertEditsSavedDuringCut(
+                    cluster,
+                    0,
+                    List.of(new NodeId(Role.GATEWAY, 0)),
+                    cluster.servers.getNodeIds(Role.WORKER).subList(0, 2));
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"LOCK", "COMMITLOG"})
+    @KnownBug(id = "hang-3", failure = "edit is saved")
+    void savesEditsWhileLeaderReachesNoWorker(Role role) {
+        try (var cluster = new TestCluster()) {
+            assertEditsSavedDuringCut(
+                    cluster, 0, List.of(findLeader(cluster, role).getId()), cluster.servers.getNodeIds(Role.WORKER));
+        }
+    }
+
+    @Test
+    @KnownBug(id = "hang-4", failure = "gateway without stores is ready")
+    void gatewayWithoutStoresIsNotReady() {
+        try (var cluster = new TestCluster()) {
+            cluster.logIn(1);
+            ClusterNode gateway = cluster.servers.getNodes(Role.GATEWAY).getFirst();
+            cluster.links.blockBothWays(List.of(gateway.getId()), cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            cluster.runMillis(RECOVERY_MILLIS);
+
+            assertThat(gateway.isServing() && gateway.getProblems().isEmpty())
+                    .as("gateway without stores is ready")
+                    .isFalse();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "hang-4", failure = "area of the worker without a partition")
+    void workerWithoutOnePartitionLosesItsAreas() {
+        try (var cluster = new TestCluster()) {
+            cluster.links.blockBothWays(List.of(FIRST_WORKER), cluster.listInitialStores(ResourceId.ofPlayer(1)));
+            cluster.runMillis(RECOVERY_MILLIS);
+
+            assertThat(cluster.findOwnedPosition(FIRST_WORKER))
+                    .as("area of the worker without a partition")
+                    .isEmpty();
+        }
+    }
+
+    @Test
+    @KnownBug(id = "hang-12", failure = "edit is saved")
+    void keepsSlowWorkerWhileNoOtherHasSession() {
+        try (var cluster = new TestCluster(SimulationSettings.DEFAULTS.withWorkerCount(2))) {
+            PlayerClient player = cluster.logIn(1);
+            cluster.links.blockBothWays(
+                    List.of(TestCluster.getWorkerId(1)), cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            cluster.runMillis(12_000);
+            cluster.simulation.getNetwork().getUplink(FIRST_WORKER).setDelay(Duration.ofMillis(100));
+            cluster.runMillis(10_000);
+
+            assertEditSaved(cluster, player, GRANT);
+        }
+    }
+
+    @Test
+    @KnownBug(id = "hang-13", failure = "area of the paused worker")
+    void pausedWorkerExpiresDespiteRepeatedLockElections() {
+        try (var cluster = new TestCluster()) {
+            cluster.getWorker(0).pauseProcess();
+            for (int election = 0; election < 10; election++) {
+                ClusterNode leader = findLeader(cluster, Role.LOCK);
+                leader.pauseProcess();
+                cluster.runMillis(700);
+                leader.ensureRunning();
+                cluster.runMillis(500);
+            }
+
+            assertThat(cluster.findOwnedPosition(FIRST_WORKER))
+                    .as("area of the paused worker")
+                    .isEmpty();
+        }
+    }
+
+    /** Edits in an area of each worker, while the two sides cannot reach each other. */
+    private static void assertEditsSavedDuringCut(
+            TestCluster cluster, int gatewayIndex, List<NodeId> firstSide, List<NodeId> secondSide) {
+        PlayerClient player = cluster.startClient(1, gatewayIndex);
+        cluster.waitUntil(player.getSdk()::isConnected);
+        List<Action> edits = cluster.servers.getNodeIds(Role.WORKER).stream()
+                .map(worker -> cluster.routeToWorker(worker.index(), GRANT))
+                .toList();
+        Fault cut = cluster.links.blockBothWays(firstSide, secondSide);
+        cluster.runMillis(3000);
+
+        edits.forEach(edit -> assertEditSaved(cluster, player, edit));
+        cut.reversal().run();
+        cluster.assertInvariantsHold();
+    }
+
+    private static void assertEditSaved(TestCluster cluster, PlayerClient player, Action edit) {
+        var result = player.getSdk().submitAsync(edit);
+        cluster.simulation.runUntil(result::isDone, Duration.ofMillis(RECOVERY_MILLIS));
+        assertThat(result).as("edit is saved").isCompletedWithValueMatching(EditResult::isSaved);
+    }
+
+    private static ClusterNode findLeader(TestCluster cluster, Role role) {
+        List<ClusterNode> replicas = cluster.servers.getNodes(role);
+        cluster.waitUntil(() -> replicas.stream().anyMatch(ClusterNode::isLeader));
+        return replicas.stream().filter(ClusterNode::isLeader).findFirst().orElseThrow();
+    }
+
+    private static List<NodeId> listZoneNodes(TestCluster cluster, NodeId member) {
+        var topology = cluster.simulation.getTopology();
+        return cluster.servers.getNodes().stream()
+                .map(ClusterNode::getId)
+                .filter(nodeId -> topology.getZone(nodeId).equals(topology.getZone(member)))
+                .toList();
+    }
+}
