@@ -9,4 +9,4 @@
 **Fix.** A member's record holds the owner and permission that admitted the member, and must equal those of the changed
 chunk's claim.
 
-**Test.** `ClaimsPluginTest.admitsMembersConveyorUntilPermissionChanges` covers that comparison.
+**Test.** `ClaimsPluginTest.vetoesMembersConveyorFromAnotherClaimOfTheOwner`.

@@ -3,6 +3,14 @@ package dev.wildhearth.cli.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JWSAlgorithm;
+import com.nimbusds.jose.JWSHeader;
+import com.nimbusds.jose.crypto.RSASSASigner;
+import com.nimbusds.jose.jwk.JWKSet;
+import com.nimbusds.jose.jwk.RSAKey;
+import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jwt.JWTClaimsSet;
+import com.nimbusds.jwt.SignedJWT;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
 import dev.wildhearth.protocol.auth.IssuerScope;
 import dev.wildhearth.protocol.auth.SigningKeys;
@@ -12,6 +20,7 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -133,6 +142,28 @@ class TokenVerifierFactoryTest {
         monitor.pollFiles();
 
         assertThat(identity.revocationCheck().getAsBoolean()).isTrue();
+    }
+
+    @Test
+    @KnownBug(id = "access-7", failure = "Expecting code to raise a throwable")
+    void refusesGuestIdFromAnotherIssuer() throws Exception {
+        RSAKey key = new RSAKeyGenerator(2048).generate();
+        DurableFiles.replaceFile(directory.root().resolve("a.json"), new JWKSet(key).toString());
+        var studioVerifier = new TokenVerifierFactory(directory, monitor)
+                .createVerifier(new TokenSettings(bindIssuers("{a: a.json}")), INSTANCE_ID);
+        var guestClaims = SignedJWT.parse(new TokenIssuer(OLD_KEYS, INSTANCE_ID)
+                        .issueToken(
+                                4_000_000_000_000_000_001L,
+                                List.of(),
+                                Instant.now().plusSeconds(600)))
+                .getJWTClaimsSet();
+        var token = new SignedJWT(
+                new JWSHeader(JWSAlgorithm.RS256),
+                new JWTClaimsSet.Builder(guestClaims).issuer("a").build());
+        token.sign(new RSASSASigner(key));
+
+        assertThatThrownBy(() -> studioVerifier.verifyToken(token.serialize()))
+                .isInstanceOf(InvalidTokenException.class);
     }
 
     private Map<String, TokenSettings.Issuer> bindIssuers(String issuers) {

@@ -157,6 +157,21 @@ class ClaimsPluginTest {
                 .startsWith(VETO);
     }
 
+    @Test
+    void vetoesMembersConveyorFromAnotherClaimOfTheOwner() {
+        claimChunk(OWNER, 32, "");
+        claimChunk(OWNER, 31, "guild:red");
+        placeBlock(MEMBER, 30, Materials.CHEST);
+        placeBlock(MEMBER, 31, Materials.CONVEYOR);
+        assertThat(runAction(
+                        MEMBER, Actions.linkMachine(toPosition(31), List.of(toPosition(32), toPosition(30)), false)))
+                .isEqualTo(SAVED);
+
+        world.advanceTicks(16);
+
+        assertThat(world.countContainerItems(toBlock(32), NaturalBlocks.LOG)).isEqualTo(5);
+    }
+
     private static <T extends Transaction> Rule<byte[], T> createRule(BiConsumer<byte[], T> body) {
         return new Rule<>() {
             @Override
