@@ -1,6 +1,6 @@
 import { create, fromBinary, toBinary, type MessageInitShape } from "@bufbuild/protobuf";
 import { EditSchema, Outcome, type EditReply, type ExpectedBlockSchema } from "./generated/wildhearth/player_pb.js";
-import { isSamePosition } from "./speed-limit.js";
+import type { Waypoint } from "./player-path.js";
 import type { Position } from "./world-view.js";
 
 export type ExpectedBlock = MessageInitShape<typeof ExpectedBlockSchema>;
@@ -24,8 +24,8 @@ export interface EditResult {
 
 interface PendingEdit {
   action: Action;
-  /** Where the edit was made, if the position was known. */
-  origin?: Position;
+  /** Where the edit was made. It can be undefined until the first login. */
+  origin?: Waypoint;
   /** Assigned at the first transmission, and constant afterwards. */
   sequenceNumber?: bigint;
   /** The server's time after which the edit must not run. It is constant once the edit was sent. */
@@ -63,7 +63,7 @@ export class EditWindow {
     }
   }
 
-  addEdit(action: Action, origin?: Position, onNumbered?: PendingEdit["onNumbered"]): Promise<EditResult> {
+  addEdit(action: Action, origin?: Waypoint, onNumbered?: PendingEdit["onNumbered"]): Promise<EditResult> {
     const blocks = action.expectedBlocks ?? [];
     const stackCount = blocks.reduce((count, block) => count + (block.contents?.items?.length ?? 0), 0);
     if (blocks.length > MAX_EXPECTED_BLOCKS || stackCount > MAX_EXPECTED_STACKS) {
@@ -92,18 +92,37 @@ export class EditWindow {
     this.markAllUnsent();
   }
 
-  /** Returns where the oldest edit was made, or `current` if there is no edit. */
-  selectLoginPosition(current?: Position): Position | undefined {
-    return this.pendingEdits[0] ? this.pendingEdits[0].origin : current;
+  /** Returns the fields of a hello that say where the player continues, depending on which edits have outcomes. */
+  selectLoginPositions(current?: Position): {
+    position?: Position;
+    positionSequenceNumber?: bigint;
+    sentSequenceNumber?: bigint;
+    nextPosition?: Position;
+  } {
+    const [oldest] = this.pendingEdits;
+    const position = oldest ? oldest.origin?.position : current;
+    if (oldest?.sequenceNumber === undefined) return { position };
+    const next = this.pendingEdits.find((edit) => edit.sequenceNumber === undefined);
+    return {
+      position,
+      positionSequenceNumber: oldest.sequenceNumber,
+      sentSequenceNumber: this.lastSequenceNumber,
+      nextPosition: next?.origin?.position ?? current,
+    };
+  }
+
+  setMissingOrigins(login: Waypoint): void {
+    for (const edit of this.pendingEdits) edit.origin ??= login;
   }
 
   /** Returns the position that the gateway must pass next, if an edit needs one. */
-  findNextOrigin(): Position | undefined {
+  findNextOrigin(): Waypoint | undefined {
     return this.pendingEdits.find((edit) => this.needsPosition(edit))?.origin;
   }
 
   mapOrigins(mapPosition: (origin: Position) => Position): void {
-    for (const edit of this.pendingEdits) edit.origin &&= mapPosition(edit.origin);
+    for (const edit of this.pendingEdits)
+      edit.origin &&= { ...edit.origin, position: mapPosition(edit.origin.position) };
   }
 
   markAllUnsent(): void {
@@ -111,20 +130,24 @@ export class EditWindow {
   }
 
   /** Returns the next unsent edit, if it fits in the window and the gateway can judge it now, and marks it as sent. */
-  takeSendableEdit(
-    gatewayPosition: Position,
-  ): (Action & { sequenceNumber: bigint; deadlineUnixMillis?: bigint }) | undefined {
+  takeSendableEdit(needsMove: (origin: Waypoint) => boolean): MessageInitShape<typeof EditSchema> | undefined {
     const windowEnd = (this.pendingEdits[0]?.sequenceNumber ?? this.lastSequenceNumber + 1n) + this.maxOutstandingEdits;
     const edit = this.pendingEdits.find((edit) => !edit.isSent);
     if (!edit || (edit.sequenceNumber ?? this.lastSequenceNumber + 1n) >= windowEnd) return undefined;
-    if (edit.origin && this.needsPosition(edit) && !isSamePosition(edit.origin, gatewayPosition)) return undefined;
+    if (edit.origin && this.needsPosition(edit) && needsMove(edit.origin)) return undefined;
     if (edit.sequenceNumber === undefined) {
       edit.sequenceNumber = ++this.lastSequenceNumber;
       edit.onNumbered?.(edit.sequenceNumber);
     }
     if (edit.sequenceNumber > this.lastPositionedNumber) this.lastPositionedNumber = edit.sequenceNumber;
     edit.isSent = true;
-    return { ...edit.action, sequenceNumber: edit.sequenceNumber, deadlineUnixMillis: edit.deadlineUnixMillis };
+    return {
+      ...edit.action,
+      sequenceNumber: edit.sequenceNumber,
+      deadlineUnixMillis: edit.deadlineUnixMillis,
+      origin: edit.origin?.position,
+      teleportNumber: edit.origin?.teleportNumber,
+    };
   }
 
   /** Ignores a reply that is a duplicate or is not final. */

@@ -17,6 +17,7 @@ import type { ChunkStorage } from "./chunk-cache.js";
 import { EditWindow, type EditResult } from "./edit-window.js";
 import { FrameDecoder } from "./frame-decoder.js";
 import { decodePackedDelta } from "./packed-changes.js";
+import { PlayerPath } from "./player-path.js";
 import { PredictedView } from "./predicted-view.js";
 import { QueryWindow, type QueryResult } from "./query-window.js";
 import { RequestPacer } from "./request-pacer.js";
@@ -55,6 +56,7 @@ const FEATURES: Feature[] = [
   Feature.VIEW_RADIUS,
   Feature.PRECONDITIONS,
   Feature.PREDICTION,
+  Feature.EDIT_ORIGINS,
 ];
 const TICK_MILLIS = 1000;
 const PACING_INTERVAL_MILLIS = 20;
@@ -62,6 +64,8 @@ const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
 /** Replaces `MAX_SILENT_TICKS` from a login's timeout until the next welcome. */
 const MAX_SLOW_LOGIN_TICKS = 10;
+/** Any limit enables fragments, which keep the fields of a large frame together. */
+const DEFAULT_FRAME_BYTES = 65_535;
 const SLOW_LINK_FRAME_BYTES = 8192;
 const TOKEN_RETRY_MILLIS = 10_000;
 const MIN_BACKOFF_MILLIS = 100;
@@ -102,12 +106,14 @@ export class PlayerClient {
   private backoffMillis = MIN_BACKOFF_MILLIS;
   private silentTickCount = 0;
   private maxSilentTicks = MAX_SILENT_TICKS;
-  /** Set after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
-  private maxFrameBytes = 0;
+  /** Lowered after a timeout: a WebSocket reports only whole messages, so a large one on a slow link looks like silence. */
+  private maxFrameBytes = DEFAULT_FRAME_BYTES;
   private connectionCount = 0;
   private needsResend = false;
   /** Behind `position` while earlier edits wait, because each is sent from the position at which it was made. */
   private gatewayPosition?: Position;
+  private readonly path = new PlayerPath();
+  private unacknowledgedCorrectionNumber = 0n;
   private speedLimit?: SpeedLimit;
   private sentMoveNumber = 0n;
   /** Containers to open once the gateway has reached `position`. */
@@ -132,7 +138,8 @@ export class PlayerClient {
     const predicted = this.predictedView.addEdit(intent?.prediction ?? {});
     const expectedBlocks = action.expectedBlocks ?? intent?.expectedBlocks;
     const payload = intent?.payload ?? action.payload;
-    const result = this.edits.addEdit({ ...action, payload, expectedBlocks }, this.position, (number) =>
+    const origin = this.position && this.path.createWaypoint(this.position);
+    const result = this.edits.addEdit({ ...action, payload, expectedBlocks }, origin, (number) =>
       predicted.markSent(number),
     );
     void result.then(({ status }) => {
@@ -165,6 +172,7 @@ export class PlayerClient {
   /** Moves to the block in the world that is nearest to the given position. */
   moveTo(position: Position): void {
     this.position = this.view.clampPosition(position);
+    this.path.recordMove(this.position);
     this.moveNumber++;
     this.sendRequests();
   }
@@ -238,7 +246,7 @@ export class PlayerClient {
     if (!source || this.connection !== source) return;
     this.standby?.cancel();
     this.standby = new Standby(address, connectTo, {
-      createHello: () => this.createHello(token, this.position),
+      createHello: () => this.createHello(token, { position: this.position }),
       onReady: (connection) => {
         this.standby = undefined;
         this.closeConnections();
@@ -277,14 +285,17 @@ export class PlayerClient {
     const gatewayAddress = (this.options.connectTo && this.connection?.address) ?? "";
     this.sendFrame({
       hello: {
-        ...this.createHello(token, this.edits.selectLoginPosition(this.position)),
+        ...this.createHello(token, this.edits.selectLoginPositions(this.position)),
         gatewayAddress,
         acceptsLoginRedirect: gatewayAddress !== "" && !resume && !this.wasLoginRedirected,
       },
     });
   }
 
-  private createHello(token: string, position?: Position): MessageInitShape<typeof HelloSchema> {
+  private createHello(
+    token: string,
+    positions: ReturnType<EditWindow["selectLoginPositions"]>,
+  ): MessageInitShape<typeof HelloSchema> {
     return {
       protocolVersion: PROTOCOL_VERSION,
       features: [
@@ -299,7 +310,8 @@ export class PlayerClient {
       maxFrameBytes: this.maxFrameBytes,
       viewRadiusChunks: this.viewRadiusChunks,
       knownChunks: this.view.listChunkVersions(),
-      position,
+      teleportNumber: this.path.teleportNumber,
+      ...positions,
     };
   }
 
@@ -307,6 +319,7 @@ export class PlayerClient {
     frame.chunkDeltas.push(...frame.packedChunkDeltas.splice(0).map(decodePackedDelta));
     this.cachedView?.applyFrame(frame);
     if (frame.welcome) this.applyWelcome(frame.welcome);
+    this.applyPositions(frame);
     // Until the welcome, the count is the login's timeout.
     if (this.state === "connected") this.silentTickCount = 0;
     this.view.applyFrame(frame);
@@ -327,8 +340,21 @@ export class PlayerClient {
     if (frame.redirectAddress && this.options.connectTo)
       this.startMove(frame.redirectAddress, this.options.connectTo).catch(() => undefined);
     if (frame.disconnect && this.state !== "closed") this.applyDisconnect(frame.disconnect);
-    if (frame.correctedPosition) this.position = this.gatewayPosition = frame.correctedPosition;
     this.sendRequests();
+  }
+
+  private applyPositions(frame: ServerFrame): void {
+    if (frame.content) this.path.hasMovementCheck = frame.content.hasMovementCheck;
+    if (frame.correctedPosition) {
+      this.position = this.gatewayPosition = frame.correctedPosition;
+      this.unacknowledgedCorrectionNumber = frame.correctionNumber;
+      this.path.applyCorrection(this.position, frame);
+    }
+    if (frame.welcome && this.position && this.gatewayPosition) {
+      this.path.recordMove(this.position);
+      this.edits.setMissingOrigins(this.path.createWaypoint(this.gatewayPosition));
+      this.path.startConnection(this.gatewayPosition, this.edits.findNextOrigin()?.index);
+    }
   }
 
   /** The gateway repeats its request, so a failure needs no retry here. */
@@ -360,7 +386,7 @@ export class PlayerClient {
     this.backoffMillis = MIN_BACKOFF_MILLIS;
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
     this.gatewayPosition = welcome.position;
-    this.sentMoveNumber = 0n;
+    this.sentMoveNumber = this.unacknowledgedCorrectionNumber = 0n;
     this.canChangeRadius = welcome.features.includes(Feature.VIEW_RADIUS);
     this.speedLimit = welcome.speedLimit && new SpeedLimit(welcome.speedLimit);
     this.unsentOpens = this.view
@@ -415,6 +441,8 @@ export class PlayerClient {
   }
 
   private sendAllowedRequests(): void {
+    if (this.unacknowledgedCorrectionNumber) this.sendFrame({ correctionNumber: this.unacknowledgedCorrectionNumber });
+    this.unacknowledgedCorrectionNumber = 0n;
     for (const query of this.queries.takeSendableQueries()) this.sendFrame({ queries: [query] });
     if (this.pose && !this.isPoseSent) this.sendFrame({ pose: this.pose });
     this.isPoseSent = true;
@@ -425,22 +453,26 @@ export class PlayerClient {
       else this.scheduleReconnect();
     }
     while (this.state === "connected" && this.gatewayPosition && this.position && this.pacer.canSend()) {
+      const start: Position = this.gatewayPosition;
       // One frame per edit, so that a resend cannot exceed the frame size limit.
       while (!this.needsResend && this.pacer.canSendEdit()) {
-        const edit = this.edits.takeSendableEdit(this.gatewayPosition);
+        const edit = this.edits.takeSendableEdit((origin) => this.path.needsMove(start, origin));
         if (!edit) break;
         this.sendFrame({ edits: [edit] });
       }
       if (this.unsentOpens.length > 0 && isSamePosition(this.gatewayPosition, this.position)) {
         this.sendFrame({ openContainers: this.unsentOpens.splice(0) });
       }
-      const target = this.edits.findNextOrigin() ?? this.position;
-      const step = isSamePosition(this.gatewayPosition, target)
-        ? target
-        : (this.speedLimit?.takeStep(this.gatewayPosition, target) ?? target);
-      const move = isSamePosition(this.gatewayPosition, step) ? undefined : step;
-      const hasNewNumber =
-        target === this.position && isSamePosition(step, target) && this.moveNumber > this.sentMoveNumber;
+      const origin = this.edits.findNextOrigin();
+      const destination = origin ?? this.path.createWaypoint(this.position);
+      let step = start;
+      if (this.path.needsMove(start, destination)) {
+        const target = this.path.selectNextWaypoint(start, destination);
+        step = this.speedLimit?.takeStep(start, target.position, this.path.hasMovementCheck) ?? target.position;
+        if (isSamePosition(step, target.position)) this.path.reachedIndex = target.index;
+      }
+      const move = isSamePosition(start, step) ? undefined : step;
+      const hasNewNumber = !origin && isSamePosition(step, this.position) && this.moveNumber > this.sentMoveNumber;
       if (!move && !hasNewNumber) return;
       if (hasNewNumber) this.sentMoveNumber = this.moveNumber;
       this.gatewayPosition = step;

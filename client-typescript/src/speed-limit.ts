@@ -21,8 +21,11 @@ export class SpeedLimit {
     this.availableBlocks = limit.available - JITTER_SECONDS * limit.perSecond;
   }
 
-  /** Returns the farthest allowed position from `start` toward `target`, and charges the distance to it. */
-  takeStep(start: Position, target: Position): Position {
+  /**
+   * Returns the farthest allowed position from `start` toward `target`, and charges the distance to it. With
+   * `prefersWholeStep`, a move of up to half the burst is not divided, because a part could end inside a block.
+   */
+  takeStep(start: Position, target: Position, prefersWholeStep = false): Position {
     const { perSecond, burst, available } = this.limit;
     const capacity = Date.now() < this.surplusEndMillis ? Math.max(burst, available) : burst;
     const elapsedSeconds = Math.max(0, Date.now() - this.refillMillis) / 1000;
@@ -32,6 +35,7 @@ export class SpeedLimit {
       this.availableBlocks + elapsedSeconds * perSecond,
     );
     const fraction = Math.min(1, Math.max(0, this.availableBlocks) / computeDistance(start, target));
+    if (fraction < 1 && prefersWholeStep && computeDistance(start, target) <= burst / 2) return start;
     const interpolate = (axis: "x" | "y" | "z") => start[axis] + Math.trunc((target[axis] - start[axis]) * fraction);
     const end = { x: interpolate("x"), y: interpolate("y"), z: interpolate("z") };
     this.availableBlocks -= computeDistance(start, end);
@@ -39,6 +43,6 @@ export class SpeedLimit {
   }
 }
 
-function computeDistance(start: Position, end: Position): number {
+export function computeDistance(start: Position, end: Position): number {
   return Math.hypot(end.x - start.x, end.y - start.y, end.z - start.z);
 }

@@ -35,8 +35,10 @@ public record Action(
         return new Action(actionId, payload, anchor, blocks);
     }
 
-    Edit toEdit(long sequenceNumber, long deadlineUnixMillis) {
+    Edit toEdit(long sequenceNumber, long deadlineUnixMillis, PlayerPath.Waypoint origin) {
         var edit = Edit.newBuilder()
+                .setOrigin(origin.position())
+                .setTeleportNumber(origin.teleportNumber())
                 .setSequenceNumber(sequenceNumber)
                 .setActionId(actionId)
                 .setPayload(payload)

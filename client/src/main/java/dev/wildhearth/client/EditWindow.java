@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.client.EditResult.Status;
 import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -97,6 +98,16 @@ final class EditWindow {
         return oldest == null ? current : oldest.origin;
     }
 
+    /** States where the player continues if the outstanding edits have outcomes whose replies were lost. */
+    void addNextPosition(Hello.Builder hello, PlayerPath.@Nullable Waypoint current) {
+        if (getOutstandingCount() > 0) {
+            PlayerPath.Waypoint next = queuedEdits.isEmpty() ? current : queuedEdits.getFirst().origin;
+            hello.setPositionSequenceNumber(getOldestOutstanding().sequenceNumber)
+                    .setSentSequenceNumber(nextSequenceNumber - 1)
+                    .setNextPosition(requireNonNull(next).position());
+        }
+    }
+
     int getQueuedCount() {
         return queuedEdits.size();
     }
@@ -133,7 +144,7 @@ final class EditWindow {
     /** Requires a sendable edit. */
     boolean canSendNextEditFrom(PlayerPath path) {
         return (!unsentEdits.isEmpty() && unsentEdits.getFirst().sequenceNumber <= lastPositionedNumber)
-                || path.isGatewayAt(requireNonNull(findNextOrigin()));
+                || !path.needsMoveTo(requireNonNull(findNextOrigin()));
     }
 
     /** Requires a sendable edit, which the caller must send. */
@@ -145,7 +156,8 @@ final class EditWindow {
         }
         inFlightEdits.add(pending);
         lastPositionedNumber = Math.max(lastPositionedNumber, pending.sequenceNumber);
-        Edit edit = pending.action.toEdit(pending.sequenceNumber, pending.deadlineUnixMillis);
+        Edit edit = pending.action.toEdit(
+                pending.sequenceNumber, pending.deadlineUnixMillis, requireNonNull(pending.origin));
         if (!isResend) {
             listener.onEditSent(edit);
         }

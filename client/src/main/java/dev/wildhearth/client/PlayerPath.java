@@ -2,20 +2,25 @@ package dev.wildhearth.client;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.RateLimit;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.TokenBucket;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Where the application has moved the player, and where the gateway has the player. The gateway is behind while earlier
  * edits wait for a connection or a limit, because each is sent from the position at which it was made. It catches up
- * within the speed limit.
+ * within the speed limit: in a straight line, or with the movement check along the application's moves.
  */
 final class PlayerPath {
     /**
@@ -23,8 +28,12 @@ final class PlayerPath {
      *
      * @param index increases with each move
      * @param isWithinSpeedLimit if false, the move is sent at once, so that the gateway corrects it
+     * @param teleportNumber the last teleport that the client had received
      */
-    record Waypoint(Position position, long index, boolean isWithinSpeedLimit) {}
+    record Waypoint(Position position, long index, boolean isWithinSpeedLimit, long teleportNumber) {}
+
+    /** Covers 30 s at the default speed limit, with one move for each block of a diagonal. */
+    private static final int MAX_HISTORY_SIZE = 2048;
 
     /** The distance of this much travel is left unused, because the network can shorten the time between two moves. */
     private static final double JITTER_SECONDS = 0.25;
@@ -48,6 +57,22 @@ final class PlayerPath {
 
     /** Earlier waypoints start from a position that the first login did not accept, or precede a teleport. */
     private long firstConnectedIndex;
+
+    /** The gateway ignores the moves to earlier waypoints, which precede a numbered correction. */
+    private long firstValidIndex;
+
+    private long teleportNumber;
+
+    /** The correction that the next frame must acknowledge, or 0. */
+    private long unacknowledgedCorrectionNumber;
+
+    private boolean hasMovementCheck;
+
+    /** The latest waypoints by index. It is empty without the movement check. */
+    private final TreeMap<Long, Waypoint> history = new TreeMap<>();
+
+    /** The index of the last waypoint that the gateway has reached. */
+    private long reachedIndex;
 
     /** The speed limit as applied to the application's moves when they were made. */
     private TokenBucket applicationAllowance;
@@ -80,7 +105,17 @@ final class PlayerPath {
         double distance = current == null ? 0 : computeDistance(current.position(), position);
         boolean isWithinSpeedLimit = applicationAllowance.getBalance(scheduler.getMonotonicNanos()) >= distance;
         applicationAllowance.consume(distance);
-        current = new Waypoint(position, waypointCount++, isWithinSpeedLimit);
+        current = new Waypoint(position, waypointCount++, isWithinSpeedLimit, teleportNumber);
+        recordCurrentWaypoint();
+    }
+
+    long getTeleportNumber() {
+        return teleportNumber;
+    }
+
+    void setMovementCheck(boolean isEnabled) {
+        hasMovementCheck = isEnabled;
+        recordCurrentWaypoint();
     }
 
     /** Returns the waypoint of the login. {@code requested} is the one that the hello stated. */
@@ -100,44 +135,84 @@ final class PlayerPath {
         if (isFirstLogin && (requested == null || !requested.position().equals(gatewayPosition))) {
             firstConnectedIndex = waypointCount;
         }
-        var login = new Waypoint(welcome.getPosition(), waypointCount++, true);
+        var login = new Waypoint(welcome.getPosition(), waypointCount++, true, teleportNumber);
         if (isFirstLogin && welcome.hasSpeedLimit()) {
             applicationAllowance = TokenBucket.fromMessage(
                     speedLimit.toBuilder().setAvailable(speedLimit.getBurst()).build(), 0, nowNanos);
         }
         if (current == null || (current.equals(requested) && !isReachable(current))) {
             current = login;
+            history.clear();
+            recordCurrentWaypoint();
         }
+        unacknowledgedCorrectionNumber = 0;
+        long requestedIndex = Objects.requireNonNullElse(requested, login).index();
+        reachedIndex = history.values().stream()
+                .min(Comparator.comparingDouble(
+                                (Waypoint waypoint) -> computeDistance(waypoint.position(), login.position()))
+                        .thenComparingLong(waypoint -> Math.abs(waypoint.index() - requestedIndex)))
+                .orElse(login)
+                .index();
         return login;
     }
 
-    void applyCorrection(Position position, boolean isTeleport) {
-        if (isTeleport) {
+    /** Requires that {@code frame} has a corrected position, and returns its waypoint. */
+    Waypoint applyCorrection(ServerFrame frame) {
+        Position position = frame.getCorrectedPosition();
+        if (frame.getCorrectionNumber() != 0) {
+            unacknowledgedCorrectionNumber = frame.getCorrectionNumber();
+            teleportNumber = frame.getTeleportNumber();
+            firstValidIndex = waypointCount;
+        }
+        if (frame.getIsTeleport()) {
             firstConnectedIndex = waypointCount;
         }
         long nowNanos = scheduler.getMonotonicNanos();
         gatewayPosition = position;
-        current = new Waypoint(position, waypointCount++, true);
+        var correction = new Waypoint(position, waypointCount++, true, teleportNumber);
+        current = correction;
+        reachedIndex = correction.index();
+        history.clear();
+        recordCurrentWaypoint();
         applicationAllowance.consume(Math.min(0, applicationAllowance.getBalance(nowNanos)));
         if (gatewayAllowance != null) {
             gatewayAllowance.consume(gatewayAllowance.getBalance(nowNanos));
         }
+        return correction;
+    }
+
+    boolean hasUnacknowledgedCorrection() {
+        return unacknowledgedCorrectionNumber != 0;
+    }
+
+    /** The caller must send {@code frame}. */
+    void takeAcknowledgement(ClientFrame.Builder frame) {
+        frame.setCorrectionNumber(unacknowledgedCorrectionNumber);
+        unacknowledgedCorrectionNumber = 0;
+    }
+
+    /** Returns false also for a waypoint that a correction has cancelled. The gateway rejects its edits. */
+    boolean needsMoveTo(Waypoint waypoint) {
+        return waypoint.index() >= firstValidIndex && !isGatewayAt(waypoint);
     }
 
     boolean isGatewayAt(Waypoint waypoint) {
         return Objects.equals(gatewayPosition, waypoint.position());
     }
 
-    /** Returns the next move toward {@code target}, which the caller must send, or null if it must wait. */
+    /** Returns the next move toward {@code destination}, which the caller must send, or null if it must wait. */
     @Nullable
-    Position takeMove(Waypoint target) {
+    Position takeMove(Waypoint destination) {
+        Waypoint target = selectNextWaypoint(destination);
         Position start = requireNonNull(gatewayPosition);
         Position end = target.position();
         if (gatewayAllowance != null) {
             double distance = computeDistance(start, end);
             double allowedDistance = gatewayAllowance.getBalance(scheduler.getMonotonicNanos());
             if (allowedDistance < distance && isReachable(target)) {
-                if (allowedDistance < Math.min(MIN_STEP_BLOCKS, gatewayAllowance.getCapacity())) {
+                // With the movement check, a part of a move could end inside a block.
+                boolean needsWholeStep = hasMovementCheck && distance <= gatewayAllowance.getCapacity() / 2;
+                if (needsWholeStep || allowedDistance < Math.min(MIN_STEP_BLOCKS, gatewayAllowance.getCapacity())) {
                     return null;
                 }
                 end = interpolatePosition(start, end, allowedDistance / distance);
@@ -145,7 +220,29 @@ final class PlayerPath {
             gatewayAllowance.consume(Math.min(computeDistance(start, end), Math.max(0, allowedDistance)));
         }
         gatewayPosition = end;
+        if (isGatewayAt(target)) {
+            reachedIndex = target.index();
+        }
         return end;
+    }
+
+    private Waypoint selectNextWaypoint(Waypoint destination) {
+        Map<Long, Waypoint> route = reachedIndex <= destination.index()
+                ? history.subMap(reachedIndex, false, destination.index(), false)
+                : history.descendingMap().subMap(reachedIndex, false, destination.index(), false);
+        return route.isEmpty() ? destination : route.values().iterator().next();
+    }
+
+    private void recordCurrentWaypoint() {
+        if (!hasMovementCheck || current == null) {
+            history.clear();
+        } else if (history.isEmpty()
+                || !history.lastEntry().getValue().position().equals(current.position())) {
+            history.put(current.index(), current);
+            if (history.size() > MAX_HISTORY_SIZE) {
+                history.pollFirstEntry();
+            }
+        }
     }
 
     private void discardSurplus(@Nullable TokenBucket surplusAllowance, RateLimit speedLimit) {

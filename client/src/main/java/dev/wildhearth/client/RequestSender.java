@@ -127,6 +127,7 @@ final class RequestSender {
         PlayerPath.Waypoint current = requireNonNull(path.getCurrent());
         boolean isAtCurrent = path.isGatewayAt(current);
         return window.hasSendableEdit()
+                || path.hasUnacknowledgedCorrection()
                 || (getMoveNumber(current) > sentMoveNumber && window.findNextOrigin() == null)
                 || (isAtCurrent ? containers.hasUnsentRequests() : window.findNextOrigin() == null);
     }
@@ -136,7 +137,8 @@ final class RequestSender {
         ClientFrame.Builder frame = ClientFrame.newBuilder();
         PlayerPath.Waypoint current = requireNonNull(path.getCurrent());
         PlayerPath.Waypoint target = Objects.requireNonNullElse(window.findNextOrigin(), current);
-        if (!path.isGatewayAt(target)) {
+        path.takeAcknowledgement(frame);
+        if (path.needsMoveTo(target)) {
             Position move = path.takeMove(target);
             if (move != null) {
                 frame.setMove(move);

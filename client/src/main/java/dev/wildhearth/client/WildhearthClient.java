@@ -281,9 +281,11 @@ public final class WildhearthClient {
         return features;
     }
 
-    private void handleWelcome(Welcome welcome) {
+    private void handleWelcome(ServerFrame frame) {
+        Welcome welcome = frame.getWelcome();
         playerId = welcome.getPlayerId();
-        window.startConnection(welcome, path.startConnection(welcome, loginPosition));
+        PlayerPath.Waypoint login = path.startConnection(welcome, loginPosition);
+        window.startConnection(welcome, frame.hasCorrectedPosition() ? path.applyCorrection(frame) : login);
         containers.startConnection();
         sender.startConnection(welcome);
         viewRadius.startConnection(welcome);
@@ -335,6 +337,7 @@ public final class WildhearthClient {
             }
             loginPosition = window.selectLoginPosition(path.getCurrent());
             Hello.Builder hello = createHello(token, loginPosition);
+            window.addNextPosition(hello, path.getCurrent());
             viewRadius.recordLogin();
             connector.sendHello(hello.getResume() ? hello : hello.setClientId(++clientId));
         }
@@ -359,7 +362,9 @@ public final class WildhearthClient {
             return hello.setProtocolVersion(PROTOCOL_VERSION)
                     .addAllFeatures(selectFeatures())
                     .setToken(token)
-                    .setMaxFrameBytes(settings.maxFrameBytes())
+                    .setTeleportNumber(path.getTeleportNumber())
+                    // Any limit enables fragments, which keep the fields of a large frame together.
+                    .setMaxFrameBytes(settings.maxFrameBytes() == 0 ? Integer.MAX_VALUE : settings.maxFrameBytes())
                     .setClientId(clientId)
                     .setViewRadiusChunks(viewRadius.getRadius())
                     .setOmitViews(settings.omitViews());
@@ -376,13 +381,16 @@ public final class WildhearthClient {
                 window.setEditDeadline(
                         frame.getStampUnixMillis() + settings.maxEditAge().get().toMillis());
             }
+            if (frame.hasContent()) {
+                path.setMovementCheck(frame.getContent().getHasMovementCheck());
+            }
             if (frame.hasWelcome()) {
-                handleWelcome(frame.getWelcome());
+                handleWelcome(frame);
+            } else if (frame.hasCorrectedPosition()) {
+                path.applyCorrection(frame);
+                sender.scheduleFlush();
             }
             containers.applyUpdates(frame.getContainerUpdatesList());
-            if (frame.hasCorrectedPosition()) {
-                path.applyCorrection(frame.getCorrectedPosition(), frame.getIsTeleport());
-            }
             listener.onFrameReceived(receivedFrame);
             for (EditReply reply : frame.getEditRepliesList()) {
                 handleReply(reply);

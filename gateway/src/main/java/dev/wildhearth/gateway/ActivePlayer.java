@@ -34,7 +34,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Handles the requests of a player who has logged in. */
-final class ActivePlayer {
+final class ActivePlayer implements DeferredFrames.Handler {
     private static final Duration STAMP_INTERVAL = Duration.ofMillis(250);
 
     private final GatewayServices services;
@@ -47,6 +47,7 @@ final class ActivePlayer {
     private final @Nullable Viewer viewer;
     private final PlayerPresence presence;
     private final PositionSaver positionSaver;
+    private final DeferredFrames deferredFrames;
     private final Runnable contentSender = this::sendContent;
     private final EventLoop.@Nullable Timer stampTimer;
 
@@ -66,6 +67,7 @@ final class ActivePlayer {
         limits = login.limits();
         Actor actor = movement.getActor();
         positionSaver = new PositionSaver(movement, requests, epoch);
+        deferredFrames = new DeferredFrames(services.loop(), this, onRefused);
 
         int radius = services.limitViewRadius(hello.getViewRadiusChunks());
         ServerFrame.Builder firstFrame = sender.startReply(login.position())
@@ -119,7 +121,7 @@ final class ActivePlayer {
         presence.startAppearance(
                 login.player()::getPublicState, sender.getFeatures().contains(Feature.APPEARANCE));
         queries = new QueryWindow(services.queries(), sender, limits);
-        recipient = new MessageService.Recipient(actor, this::trySendMessage);
+        recipient = new MessageService.Recipient(actor, login.position(), this::trySendMessage);
         if (sender.getFeatures().contains(Feature.MESSAGES)) {
             services.messages().addRecipient(recipient);
         }
@@ -157,8 +159,39 @@ final class ActivePlayer {
                     ? limits.createRequestRefusal(nowNanos)
                     : RefusalException.createLimitExceeded(limits.describeRequestLimit());
         }
-        if (frame.hasMove()) {
-            handleMove(frame.getMove());
+        if (frame.getCorrectionNumber() != 0 && frame.hasMove()) {
+            // Whether the move must wait depends on the acknowledgement.
+            deferredFrames.addFrame(
+                    ClientFrame.newBuilder()
+                            .setCorrectionNumber(frame.getCorrectionNumber())
+                            .build(),
+                    nowNanos);
+        }
+        deferredFrames.addFrame(frame, nowNanos);
+        if (frame.getPing()) {
+            sender.startReply().setPong(true);
+        }
+    }
+
+    /** A blocked move waits for chunks that are loading, and for the player's earlier edits, which may clear its way. */
+    @Override
+    public boolean mustWait(DeferredFrames.Arrival arrival) {
+        return arrival.frame().hasMove()
+                && (edits.hasEditsInProgress() || !movement.hasBlocksAt(sender.getReplyPosition()))
+                && movement.isMoveBlocked(services.clampPosition(arrival.frame().getMove()), arrival.arrivalNanos());
+    }
+
+    @Override
+    public void handleRequests(DeferredFrames.Arrival arrival) throws RefusalException {
+        long nowNanos = services.loop().getMonotonicNanos();
+        ClientFrame frame = arrival.frame();
+        boolean hadPendingTeleport = movement.hasPendingTeleport();
+        movement.acknowledgeCorrection(frame.getCorrectionNumber());
+        if (frame.hasMove() && !movement.awaitsAcknowledgement()) {
+            handleMove(frame.getMove(), arrival.arrivalNanos());
+        }
+        if (hadPendingTeleport && !movement.hasPendingTeleport()) {
+            saveCompletedTeleport();
         }
         if (frame.getMoveNumber() != 0 && sender.getFeatures().contains(Feature.PREDICTION)) {
             sender.startDelayedReply()
@@ -187,7 +220,7 @@ final class ActivePlayer {
             openContainer(position);
         }
         for (Edit edit : frame.getEditsList()) {
-            BlockPosition position = edits.handleEdit(edit, movement.getActor(), nowNanos);
+            BlockPosition position = edits.handleEdit(edit, movement, nowNanos);
             if (position != null) {
                 positionSaver.recordEdit(position);
             }
@@ -198,13 +231,11 @@ final class ActivePlayer {
         if (frame.hasPose()) {
             setPose(frame.getPose());
         }
-        if (frame.getPing()) {
-            sender.startReply().setPong(true);
-        }
     }
 
     /** Ends the views, and saves the position after the admitted edits. Then runs {@code onLoggedOut}. */
     void logOut(Runnable onLoggedOut) {
+        deferredFrames.close();
         if (viewer != null) {
             viewer.close();
         }
@@ -240,12 +271,8 @@ final class ActivePlayer {
         return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
     }
 
-    private void handleMove(Position target) {
-        boolean hadPendingTeleport = movement.hasPendingTeleport();
-        movement.moveToward(services.clampPosition(target));
-        if (hadPendingTeleport && !movement.hasPendingTeleport()) {
-            saveCompletedTeleport();
-        }
+    private void handleMove(Position target, long arrivalNanos) {
+        movement.moveToward(services.clampPosition(target), arrivalNanos);
         if (!movement.getActor().position().equals(services.findPosition(target))) {
             sendCorrection();
         }
@@ -262,9 +289,7 @@ final class ActivePlayer {
     }
 
     private void sendCorrection() {
-        sender.startReply()
-                .setCorrectedPosition(WireValues.toPosition(movement.getActor().position()))
-                .setIsTeleport(movement.hasPendingTeleport());
+        movement.addCorrection(sender.startReply());
     }
 
     private void publishPosition() {

@@ -92,14 +92,18 @@ final class EditWindow {
         return lastCompleted;
     }
 
+    boolean hasEditsInProgress() {
+        return lastAdmitted > lastCompleted;
+    }
+
     /** Returns whether any edit that has arrived lacks a final outcome. */
     boolean hasUnansweredEdits() {
-        return lastAdmitted > lastCompleted || !retriedEdits.isEmpty();
+        return hasEditsInProgress() || !retriedEdits.isEmpty();
     }
 
     /** Returns the position at which {@code edit} is judged and which it saves, or null unless this call admits it. */
     @Nullable
-    BlockPosition handleEdit(Edit edit, Actor actor, long nowNanos) throws RefusalException {
+    BlockPosition handleEdit(Edit edit, Movement movement, long nowNanos) throws RefusalException {
         long sequenceNumber = edit.getSequenceNumber();
         if (mayBeFromOtherBranch && sequenceNumber > lastCompleted + 1) {
             // The client has outcomes for the missing numbers, and would never send them again.
@@ -110,10 +114,10 @@ final class EditWindow {
         if (sequenceNumber <= lastCompleted) {
             sender.startReply().addEditReplies(createReply(sequenceNumber, outcomes[(int) (sequenceNumber % SIZE)]));
         } else if (sequenceNumber > lastAdmitted + 1) {
-            retriedEdits.recordArrival(edit, actor, nowNanos);
+            retriedEdits.recordArrival(edit, movement.getActor(), nowNanos);
             requestResend(sequenceNumber, "an earlier edit is missing: expected_sequence_number=" + (lastAdmitted + 1));
         } else if (sequenceNumber == lastAdmitted + 1) {
-            return admitEdit(edit, actor, nowNanos);
+            return admitEdit(edit, movement, nowNanos);
         }
         return null;
     }
@@ -136,14 +140,21 @@ final class EditWindow {
         }
     }
 
-    private @Nullable BlockPosition admitEdit(Edit edit, Actor currentActor, long nowNanos) {
+    private @Nullable BlockPosition admitEdit(Edit edit, Movement movement, long nowNanos) {
+        Actor currentActor = movement.getActor();
         long sequenceNumber = edit.getSequenceNumber();
         if (limits == null || limits.tryChargeEdit(sequenceNumber, nowNanos)) {
             Actor actor = retriedEdits.takeActor(edit, currentActor, nowNanos);
+            Outcome originRefusal = movement.findOriginRefusal(edit, actor);
+            Preconditions preconditions = EditPreconditions.convertPreconditions(edit);
+            if (originRefusal != null) {
+                actor = currentActor;
+                preconditions = preconditions.withOriginRefusal(originRefusal);
+            }
             BlockPosition anchor = edit.hasAnchor() ? services.clampPosition(edit.getAnchor()) : actor.position();
             lastAdmitted++;
             effects.recordAdmission(sequenceNumber);
-            requests.addRequest(new EditRequest(edit, actor, anchor.getChunkId(), nowNanos));
+            requests.addRequest(new EditRequest(edit, preconditions, actor, anchor.getChunkId(), nowNanos));
             return actor.position();
         }
         retriedEdits.recordArrival(edit, currentActor, nowNanos);
@@ -205,12 +216,12 @@ final class EditWindow {
         private final Actor actor;
         private final long arrivalNanos;
 
-        EditRequest(Edit edit, Actor actor, ResourceId anchorChunk, long arrivalNanos) {
+        EditRequest(Edit edit, Preconditions preconditions, Actor actor, ResourceId anchorChunk, long arrivalNanos) {
             super(anchorChunk);
             this.sequenceNumber = edit.getSequenceNumber();
             this.actionId = edit.getActionId();
             this.payload = edit.getPayload().toByteArray();
-            this.preconditions = EditPreconditions.convertPreconditions(edit);
+            this.preconditions = preconditions;
             this.actor = actor;
             this.arrivalNanos = arrivalNanos;
         }

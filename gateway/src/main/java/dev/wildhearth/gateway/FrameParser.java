@@ -118,12 +118,14 @@ final class FrameParser {
                     default -> null;
                 };
             case HELLO ->
-                fieldNumber == Hello.KNOWN_CHUNKS_FIELD_NUMBER || fieldNumber == Hello.POSITION_FIELD_NUMBER
+                fieldNumber == Hello.KNOWN_CHUNKS_FIELD_NUMBER
+                                || fieldNumber == Hello.POSITION_FIELD_NUMBER
+                                || fieldNumber == Hello.NEXT_POSITION_FIELD_NUMBER
                         ? MessageType.FLAT
                         : null;
             case EDIT ->
                 switch (fieldNumber) {
-                    case Edit.ANCHOR_FIELD_NUMBER -> MessageType.FLAT;
+                    case Edit.ANCHOR_FIELD_NUMBER, Edit.ORIGIN_FIELD_NUMBER -> MessageType.FLAT;
                     case Edit.EXPECTED_BLOCKS_FIELD_NUMBER -> MessageType.EXPECTED_BLOCK;
                     default -> null;
                 };

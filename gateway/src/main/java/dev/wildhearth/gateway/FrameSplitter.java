@@ -10,8 +10,8 @@ import java.io.UncheckedIOException;
 import java.util.function.ObjIntConsumer;
 
 /**
- * Splits an encoded {@link ServerFrame} into smaller frames, between its fields. A single field above the limit is
- * sent as fragments if the client accepts those, and otherwise as a frame by itself.
+ * Splits an encoded {@link ServerFrame} into fragments, which the client applies together. For a client that accepts
+ * none, it splits between fields, and sends a single field above the limit as a frame by itself.
  */
 record FrameSplitter(int maxFrameBytes, boolean acceptsFragments) {
     /** The default limit of common engines' WebSocket clients. */
@@ -31,6 +31,10 @@ record FrameSplitter(int maxFrameBytes, boolean acceptsFragments) {
     /** Passes the equivalent frames to {@code sink}, each as an array that is valid during the call, and a length. */
     void splitFrame(FrameBuilder frame, ObjIntConsumer<byte[]> sink) {
         int length = frame.getSizeBytes();
+        if (acceptsFragments) {
+            sendPart(frame, 0, length, sink);
+            return;
+        }
         CodedInputStream input = CodedInputStream.newInstance(frame.getBuffer(), 0, length);
         int frameOffset = 0;
         for (int fieldOffset = 0; fieldOffset < length; fieldOffset = input.getTotalBytesRead()) {

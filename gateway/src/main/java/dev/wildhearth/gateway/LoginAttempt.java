@@ -163,7 +163,7 @@ final class LoginAttempt {
 
     /** With the movement check, the hello's position is checked like any move, which needs the blocks on its way. */
     private void completeWhenBlocksArrive(PlayerRecord playerRecord, long loginPosition) {
-        var movement = new Movement(services, identity, playerRecord);
+        var movement = new Movement(services, identity, playerRecord, hello);
         if (nearbyBlocks == null) {
             nearbyBlocks = services.views()
                     .createNearbyBlocks(new ViewAllowance(
@@ -171,7 +171,7 @@ final class LoginAttempt {
         }
         movement.attachBlocks(nearbyBlocks);
         if (nearbyBlocks.isLoaded() || ++blockPollCount > MAX_BLOCK_POLL_COUNT) {
-            completeLogin(playerRecord, moveToHelloPosition(movement), loginPosition);
+            completeLogin(playerRecord, moveToHelloPosition(movement, playerRecord), loginPosition);
         } else {
             services.loop().schedule(BLOCK_POLL_INTERVAL, this::advanceLogin);
         }
@@ -185,10 +185,11 @@ final class LoginAttempt {
                         services.loop().getMonotonicNanos(),
                         services.loop().getWallClockMillis());
             }
-            BlockPosition start = moveToHelloPosition(new Movement(services, identity, playerRecord))
+            BlockPosition start = moveToHelloPosition(
+                            new Movement(services, identity, playerRecord, hello), playerRecord)
                     .getActor()
                     .position();
-            SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord).createTravelOrigin();
+            SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord, hello).createTravelOrigin();
             redirectToHome(start);
             boolean needsSpawn = playerRecord.getPosition().isEmpty() && !hello.hasPosition();
             requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, playerRecord.getEpoch()));
@@ -240,10 +241,8 @@ final class LoginAttempt {
         onLoggedIn.accept(result);
     }
 
-    private Movement moveToHelloPosition(Movement movement) {
-        if (hello.hasPosition()) {
-            movement.moveToward(services.clampPosition(hello.getPosition()));
-        }
+    private Movement moveToHelloPosition(Movement movement, PlayerRecord playerRecord) {
+        movement.moveToHelloPosition(hello, playerRecord.getLastSequenceNumber());
         return movement;
     }
 

@@ -1,6 +1,11 @@
 package dev.wildhearth.gateway;
 
 import dev.wildhearth.gateway.view.NearbyBlocks;
+import dev.wildhearth.gateway.view.WireValues;
+import dev.wildhearth.protocol.Edit;
+import dev.wildhearth.protocol.Feature;
+import dev.wildhearth.protocol.Hello;
+import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.auth.PlayerIdentity;
 import dev.wildhearth.runtime.EventLoop;
@@ -8,6 +13,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.GameContent;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
+import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PathSearch;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.Teleport;
@@ -19,13 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** A player's position, which follows the client's moves as far as the speed limit and solid blocks allow. */
 final class Movement {
-    /** After a teleport, moves that the client may have sent before it are ignored for at most this long. */
+    /** Without {@code EDIT_ORIGINS}, moves that the client may have sent before a teleport are ignored for at most this long. */
     private static final long TELEPORT_TIMEOUT_NANOS = Duration.ofSeconds(5).toNanos();
 
     /** The client's first move after a teleport ends at most this far from the destination. */
     private static final int MAX_ARRIVAL_BLOCKS = 8;
 
+    private static final Outcome UNCONFIRMED_ORIGIN =
+            new Outcome(Outcome.Status.REJECTED, "player is not at the edit's origin");
+
     private final GatewayServices services;
+    private final boolean hasEditOrigins;
     private final EventLoop loop;
     private final TravelAllowance allowance;
     private final BlockPosition startPosition;
@@ -38,11 +48,19 @@ final class Movement {
     private long completedTeleportNumber;
     private long teleportDeadlineNanos;
 
+    /** The teleport that new edits must name. Until this connection has one, it is the hello's unverified value. */
+    private long editTeleportNumber;
+
+    private long correctionNumber;
+    private long acknowledgedCorrectionNumber;
+
     /** The position before the last teleport. */
     private BlockPosition departure;
 
     /** Continues from the saved position, with the travel time that the player's earlier connections left unused. */
-    Movement(GatewayServices services, PlayerIdentity identity, PlayerRecord player) {
+    Movement(GatewayServices services, PlayerIdentity identity, PlayerRecord player, Hello hello) {
+        hasEditOrigins = hello.getFeaturesList().contains(Feature.EDIT_ORIGINS);
+        editTeleportNumber = hello.getTeleportNumber();
         this.services = services;
         loop = services.loop();
         startPosition = player.getPosition().orElseGet(() -> computeSpawnPosition(services.world()));
@@ -57,6 +75,9 @@ final class Movement {
         Teleport teleport = player.findPendingTeleport();
         if (teleport != null) {
             tryApplyTeleport(teleport);
+            if (hasEditOrigins && hello.getTeleportNumber() == teleportNumber) {
+                completedTeleportNumber = teleportNumber;
+            }
         }
     }
 
@@ -100,6 +121,7 @@ final class Movement {
             return false;
         }
         teleportNumber = teleport.number();
+        editTeleportNumber = teleportNumber;
         teleportDeadlineNanos = loop.getMonotonicNanos() + TELEPORT_TIMEOUT_NANOS;
         departure = actor.position();
         actor = new Actor(actor.playerId(), teleport.destination(), actor.permissions());
@@ -122,15 +144,78 @@ final class Movement {
         requestNearbyBlocks();
     }
 
+    /** Reports the position. With {@code EDIT_ORIGINS}, moves are then ignored until the client acknowledges it. */
+    void addCorrection(ServerFrame.Builder frame) {
+        frame.setCorrectedPosition(WireValues.toPosition(actor.position())).setIsTeleport(hasPendingTeleport());
+        if (hasEditOrigins) {
+            frame.setCorrectionNumber(++correctionNumber).setTeleportNumber(editTeleportNumber);
+        }
+    }
+
+    /** Ignores {@code number} unless it is that of the last correction. */
+    void acknowledgeCorrection(long number) {
+        if (number != 0 && number == correctionNumber) {
+            acknowledgedCorrectionNumber = number;
+            completedTeleportNumber = teleportNumber;
+        }
+    }
+
+    /** Returns the outcome of an edit that was not made where {@code editActor} is, and otherwise null. */
+    @Nullable
+    Outcome findOriginRefusal(Edit edit, Actor editActor) {
+        if (!hasEditOrigins || !edit.hasOrigin()) {
+            return null;
+        }
+        if (edit.getTeleportNumber() != editTeleportNumber) {
+            return Teleport.STALE_POSITION;
+        }
+        return editActor.position().equals(services.clampPosition(edit.getOrigin())) ? null : UNCONFIRMED_ORIGIN;
+    }
+
+    /** Moves toward the origin of the first edit after {@code lastSequenceNumber}, if {@code hello} states it. */
+    void moveToHelloPosition(Hello hello, long lastSequenceNumber) {
+        long positionNumber = hello.getPositionSequenceNumber();
+        boolean isAnswered = hasEditOrigins && positionNumber != 0 && positionNumber <= lastSequenceNumber;
+        if (isAnswered
+                ? hello.hasNextPosition() && hello.getSentSequenceNumber() <= lastSequenceNumber
+                : hello.hasPosition()) {
+            BlockPosition target = services.clampPosition(isAnswered ? hello.getNextPosition() : hello.getPosition());
+            long nowNanos = loop.getMonotonicNanos();
+            // A resuming client replays its path, which includes the saved position but not the end of a blocked move.
+            if (!hasEditOrigins || !hello.getResume() || !isMoveBlocked(target, nowNanos)) {
+                moveToward(target, nowNanos);
+            }
+        }
+        allowance.finishLogin();
+    }
+
+    /** Returns whether the movement check has its blocks, with all changes up to {@code logPosition}. */
+    boolean hasBlocksAt(long logPosition) {
+        return nearbyBlocks == null || nearbyBlocks.hasReached(logPosition);
+    }
+
+    /** Returns whether the movement check, and not the speed limit, would stop a move to {@code target}. */
+    boolean isMoveBlocked(BlockPosition target, long arrivalNanos) {
+        return !actor.hasPermission(Actor.TELEPORT_PERMISSION)
+                && !isMoveIgnored(target)
+                && allowance.allowsDistance(computeDistance(actor.position(), target), arrivalNanos)
+                && !avoidSolidBlocks(target).equals(target);
+    }
+
+    /** Returns whether the client has yet to acknowledge a correction, so that it needs no other. */
+    boolean awaitsAcknowledgement() {
+        return acknowledgedCorrectionNumber != correctionNumber;
+    }
+
     /** Moves toward {@code target}, as far as the speed limit and solid blocks allow. */
-    void moveToward(BlockPosition target) {
-        if (hasPendingTeleport() && mayPrecedeTeleport(target)) {
+    void moveToward(BlockPosition target, long arrivalNanos) {
+        if (isMoveIgnored(target)) {
             return;
         }
         completedTeleportNumber = teleportNumber;
         BlockPosition reached = actor.hasPermission(Actor.TELEPORT_PERMISSION)
                 ? target
-                : avoidSolidBlocks(limitMove(actor.position(), target));
+                : avoidSolidBlocks(limitMove(actor.position(), target, arrivalNanos));
         actor = new Actor(actor.playerId(), reached, actor.permissions());
         requestNearbyBlocks();
     }
@@ -139,6 +224,10 @@ final class Movement {
     SetTravelOrigin createTravelOrigin() {
         long unusedMillis = Math.round(1e3 * allowance.getUnusedSeconds(loop.getMonotonicNanos()));
         return new SetTravelOrigin(actor.position(), loop.getWallClockMillis() - unusedMillis);
+    }
+
+    private boolean isMoveIgnored(BlockPosition target) {
+        return awaitsAcknowledgement() || (hasPendingTeleport() && (hasEditOrigins || mayPrecedeTeleport(target)));
     }
 
     private boolean mayPrecedeTeleport(BlockPosition target) {
@@ -176,9 +265,9 @@ final class Movement {
         return Math.sqrt((double) start.computeSquaredDistance(end));
     }
 
-    private BlockPosition limitMove(BlockPosition start, BlockPosition target) {
+    private BlockPosition limitMove(BlockPosition start, BlockPosition target, long arrivalNanos) {
         double distance = computeDistance(start, target);
-        double allowedDistance = allowance.takeDistance(distance, loop.getMonotonicNanos());
+        double allowedDistance = allowance.takeDistance(distance, arrivalNanos);
         if (allowedDistance >= distance) {
             return target;
         }

@@ -3,10 +3,16 @@ package dev.wildhearth.gateway;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
 import dev.wildhearth.world.Ban;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.StandardCharsets;
 
 /** Ends a player's connection with a code and a message. */
 final class RefusalException extends Exception {
     private static final long serialVersionUID = 1;
+
+    /** A refusal can precede the adoption of {@code Hello.max_frame_bytes}, so it fits the lowest limit. */
+    private static final int MAX_MESSAGE_BYTES = 900;
 
     private final Disconnect disconnect;
 
@@ -16,7 +22,14 @@ final class RefusalException extends Exception {
 
     private RefusalException(Disconnect.Builder disconnect) {
         super(disconnect.getMessage(), null, false, false);
-        this.disconnect = disconnect.build();
+        this.disconnect =
+                disconnect.setMessage(truncateMessage(disconnect.getMessage())).build();
+    }
+
+    private static String truncateMessage(String message) {
+        CharBuffer characters = CharBuffer.wrap(message);
+        StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(MAX_MESSAGE_BYTES), true);
+        return message.substring(0, characters.position());
     }
 
     static RefusalException createUnauthenticated(InvalidTokenException cause) {

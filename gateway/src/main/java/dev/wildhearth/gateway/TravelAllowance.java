@@ -22,6 +22,9 @@ final class TravelAllowance {
     private double capacitySeconds;
     private long capacityEndNanos;
 
+    /** The moves that follow a welcome can be delayed too, so the login's capacity lapses only after the first. */
+    private boolean awaitsFirstMove = true;
+
     TravelAllowance(double blocksPerSecond, double balanceSeconds, long nowNanos) {
         this.blocksPerSecond = blocksPerSecond;
         this.balanceSeconds = Math.clamp(balanceSeconds, 0, MAX_SECONDS);
@@ -32,6 +35,11 @@ final class TravelAllowance {
     /** Charges as much of a move of {@code distanceBlocks} as is allowed, and returns that distance. */
     double takeDistance(double distanceBlocks, long nowNanos) {
         double pauseSeconds = (nowNanos - lastMoveNanos) / 1e9;
+        if (awaitsFirstMove) {
+            awaitsFirstMove = false;
+            boolean hasSurplus = balanceSeconds > BURST_SECONDS + PAUSE_MARGIN_SECONDS;
+            setCapacity(hasSurplus ? balanceSeconds + pauseSeconds : capacitySeconds, nowNanos);
+        }
         if (pauseSeconds + PAUSE_MARGIN_SECONDS > capacitySeconds || nowNanos - capacityEndNanos > 0) {
             setCapacity(pauseSeconds + PAUSE_MARGIN_SECONDS, nowNanos);
         }
@@ -40,6 +48,15 @@ final class TravelAllowance {
         double allowedBlocks = Math.min(distanceBlocks, balanceSeconds * blocksPerSecond);
         balanceSeconds -= allowedBlocks / blocksPerSecond;
         return allowedBlocks;
+    }
+
+    /** Makes the next move count as the first, although the hello's was charged. */
+    void finishLogin() {
+        awaitsFirstMove = true;
+    }
+
+    boolean allowsDistance(double distanceBlocks, long nowNanos) {
+        return distanceBlocks <= getUnusedSeconds(nowNanos) * blocksPerSecond;
     }
 
     /** Returns the unused time, including all of it since the last move. */

@@ -11,6 +11,7 @@ import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.Teleport;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -75,6 +76,10 @@ final class FakeWorker {
                         player.getId(),
                         new Mutation.SetPosition(save.travelOrigin().position()),
                         save.travelOrigin());
+                Teleport teleport = player.findPendingTeleport();
+                if (teleport != null && teleport.number() == save.teleportNumber()) {
+                    log.commit(player.getId(), new Mutation.SetCustomData(Teleport.DATA_KEY, new byte[0]));
+                }
                 yield new PlayerReply.LoggedOut(requestId);
             }
             case PlayerRequest.Edit edit when edit.epoch() == player.getEpoch() -> runEdit(edit, player);
@@ -94,7 +99,7 @@ final class FakeWorker {
         if (edit.sequenceNumber() > player.getLastSequenceNumber()) {
             Outcome outcome = edit.actionId() == REJECTED_ACTION
                     ? new Outcome(Outcome.Status.REJECTED, "not allowed")
-                    : Outcome.SAVED;
+                    : edit.preconditions().originRefusal().orElse(Outcome.SAVED);
             log.commit(
                     player.getId(),
                     new Mutation.RecordOutcome(edit.sequenceNumber(), outcome),

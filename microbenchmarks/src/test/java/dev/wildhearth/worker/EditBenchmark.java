@@ -106,7 +106,7 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 cluster,
                 cluster,
-                (source, messages) -> {},
+                (source, commitPosition, messages) -> {},
                 new SuspendedOwners(loop, cluster),
                 metrics);
         return new WorkerSession(

@@ -7,9 +7,18 @@ import java.util.Optional;
  * What must hold when a player's edit runs. The values come from the client, and are not validated.
  *
  * @param deadlineUnixMillis the last time at which the edit may run, or 0 for none
+ * @param originRefusal the edit's outcome if the gateway could not confirm the position at which it was made
  */
-public record Preconditions(List<ExpectedBlock> blocks, long deadlineUnixMillis) {
+public record Preconditions(List<ExpectedBlock> blocks, long deadlineUnixMillis, Optional<Outcome> originRefusal) {
     public static final Preconditions NONE = new Preconditions(List.of(), 0);
+
+    public Preconditions(List<ExpectedBlock> blocks, long deadlineUnixMillis) {
+        this(blocks, deadlineUnixMillis, Optional.empty());
+    }
+
+    public Preconditions withOriginRefusal(Outcome refusal) {
+        return new Preconditions(blocks, deadlineUnixMillis, Optional.of(refusal));
+    }
 
     /** A block that the player saw, and optionally the items of its container, in any order and division. */
     public record ExpectedBlock(int x, int y, int z, int blockType, Optional<List<ExpectedItems>> contents) {}

@@ -9,10 +9,10 @@ import java.util.List;
 /** A worker sends the transient messages of its committed edits to every gateway, at most once. */
 public final class MessageProtocol {
     public static final Protocol<Publications, Accepted> PROTOCOL =
-            Protocol.of("messages", 1, Publications.class, Accepted.class, Role.WORKER);
+            Protocol.of("messages", 2, Publications.class, Accepted.class, Role.WORKER);
 
     /** The messages of one edit. {@code source} is its player or its machine's chunk, to which rate limits apply. */
-    public record Publication(ResourceId source, List<TransientMessage> messages) {}
+    public record Publication(ResourceId source, long commitPosition, List<TransientMessage> messages) {}
 
     /** In commit order. */
     public record Publications(List<Publication> publications) {}

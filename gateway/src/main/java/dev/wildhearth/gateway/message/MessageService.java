@@ -10,7 +10,6 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.Audience;
 import dev.wildhearth.world.BlockPosition;
-import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.TransientMessage;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,10 +39,15 @@ public final class MessageService {
         private final TokenBucket allowance =
                 new TokenBucket(RECIPIENT_BYTES_PER_SECOND, 4 * RECIPIENT_BYTES_PER_SECOND);
         private final Predicate<GameMessage> sink;
+
+        /** An earlier connection of the player may have received the messages up to this log position. */
+        private final long loginPosition;
+
         private Actor actor;
 
         /** {@code sink} sends a message, or returns false if the connection is congested. */
-        public Recipient(Actor actor, Predicate<GameMessage> sink) {
+        public Recipient(Actor actor, long loginPosition, Predicate<GameMessage> sink) {
+            this.loginPosition = loginPosition;
             this.actor = actor;
             this.sink = sink;
         }
@@ -78,9 +82,7 @@ public final class MessageService {
                 public void onMessage(MessageProtocol.Publications batch) {
                     long nowNanos = context.loop().getMonotonicNanos();
                     for (MessageProtocol.Publication publication : batch.publications()) {
-                        publication
-                                .messages()
-                                .forEach(message -> deliverMessage(publication.source(), message, nowNanos));
+                        publication.messages().forEach(message -> deliverMessage(publication, message, nowNanos));
                     }
                 }
 
@@ -124,8 +126,8 @@ public final class MessageService {
                 (_, recipients) -> recipients.remove(recipient) && recipients.isEmpty() ? null : recipients);
     }
 
-    private void deliverMessage(ResourceId source, TransientMessage message, long nowNanos) {
-        if (!limiter.tryAdmit(source, message.audience(), nowNanos)
+    private void deliverMessage(MessageProtocol.Publication publication, TransientMessage message, long nowNanos) {
+        if (!limiter.tryAdmit(publication.source(), message.audience(), nowNanos)
                 || (message.audience() instanceof Audience.Area && areaCandidates.getBalance(nowNanos) <= 0)) {
             droppedMessages.increment();
             return;
@@ -136,7 +138,9 @@ public final class MessageService {
                 .build();
         int cost = MESSAGE_OVERHEAD_BYTES + wireMessage.getSerializedSize();
         for (Recipient recipient : selectRecipients(message.audience())) {
-            boolean isSent = recipient.allowance.tryConsume(cost, nowNanos) && recipient.sink.test(wireMessage);
+            boolean isSent = publication.commitPosition() > recipient.loginPosition
+                    && recipient.allowance.tryConsume(cost, nowNanos)
+                    && recipient.sink.test(wireMessage);
             (isSent ? deliveries : droppedDeliveries).increment();
         }
     }

@@ -36,7 +36,7 @@ final class ChunkEntry {
     @Nullable
     PublicBlockData publicData;
 
-    /** The decoded blocks. {@link NearbyBlocks} creates them on demand, and drops them with their last user. */
+    /** The decoded blocks. They are created on demand or at eviction, and dropped with the last {@link NearbyBlocks}. */
     @Nullable
     Chunk blocks;
 

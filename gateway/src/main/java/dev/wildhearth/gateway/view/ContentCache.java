@@ -37,7 +37,7 @@ final class ContentCache {
 
     /** Replaces the contents of {@code entry} by {@code image}, which has {@code blockChanges}. */
     void putContents(ChunkEntry entry, ResourceImage image, int[] blockChanges) {
-        evictContents(entry);
+        discardContents(entry);
         var contents = new ChunkContents(entry, image, blockChanges, pagePool);
         entry.contents = contents;
         linkAsNewest(contents);
@@ -56,7 +56,15 @@ final class ContentCache {
         }
     }
 
+    /** The movement check cannot do without its blocks, so it gets a copy first. */
     void evictContents(ChunkEntry entry) {
+        if (entry.contents != null && entry.blockUserCount > 0 && entry.blocks == null) {
+            entry.blocks = entry.contents.copyBlocks();
+        }
+        discardContents(entry);
+    }
+
+    private void discardContents(ChunkEntry entry) {
         ChunkContents contents = entry.contents;
         if (contents != null) {
             entry.contents = null;

@@ -59,6 +59,13 @@ public final class NearbyBlocks {
         return entries.values().stream().allMatch(entry -> entry.blocks != null || entry.contents != null);
     }
 
+    /** Returns whether every chunk has arrived, with all changes up to {@code logPosition}. */
+    public boolean hasReached(long logPosition) {
+        return isLoaded()
+                && entries.values().stream()
+                        .allMatch(entry -> service.getChunkCache().hasReached(entry, logPosition));
+    }
+
     public int getBlock(BlockPosition position) {
         ChunkEntry entry = entries.get(position.getChunkId().value());
         if (entry == null) {

@@ -107,6 +107,20 @@ class ContentCacheTest {
         assertThat(fetchCount > 1).as("evicted for compaction").isEqualTo(blockCount > 2048);
     }
 
+    @Test
+    void keepsBlocksOfMovementCheckAtEviction() {
+        ChunkEntry entry = createEntry(0);
+        entry.blockUserCount = 1;
+        putTerrain(entry, 40_000);
+        putTerrain(entry, 40_000);
+        assertThat(entry.blocks).as("blocks of replaced contents").isNull();
+
+        putTerrain(createEntry(1), 40_000);
+
+        assertThat(entry.contents).isNull();
+        assertThat(entry.blocks).isNotNull();
+    }
+
     private static ChunkEntry createEntry(int chunkX) {
         var entry = new ChunkEntry(ResourceId.ofChunk(chunkX, 7));
         entry.confirmUnedited(0);

@@ -29,9 +29,9 @@ public final class MessagePublisher implements MessageSink {
     }
 
     @Override
-    public void publishMessages(ResourceId source, List<TransientMessage> messages) {
+    public void publishMessages(ResourceId source, long commitPosition, List<TransientMessage> messages) {
         if (!messages.isEmpty()) {
-            publications.add(new MessageProtocol.Publication(source, messages));
+            publications.add(new MessageProtocol.Publication(source, commitPosition, messages));
             pacer.requestRun();
         }
     }

@@ -86,7 +86,7 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
 
     @Override
     public void onCommitted(Commit commit) {
-        visit.worker.messages().publishMessages(visit.getChunkId(), output.messages());
+        visit.worker.messages().publishMessages(visit.getChunkId(), commit.position(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - startNanos);
         (isRejected ? getMetrics().rejected() : getMetrics().saved()).increment();
     }

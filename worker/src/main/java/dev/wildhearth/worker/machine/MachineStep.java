@@ -107,7 +107,7 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
 
     @Override
     public void onCommitted(Commit commit) {
-        worker.messages().publishMessages(scheduled.entry.chunkId(), output.messages());
+        worker.messages().publishMessages(scheduled.entry.chunkId(), commit.position(), output.messages());
         getMetrics().latency().recordNanos(commit.commitNanos() - dueNanos);
         finishStep(getMetrics().saved());
     }

@@ -157,11 +157,11 @@ final class ActionTask extends PlayerTask {
             // The outcome was uncommitted and has been discarded, so the rule must run after all.
             action.restoreRule();
             return false;
-        } else if (isFromBeforeTeleport(player)) {
+        } else if (action.request.preconditions().originRefusal().isPresent() || isFromBeforeTeleport(player)) {
             commitOutcome(
                     player,
                     new ArrayList<>(),
-                    Teleport.STALE_POSITION,
+                    action.request.preconditions().originRefusal().orElse(Teleport.STALE_POSITION),
                     getWorker().loop().getMonotonicNanos());
         } else if (action.isPastDeadline()) {
             commitOutcome(

@@ -111,7 +111,7 @@ abstract class PlayerTask extends PendingEdit implements BatchedEdit {
     public void onCommitted(Commit commit) {
         sendReply(requireNonNull(replyFactory).apply(commit));
         if (!output.messages().isEmpty()) {
-            getWorker().messages().publishMessages(ResourceId.ofPlayer(playerId), output.messages());
+            getWorker().messages().publishMessages(ResourceId.ofPlayer(playerId), commit.position(), output.messages());
         }
     }
 

@@ -1,0 +1,125 @@
+package dev.wildhearth.simulator;
+
+import static dev.wildhearth.client.Actions.createPosition;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.api.Transaction;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Teleport;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** An honest player in front of a wall at x=103, on a whole cluster. All durations are simulated. */
+class MovementCheckTest {
+    private static final int ACTION_ID = 1000;
+    private static final long PLAYER_ID = PlayerTransport.FIRST_ORDINARY_PLAYER_ID;
+
+    private final List<EditResult> results = new ArrayList<>();
+    private Consumer<Transaction> actionBody = _ -> {};
+    private final TestCluster cluster = PluginAssembly.startCluster(SimulationSettings.DEFAULTS, registry -> {
+        registry.addAction(
+                ACTION_ID, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> actionBody.accept(transaction)));
+        registry.enableMovementCheck();
+    });
+    private final PlayerClient administrator = cluster.logIn(1);
+
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void acceptsOfflineWalkAroundWall() {
+        WildhearthClient player = logInBeforeWall();
+
+        player.reconnect();
+        player.moveTo(createPosition(102, 220, 56));
+        player.moveTo(createPosition(104, 220, 56));
+        player.moveTo(createPosition(104, 220, 40));
+        submitEdit(player);
+        cluster.runMillis(5000);
+
+        assertThat(player.getPosition()).contains(createPosition(104, 220, 40));
+        assertThat(results).singleElement().matches(EditResult::isSaved);
+    }
+
+    @Test
+    void acceptsOfflineWalkIntoUnloadedChunks() {
+        WildhearthClient player = logInBeforeWall();
+
+        player.reconnect();
+        for (int x = 100; x >= 48; x -= 4) {
+            player.moveTo(createPosition(x, 220, 40));
+        }
+        cluster.runMillis(5000);
+
+        assertThat(player.getPosition()).contains(createPosition(48, 220, 40));
+    }
+
+    @Test
+    void acceptsMoveThroughBlocksThatEarlierEditRemoves() {
+        WildhearthClient player = logInBeforeWall();
+        actionBody = transaction -> {
+            transaction.setBlock(new BlockPosition(103, 220, 40), 0);
+            transaction.setBlock(new BlockPosition(103, 221, 40), 0);
+        };
+
+        submitEdit(player);
+        player.moveTo(createPosition(103, 220, 40));
+        cluster.runMillis(2000);
+
+        assertThat(player.getPosition()).contains(createPosition(103, 220, 40));
+    }
+
+    @Test
+    void rejectsEditBehindWall() {
+        WildhearthClient player = logInBeforeWall();
+
+        submitEdit(player);
+        player.moveTo(createPosition(104, 220, 40));
+        submitEdit(player);
+        cluster.runMillis(2000);
+
+        assertThat(player.getPosition()).contains(createPosition(102, 220, 40));
+        assertThat(results).map(EditResult::isSaved).containsExactly(true, false);
+    }
+
+    @Test
+    void rejectsEditFromBeforeTeleportDuringReconnection() {
+        WildhearthClient player = logInBeforeWall();
+        actionBody = transaction -> transaction.teleportPlayer(PLAYER_ID, new BlockPosition(200, 220, 40));
+        var _ = administrator.getSdk().submitAsync(PluginAssembly.createAction(ACTION_ID, 0));
+
+        player.reconnect();
+        submitEdit(player);
+        cluster.runMillis(3000);
+
+        assertThat(results).map(EditResult::reason).containsExactly(Teleport.STALE_POSITION.reason());
+    }
+
+    private void submitEdit(WildhearthClient player) {
+        player.submit(PluginAssembly.createAction(ACTION_ID, 0), results::add);
+    }
+
+    private WildhearthClient logInBeforeWall() {
+        actionBody = transaction -> {
+            for (int index = 0; index < 900; index++) {
+                transaction.setBlock(new BlockPosition(103, 205 + index / 30, 25 + index % 30), 1);
+            }
+            transaction.teleportPlayer(PLAYER_ID, new BlockPosition(102, 220, 40));
+        };
+        cluster.saveEdit(administrator, PluginAssembly.createAction(ACTION_ID, 0));
+        actionBody = _ -> {};
+        WildhearthClient player = cluster.logIn(PLAYER_ID).getSdk();
+        cluster.runMillis(6000);
+        return player;
+    }
+}
