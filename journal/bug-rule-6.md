@@ -9,4 +9,6 @@
 **Fix.** `PlayerRecord.hasLoggedIn` tests the fields that only a connection writes: the client id, the travel origin and the
 position. No format changes.
 
+`inspect player` shows no login for such a record. After a first login, its `login_count` is the epoch, which includes bans and kicks.
+
 **Test.** `BanBeforeLoginTest`.

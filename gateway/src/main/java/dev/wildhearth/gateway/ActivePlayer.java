@@ -139,6 +139,10 @@ final class ActivePlayer implements DeferredFrames.Handler {
         positionSaver.saveIfDistant();
     }
 
+    long getLastCompletedNumber() {
+        return edits.getLastCompletedNumber();
+    }
+
     void applyTeleport(Teleport teleport) {
         if (movement.tryApplyTeleport(teleport)) {
             sendCorrection();

@@ -66,6 +66,7 @@ final class LoginAttempt {
     private PlayerReply.@Nullable LoggedIn loggedIn;
     private @Nullable NearbyBlocks nearbyBlocks;
     private int blockPollCount;
+    private long checkedBranchPosition;
     private Consumer<Teleport> onTeleported = _ -> {};
     private boolean isRequested;
     private boolean isComplete;
@@ -103,17 +104,33 @@ final class LoginAttempt {
         onTeleported = listener;
     }
 
-    /** Ends the connection if the player's partition is stopped, or a branch of it was chosen after the login. */
-    void checkHistory() {
+    /**
+     * Ends the connection if the player's partition is stopped, or if a chosen branch lacks its login or its edits up to
+     * {@code lastSequenceNumber}.
+     */
+    void checkHistory(long lastSequenceNumber) {
         ResourceId recordId = ResourceId.ofPlayer(identity.playerId());
         PartitionHistory history = services.views().getHistory(recordId);
         Optional<String> stop = history.describeStop(services.world().getPartition(recordId));
-        if (stop.isPresent()) {
+        // A choice stops the partition only until the next flush of the chosen store.
+        if (stop.isPresent() && history.stopReason().orElseThrow() != PartitionHistory.StopReason.BRANCH_CHOSEN) {
             onRefused.accept(RefusalException.createUnavailable(stop.get()));
-        } else if (loggedIn != null && history.branchPosition() > loggedIn.position()) {
+            return;
+        }
+        if (loggedIn == null
+                || history.branchPosition() <= Math.max(loggedIn.position(), checkedBranchPosition)
+                || player == null
+                || player.getPosition() < history.branchPosition()) {
+            return;
+        }
+        checkedBranchPosition = history.branchPosition();
+        PlayerRecord chosen = requireNonNull(player.findRecord());
+        if (chosen.getEpoch() != loggedIn.epoch()
+                || chosen.getClientId() != hello.getClientId()
+                || chosen.getLastSequenceNumber() < lastSequenceNumber) {
             onRefused.accept(RefusalException.createUnavailable(
                     "an operator has chosen a branch of the player's record: branch_position="
-                            + history.branchPosition()));
+                            + checkedBranchPosition));
         }
     }
 

@@ -143,7 +143,7 @@ final class PlayerSession implements ConnectionHandler<byte[]> {
             elapsedMillis = 0;
         }
         if (login != null && !isClosed) {
-            login.checkHistory();
+            login.checkHistory(player == null ? 0 : player.getLastCompletedNumber());
         }
         if (player != null && !isClosed) {
             checkActivity(player);

@@ -72,7 +72,7 @@ record ResourceReport(
             case PlayerRecord player ->
                 new PlayerDetails(
                         player.getPosition().map(BlockPosition::toString).orElse(null),
-                        player.getEpoch(),
+                        player.hasLoggedIn() ? player.getEpoch() : 0,
                         player.getLastSequenceNumber());
         };
         return new ResourceReport(
