@@ -12,3 +12,6 @@ connections and found them equal.
 so a slow service still works. A move needs a connection.
 
 **Test:** One for each symptom in `recovery.test.ts`.
+
+The first fix leaked its retry timer after a rejected `fetchToken`, which opened a second connection 10 s later. The model-run tester
+`membership-access` found that; "connects once after a failed token request" in `recovery.test.ts` covers it.

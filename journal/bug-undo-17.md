@@ -10,6 +10,8 @@
 and applies that range.
 
 **Alternatives and cost.** An end time was written first, and replaced because a worker with a slow clock would date later
-edits before it. Machine steps after the preview need another undo.
+edits before it. 
+The end first applied to machine steps too. The model-run tester `reversal` showed that a conveyor then kept what it stole before
+the confirmation, so steps are exempt (`UndoMachinesTest.revertsMachineStepsAfterEndPosition`).
 
 **Test.** "reverts exactly the previewed edits, and shows the whole report" in `console.test.ts`, in Chromium.

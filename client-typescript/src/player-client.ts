@@ -412,6 +412,7 @@ export class PlayerClient {
     if (this.state === "closed") return;
     this.closeConnections();
     this.state = "connecting";
+    clearTimeout(this.reconnectTimer);
     this.reconnectTimer = setTimeout(() => this.startLogin(), minDelayMillis + Math.random() * this.backoffMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
     invokeCallback(this.options.onChange);

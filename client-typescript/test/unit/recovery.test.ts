@@ -127,3 +127,19 @@ test("loads a chunk in fragments after a connection was silent", async (context)
 
   assert.deepEqual([gateway.attemptIndexes.length, gateway.client.view.listChunks().length], [2, 1]);
 });
+
+test("connects once after a failed token request", async (context) => {
+  let requestCount = 0;
+  const gateway = new FakeGateway(context, {
+    fetchToken: () => (requestCount++ === 0 ? throwError() : Promise.resolve("token")),
+  });
+  await gateway.advanceSeconds(1);
+  await gateway.acceptLogin(0n);
+
+  for (let index = 0; index < 12; index++) {
+    gateway.sendFrame({ pong: true });
+    await gateway.advanceSeconds(1);
+  }
+
+  assert.equal(gateway.attemptIndexes.length, 1, `connectionCount=${gateway.attemptIndexes.length}`);
+});

@@ -14,6 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
@@ -139,6 +140,54 @@ class UndoMachinesTest {
         world.saveEdit(THIEF_ID, installation);
         world.cluster.runMillis(2000);
         assertThat(world.countItems(chest, GOLD)).isZero();
+    }
+
+    @Test
+    void revertsMachineStepsAfterEndPosition() {
+        world.saveEdit(THIEF_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
+        world.cluster.runMillis(2000);
+        UndoSelection selection = world.selectPlayer(THIEF_ID).withEndPosition(world.fetchLogPosition());
+        world.cluster.runMillis(2000);
+
+        world.operator.revertEdits(selection);
+
+        assertThat(world.countItems(chest, GOLD))
+                .as("gold in the victim's chest")
+                .isEqualTo(250);
+    }
+
+    @Test
+    @KnownBug(id = "undo-23", failure = "gold in the victim's chest")
+    void keepsStopOfRestoredMachine() {
+        world.withdrawItems(OWNER_ID, chest, GOLD, 250);
+        world.saveEdit(THIEF_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
+        world.startSelection();
+        world.depositItems(OWNER_ID, chest, GOLD, 8);
+        world.cluster.runMillis(2000);
+        world.revertThief();
+        world.saveEdit(THIEF_ID, transaction -> transaction.removeMachine(PUMP));
+
+        world.revertThief();
+
+        world.cluster.runMillis(2000);
+        assertThat(world.countItems(chest, GOLD))
+                .as("gold in the victim's chest")
+                .isEqualTo(8);
+    }
+
+    @Test
+    @KnownBug(id = "undo-24", failure = "block data of the kept edit")
+    void keepsBlockDataAfterEqualWrite() {
+        Consumer<ActionTransaction> write =
+                transaction -> transaction.getBlockData(chest).setValue("locked", new byte[1]);
+        world.saveEdit(THIEF_ID, write);
+        world.saveEdit(OWNER_ID, write);
+
+        world.revertThief();
+
+        byte[] value =
+                world.runQuery(transaction -> transaction.getBlockData(chest).getValue("locked"));
+        assertThat(value).as("block data of the kept edit").hasSize(1);
     }
 
     @Test

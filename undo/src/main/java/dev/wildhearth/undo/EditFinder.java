@@ -36,8 +36,7 @@ final class EditFinder {
         AuditQuery query = selection.query();
         AuditScan.Coverage coverage = history.clients()
                 .scanAuditTrail(
-                        query.withPositions(
-                                query.afterPosition(), Math.min(query.endPosition(), history.endPosition())),
+                        query.withPositions(query.afterPosition(), history.endPosition()),
                         UndoProgress.Phase.SEARCHING,
                         history.onProgress(),
                         (editId, delta) -> {

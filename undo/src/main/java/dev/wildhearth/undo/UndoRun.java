@@ -84,6 +84,8 @@ final class UndoRun {
 
     UndoReport runPasses() {
         var edits = new ArrayList<>(EditFinder.findEdits(history, selection));
+        edits.removeIf(edit -> edit.id().position() > selection.query().endPosition()
+                && !edit.getCause().isMachineStep());
         if (!edits.isEmpty()) {
             readJournal(edits.getFirst().id().position());
         }

@@ -83,7 +83,7 @@ public record UndoSelection(AuditQuery query, boolean followsItems, List<String>
         return withQuery(query.withPositions(afterPosition, Math.max(afterPosition, query.endPosition())));
     }
 
-    /** Excludes the edits after the log position {@code endPosition}. */
+    /** Excludes the edits after the log position {@code endPosition}, except the steps of machines, which run until the undo. */
     public UndoSelection withEndPosition(long endPosition) {
         return withQuery(query.withPositions(query.afterPosition(), endPosition));
     }

@@ -106,7 +106,8 @@ public final class AuditCommand implements Callable<Integer> {
             output.printf("For older matches, add --before %s.%n", result.nextBefore());
         }
         if (result.trimmedUntil() != null) {
-            output.printf("Incomplete: retention or a restore may have deleted matches up to %s.%n", result.trimmedUntil());
+            output.printf(
+                    "Incomplete: retention or a restore may have deleted matches up to %s.%n", result.trimmedUntil());
         }
     }
 }

@@ -29,8 +29,6 @@ record Claim(long ownerId, String memberPermission) {
 
     static void removeClaim(BlockPosition position, Transaction transaction) {
         getClaimData(position, transaction).removeValue(DATA_KEY);
-        CustomData chunkData = transaction.getChunkData(position);
-        chunkData.listKeys(MEMBER_KEY_PREFIX).forEach(chunkData::removeValue);
     }
 
     /** Stores the claim again if {@code change} has removed it, as any new type of its block does. */
@@ -64,16 +62,16 @@ record Claim(long ownerId, String memberPermission) {
         getClaimData(position, transaction).setValue(DATA_KEY, toBytes());
     }
 
-    /** Records that this claim has admitted a player, because a machine's step has no token to show that. */
+    /** Records that this claim has admitted a player's machine, because a step has no token to show that. */
     void recordMember(long playerId, BlockPosition position, Transaction transaction) {
         if (playerId != ownerId && !hasMember(playerId, position, transaction)) {
-            transaction.getChunkData(position).setValue(MEMBER_KEY_PREFIX + playerId, toBytes());
+            transaction.getBlockData(position).setValue(MEMBER_KEY_PREFIX + playerId, toBytes());
         }
     }
 
-    /** Returns whether a claim with this owner and permission has admitted the player to the chunk at {@code position}. */
+    /** Returns whether a claim with this owner and permission has admitted the player's machine at {@code position}. */
     boolean hasMember(long playerId, BlockPosition position, Transaction transaction) {
-        return Arrays.equals(transaction.getChunkData(position).getValue(MEMBER_KEY_PREFIX + playerId), toBytes());
+        return Arrays.equals(transaction.getBlockData(position).getValue(MEMBER_KEY_PREFIX + playerId), toBytes());
     }
 
     boolean isManagedBy(Actor actor) {

@@ -28,14 +28,26 @@ final class ClaimProtection implements Interceptor {
             Optional<Claim> claim = Claim.findClaim(change.position(), transaction);
             if (claim.isEmpty() || isAllowed(claim.get(), transaction)) {
                 allowedChunkId = chunkId;
-                claim.ifPresent(present -> transaction
-                        .findActor()
-                        .ifPresent(actor -> present.recordMember(actor.playerId(), change.position(), transaction)));
             } else if (transaction.findAuthorId().isPresent()) {
                 throw claim.get().createRejection(change.position());
             } else if (isInflow(change, transaction)) {
                 // Reverting one block, unlike a rejection, lets the fluid continue in its other directions.
                 transaction.setBlock(change.position(), NaturalBlocks.AIR);
+                // That block may be the one that stores the claim.
+                claim.get().saveClaim(change.position(), transaction);
+            }
+        }
+        transaction.findActor().ifPresent(actor -> recordAdmittedMachines(actor, changes, transaction));
+    }
+
+    private static void recordAdmittedMachines(
+            Actor actor, List<WorldChange> changes, InterceptorTransaction transaction) {
+        for (WorldChange change : changes) {
+            if (change instanceof WorldChange.MachineChange machine
+                    && machine.machine().isPresent()) {
+                Claim.findClaim(change.position(), transaction)
+                        .filter(claim -> claim.admitsActor(actor))
+                        .ifPresent(claim -> claim.recordMember(actor.playerId(), change.position(), transaction));
             }
         }
     }

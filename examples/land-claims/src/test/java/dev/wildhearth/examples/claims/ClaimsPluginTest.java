@@ -20,6 +20,7 @@ import dev.wildhearth.world.Outcome;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -170,6 +171,37 @@ class ClaimsPluginTest {
         world.advanceTicks(16);
 
         assertThat(world.countContainerItems(toBlock(32), NaturalBlocks.LOG)).isEqualTo(5);
+    }
+
+    @Test
+    void keepsClaimWhenWaterFlowsIntoItsBlock() {
+        var claimBlock = new BlockPosition(32, 0, 32);
+        var spring = new BlockPosition(31, 0, 32);
+        var floodedWorld = new TestWorld(
+                new WildhearthPlugin(),
+                new ClaimsPlugin(),
+                registry -> registry.addBlockRule(
+                        2000, Set.of(500), (_, transaction) -> transaction.setBlock(claimBlock, NaturalBlocks.WATER)));
+        floodedWorld.update(transaction -> transaction.setBlock(claimBlock, NaturalBlocks.AIR));
+        floodedWorld.runAction(OWNER, ClaimsPlugin.CLAIM_CHUNK_ACTION_ID, encodePayload(32, ""));
+        floodedWorld.update(transaction -> transaction.setBlock(spring, 500));
+
+        assertThat(floodedWorld.advanceTicks(2)).contains(SAVED);
+
+        assertThat(floodedWorld.getBlockData(claimBlock, "client/claim")).isNotEmpty();
+    }
+
+    /** An edit that writes data can be undone only as a whole, and only while that data is unchanged. */
+    @Test
+    void addsNoDataToMembersWithdrawal() {
+        runAction(MEMBER, Actions.exchangeItems(toPosition(32), null, Actions.createItems(NaturalBlocks.LOG, 1)));
+
+        List<String> chunkKeys =
+                world.query(transaction -> transaction.getChunkData(toBlock(32)).listKeys(""));
+        List<String> blockKeys =
+                world.query(transaction -> transaction.getBlockData(toBlock(32)).listKeys(""));
+        assertThat(chunkKeys).isEmpty();
+        assertThat(blockKeys).isEmpty();
     }
 
     private static <T extends Transaction> Rule<byte[], T> createRule(BiConsumer<byte[], T> body) {
