@@ -180,6 +180,7 @@ public final class CommitLogServer implements Server {
         @Override
         public void onLeadershipLost() {
             leadership.onLeadershipLost();
+            leaderServices.forEach(service -> service.broadcastMessage(new LeaderMessage.LeadershipLost()));
             metrics.setGauges(0, 0, 0, 0);
         }
     }

@@ -80,6 +80,11 @@ public final class LockServer implements Server {
     }
 
     @Override
+    public boolean hasWorkerSession(NodeId worker) {
+        return context.state().sessions.findWorkerSession(worker).isPresent();
+    }
+
+    @Override
     public void stop(Runnable onStopped) {
         context.replica().stop(() -> context.journal().flushEntries(onStopped));
     }

@@ -18,6 +18,11 @@ public interface Connection<S> {
     /** Returns whether the send queue is short. Bulk senders wait for {@link ConnectionHandler#onWritable}. */
     boolean isWritable();
 
+    /** Returns whether bytes of a message that is still incomplete have arrived since the previous call. */
+    default boolean pollPartialMessage() {
+        return false;
+    }
+
     /** Closes the connection after attempting to send what is queued. The local handler gets no further callback. */
     void close();
 }

@@ -40,6 +40,7 @@ public final class FailoverConnection<Q, R> {
     private @Nullable NodeId lastPeer;
     private int silentCheckCount;
     private int timeoutCount;
+    private boolean hasPartialMessage;
     private long connectedAtNanos;
     private long outageStartNanos;
 
@@ -80,12 +81,18 @@ public final class FailoverConnection<Q, R> {
         connectTimer = context.loop().schedule(delay, () -> connect(preferredPeer));
     }
 
+    /** Returns whether a change of peer is known to discard part of a message. */
+    public boolean hasPartialMessage() {
+        return hasPartialMessage;
+    }
+
     public void close() {
         disconnect();
         silenceTimer.cancel();
     }
 
     private void disconnect() {
+        hasPartialMessage = false;
         connectTimer.cancel();
         if (connection != null) {
             connection.close();
@@ -109,6 +116,7 @@ public final class FailoverConnection<Q, R> {
             public void onMessage(R message) {
                 silentCheckCount = 0;
                 timeoutCount = 0;
+                hasPartialMessage = false;
                 listener.onMessage(message);
             }
 
@@ -121,6 +129,10 @@ public final class FailoverConnection<Q, R> {
     }
 
     private void checkSilence() {
+        if (connection != null && connection.pollPartialMessage()) {
+            silentCheckCount = 0;
+            hasPartialMessage = true;
+        }
         if (connection != null && ++silentCheckCount > CHECKS_PER_TIMEOUT + Math.min(timeoutCount, MAX_EXTRA_CHECKS)) {
             timeoutCount++;
             switchPeer(Optional.empty());

@@ -41,6 +41,11 @@ public interface Server {
         return List.of();
     }
 
+    /** Returns whether this lock replica knows an open session of {@code worker}. */
+    default boolean hasWorkerSession(NodeId worker) {
+        return false;
+    }
+
     /** Returns the number of players that are connected to this node. */
     default int getPlayerCount() {
         return 0;

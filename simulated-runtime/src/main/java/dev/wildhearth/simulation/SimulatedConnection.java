@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class SimulatedConnection<S, M> implements Connection<S> {
     /** A message, or the end of the stream if {@code bytes} is null. */
-    private record Packet(long arrivalNanos, byte @Nullable [] bytes) {}
+    private record Packet(long firstByteNanos, long arrivalNanos, byte @Nullable [] bytes) {}
 
     private final SimulatedNetwork network;
     private final SimulatedProcess process;
@@ -84,6 +84,15 @@ final class SimulatedConnection<S, M> implements Connection<S> {
     @Override
     public boolean isWritable() {
         return isWritable && !isClosed;
+    }
+
+    @Override
+    public boolean pollPartialMessage() {
+        Packet packet = inboundPackets.peek();
+        return packet != null
+                && packet.firstByteNanos() <= network.getNowNanos()
+                && network.getNowNanos() < packet.arrivalNanos()
+                && !network.isBlocked(peer, process.getNodeId());
     }
 
     @Override
@@ -181,10 +190,12 @@ final class SimulatedConnection<S, M> implements Connection<S> {
     private void receivePacket(byte @Nullable [] bytes) {
         if (!isClosed && !isInputEnded) {
             isInputEnded = bytes == null;
+            long firstByteNanos = network.getNowNanos()
+                    + network.drawDelayNanos()
+                    + network.getIngressDelayNanos(process.getNodeId());
             inboundPackets.add(new Packet(
-                    network.getNowNanos()
-                            + network.drawDelayNanos()
-                            + network.getIngressDelayNanos(process.getNodeId())
+                    firstByteNanos,
+                    firstByteNanos
                             + network.getUplink(peer)
                                     .transmitBytes(bytes == null ? 0 : bytes.length, network.getNowNanos()),
                     bytes));

@@ -26,7 +26,6 @@ class BrokenLinkTest {
     private static final Action GRANT = Actions.grantItems(List.of(TestCluster.createStone(1)), 0, 0);
 
     @Test
-    @KnownBug(id = "hang-1", failure = "area of the worker without a log leader")
     void workerWithoutNewLogLeaderLosesItsAreas() {
         try (var cluster = new TestCluster()) {
             ClusterNode oldLeader = findLeader(cluster, Role.COMMITLOG);
@@ -48,7 +47,6 @@ class BrokenLinkTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2", failure = "edit is saved")
     void savesEditsWithoutLinkBetweenZonesOfGatewayAndLockLeader() {
         try (var cluster = new TestCluster()) {
             NodeId leader = findLeader(cluster, Role.LOCK).getId();
@@ -59,7 +57,6 @@ class BrokenLinkTest {
     }
 
     @Test
-    @KnownBug(id = "hang-2", failure = "edit is saved")
     void savesEditsThroughOnlyReachableWorker() {
         try (var cluster = new TestCluster()) {
             assertEditsSavedDuringCut(
@@ -109,7 +106,6 @@ class BrokenLinkTest {
     }
 
     @Test
-    @KnownBug(id = "hang-12", failure = "edit is saved")
     void keepsSlowWorkerWhileNoOtherHasSession() {
         try (var cluster = new TestCluster(SimulationSettings.DEFAULTS.withWorkerCount(2))) {
             PlayerClient player = cluster.logIn(1);

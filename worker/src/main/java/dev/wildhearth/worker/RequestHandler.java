@@ -35,7 +35,7 @@ final class RequestHandler implements ConnectionHandler<EditProtocol.Requests> {
         WorkerSession session = servingSession.get().orElse(null);
         List<PlayerRequest> requests = message.requests();
         if (requests.isEmpty()) {
-            gateway.answerPing(session == null || session.pipeline.isStalled(loop.getMonotonicNanos()));
+            gateway.answerPing(session == null || !session.canCommit(loop.getMonotonicNanos()));
         } else if (session == null) {
             requests.forEach(request -> gateway.sendReply(new PlayerReply.Retry(request.requestId())));
         } else {

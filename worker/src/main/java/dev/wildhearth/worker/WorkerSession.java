@@ -110,4 +110,9 @@ final class WorkerSession implements SliceListener {
                 || !rules.hasUniqueItemIds()
                 || !leases.getCache().tryMakeRoom();
     }
+
+    /** A worker that cannot reach the lock leader does not learn that its session has expired. */
+    boolean canCommit(long nowNanos) {
+        return worker.lockSession().isValid() && !pipeline.isStalled(nowNanos);
+    }
 }

@@ -12,6 +12,7 @@ import dev.wildhearth.runtime.SlowNodes.Verdict;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * Runs the detection of slow nodes on one lock replica. Followers measure and keep the same records as the leader, so a
@@ -34,7 +35,9 @@ public final class HealthMonitor {
     private HealthMonitor(NodeContext context, Server server) {
         this.context = context;
         this.server = server;
-        SlowNodeJudge.JUDGED_ROLES.forEach(role -> judges.put(role, new SlowNodeJudge(role, context.topology())));
+        Predicate<NodeId> canTakeWork = nodeId -> nodeId.role() != Role.WORKER || server.hasWorkerSession(nodeId);
+        SlowNodeJudge.JUDGED_ROLES.forEach(
+                role -> judges.put(role, new SlowNodeJudge(role, context.topology(), canTakeWork)));
         pings = new PingSender(context, this::isSuspected);
         reports = new ReportExchange(context);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -76,6 +77,7 @@ final class SlowNodeJudge {
 
     private final Role role;
     private final Topology topology;
+    private final Predicate<NodeId> canTakeWork;
     private final Map<NodeId, NodeRecord> records = new TreeMap<>();
     private final Cooldown cooldown = new Cooldown();
     private Set<NodeId> answeringNodes = Set.of();
@@ -85,6 +87,11 @@ final class SlowNodeJudge {
     private long baselineMicros = Integer.MAX_VALUE;
 
     SlowNodeJudge(Role role, Topology topology) {
+        this(role, topology, _ -> true);
+    }
+
+    SlowNodeJudge(Role role, Topology topology, Predicate<NodeId> canTakeWork) {
+        this.canTakeWork = canTakeWork;
         this.role = role;
         this.topology = topology;
     }
@@ -228,7 +235,10 @@ final class SlowNodeJudge {
     /** Returns whether the other answering nodes can do the work of {@code nodes}. */
     private boolean areFew(List<NodeId> nodes) {
         List<NodeId> slowNodes = nodes.stream().filter(answeringNodes::contains).toList();
-        if (2 * slowNodes.size() > answeringNodes.size()) {
+        long substituteCount = answeringNodes.stream()
+                .filter(nodeId -> !slowNodes.contains(nodeId) && canTakeWork.test(nodeId))
+                .count();
+        if (slowNodes.size() > substituteCount) {
             return false;
         }
         return isReplicaRole()

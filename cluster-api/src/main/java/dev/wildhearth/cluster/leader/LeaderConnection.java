@@ -171,6 +171,9 @@ public final class LeaderConnection<Q, R> {
         }
 
         void checkSilence() {
+            if (connection != null && connection.pollPartialMessage()) {
+                silentCheckCount = 0;
+            }
             if (++silentCheckCount > SILENCE_TIMEOUT_CHECKS + Math.min(timeoutCount, MAX_EXTRA_CHECKS)) {
                 timeoutCount++;
                 disconnect();

@@ -36,6 +36,7 @@ final class FeedReplicaSelector {
     private final Map<NodeId, Integer> lagsByFollower = new HashMap<>();
 
     private int leaderCheckCount;
+    private Optional<NodeId> lastSelection = Optional.empty();
 
     FeedReplicaSelector(int storeIndex, SlowNodes slowNodes) {
         this.slowNodes = slowNodes;
@@ -50,6 +51,15 @@ final class FeedReplicaSelector {
 
     /** Returns the replica to use instead of {@code replica}, or that one. */
     NodeId selectReplica(NodeId replica, long replicaPosition, NodeId leader, List<NodeId> followers) {
+        // The store is at another replica than the selected one if that refused the feed, as a standby does.
+        lastSelection
+                .filter(selected -> !selected.equals(replica))
+                .ifPresent(selected -> lagsByFollower.put(selected, LONG_LAG_CHECKS));
+        lastSelection = Optional.of(selectByLag(replica, replicaPosition, leader, followers));
+        return lastSelection.get();
+    }
+
+    private NodeId selectByLag(NodeId replica, long replicaPosition, NodeId leader, List<NodeId> followers) {
         if (replica.equals(leader)) {
             lagsByFollower.clear();
             return ++leaderCheckCount % MAX_LEADER_CHECKS == 0

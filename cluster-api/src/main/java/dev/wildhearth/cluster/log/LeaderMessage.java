@@ -8,7 +8,7 @@ import dev.wildhearth.runtime.Idempotent;
 import java.util.List;
 import java.util.Optional;
 
-/** A replica's message to a client of the leader. All but {@link Heartbeat} report committed state. */
+/** A replica's message to a client of the leader. All but {@link Heartbeat} and {@link LeadershipLost} report committed state. */
 public sealed interface LeaderMessage extends Idempotent {
     /** Sent by every replica, so that a client notices a broken connection before it needs it. */
     @Tag(0)
@@ -17,6 +17,10 @@ public sealed interface LeaderMessage extends Idempotent {
     /** An epoch starts with each term, and after the leader has dropped requests in an overload. */
     @Tag(1)
     record EpochStarted(long epoch) implements LeaderMessage, LeaderConnection.Announcement {}
+
+    /** The sender has stopped leading. Its heartbeats continue, so a client that cannot reach its successor has no other sign. */
+    @Tag(60)
+    record LeadershipLost() implements LeaderMessage, LeaderConnection.Resignation {}
 
     /**
      * The cumulative answer to a session's latest stream.

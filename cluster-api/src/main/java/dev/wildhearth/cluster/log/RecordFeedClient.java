@@ -61,6 +61,7 @@ public final class RecordFeedClient implements RecordFeed {
     private OptionalLong replicaPosition = OptionalLong.empty();
     private long followCount;
     private long ungrantedBytes;
+    private boolean isSelectionDeferred;
 
     public RecordFeedClient(NodeContext context, Listener listener) {
         this.context = context;
@@ -160,6 +161,17 @@ public final class RecordFeedClient implements RecordFeed {
 
     /** A follower that is partitioned from the leader, or has a slow disk, still sends heartbeats. */
     private void checkReplica() {
+        // Another replica would send the same large record from its start.
+        isSelectionDeferred = feed.hasPartialMessage()
+                && replica != null
+                && !context.slowNodes().contains(replica);
+        if (!isSelectionDeferred) {
+            selectReplica();
+        }
+        selector.recordLeaderPosition(reporter.getLeaderPosition());
+    }
+
+    private void selectReplica() {
         if (replica != null && replicaPosition.isPresent()) {
             NodeId target = selector.selectReplica(
                     replica,
@@ -171,7 +183,6 @@ public final class RecordFeedClient implements RecordFeed {
                 feed.switchPeer(Optional.of(target));
             }
         }
-        selector.recordLeaderPosition(reporter.getLeaderPosition());
     }
 
     private void deliverSlice(FeedMessage message, FeedMessage.Slice slice) {
@@ -239,6 +250,10 @@ public final class RecordFeedClient implements RecordFeed {
             message.truncatedPartitions().forEach(partition -> deliverTruncation(message, partition));
             deliverWatermarks(message);
             grantCredit();
+            if (isSelectionDeferred) {
+                isSelectionDeferred = false;
+                selectReplica();
+            }
         }
     }
 }

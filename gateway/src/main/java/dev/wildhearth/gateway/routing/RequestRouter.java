@@ -3,6 +3,7 @@ package dev.wildhearth.gateway.routing;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
@@ -125,6 +126,12 @@ public final class RequestRouter {
         requestsByKey.remove(request.key);
     }
 
+    /** Returns whether the request of {@code transmission} is pending, and has been requeued since. */
+    boolean isSuperseded(PlayerRequest transmission) {
+        PendingRequest request = requestsByKey.get(transmission.requestId() >>> PendingRequest.TRANSMISSION_BITS);
+        return request != null && request.currentRequestId != transmission.requestId();
+    }
+
     void countResend() {
         resendCounter.increment();
     }
@@ -203,16 +210,21 @@ public final class RequestRouter {
     /**
      * When most workers stall, the cause is elsewhere, and substitutes would only compete for leases afterwards. A
      * gateway uses few workers, which one partition can cut off, so most of those count only if they are reachable.
+     * A worker that is ready substitutes for any number of unreachable ones, and for those of a stale placement.
      */
-    private boolean isCommonFailure() {
-        List<WorkerLink> failingLinks = links.values().stream()
-                .filter(link -> link.stalledCheckCount >= STALL_TIMEOUT_CHECKS / 2 || link.suspendedCheckCount > 0)
-                .toList();
+    private boolean isCommonFailure(List<WorkerLink> failingLinks) {
         long reachableCount =
                 failingLinks.stream().filter(WorkerLink::isReachable).count();
         long usedCount = links.values().stream().filter(WorkerLink::isInUse).count();
-        return 2 * failingLinks.size() > placement.getLiveWorkers().size()
-                || (reachableCount > 1 && 2 * reachableCount > usedCount);
+        boolean isSharedStall = reachableCount > 1 && 2 * reachableCount > usedCount;
+        if (links.values().stream().anyMatch(link -> link.isReady() && !failingLinks.contains(link))) {
+            return isSharedStall && placement.isConnected();
+        }
+        return isSharedStall || isMajority(failingLinks);
+    }
+
+    private boolean isMajority(List<WorkerLink> workerLinks) {
+        return 2 * workerLinks.size() > placement.getLiveWorkers().size();
     }
 
     private void checkProgress() {
@@ -220,7 +232,13 @@ public final class RequestRouter {
         outage.checkProgress(!requestsByKey.isEmpty());
         queues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);
-        boolean isCommonFailure = isCommonFailure();
+        List<WorkerLink> failingLinks = links.values().stream()
+                .filter(link -> link.stalledCheckCount >= STALL_TIMEOUT_CHECKS / 2 || link.suspendedCheckCount > 0)
+                .toList();
+        boolean isCommonFailure = isCommonFailure(failingLinks);
+        if (isMajority(failingLinks) || (!failingLinks.isEmpty() && !placement.isConnected())) {
+            links.values().stream().filter(link -> !failingLinks.contains(link)).forEach(WorkerLink::sendPing);
+        }
         links.forEach((workerId, link) -> {
             if (isCommonFailure) {
                 link.stalledCheckCount = 0;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The connection to one live worker, the next batch for it, and the evidence on whether it completes requests. */
 final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     private static final int MAX_BATCH_REQUESTS = 1024;
+    private static final int MAX_BATCH_PAYLOAD_BYTES = 1 << 20;
 
     /** A larger batch has amortized its messages, and a worker should start on it. */
     private static final int MAX_DELAYED_REQUESTS = 64;
@@ -34,6 +35,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     // Checks since the last request and since the worker's last message, up to RECENT_CHECKS.
     private int idleCheckCount = RECENT_CHECKS;
     private int silentCheckCount = RECENT_CHECKS;
+
+    /** Remaining checks for which the worker counts as able to commit. */
+    private int readyCheckCount;
 
     private final RequestRouter router;
     private final NodeId workerId;
@@ -77,6 +81,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         return silentCheckCount < PING_DELAY_CHECKS;
     }
 
+    /** Returns whether the worker has recently answered a ping with {@link EditProtocol.Replies#READY}. */
+    boolean isReady() {
+        return readyCheckCount > 0;
+    }
+
     void sendPing() {
         ensureConnected().send(EditProtocol.Requests.PING);
     }
@@ -107,15 +116,39 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             return;
         }
 
-        for (int start = 0; start < batch.size(); start += MAX_BATCH_REQUESTS) {
-            ensureConnected()
-                    .send(new EditProtocol.Requests(
-                            batch.subList(start, Math.min(batch.size(), start + MAX_BATCH_REQUESTS))));
+        int startIndex = 0;
+        while (startIndex < batch.size() && ensureConnected().isWritable()) {
+            int endIndex = findMessageEnd(startIndex);
+            ensureConnected().send(new EditProtocol.Requests(batch.subList(startIndex, endIndex)));
+            startIndex = endIndex;
         }
-        batch = new ArrayList<>();
+        if (startIndex > 0) {
+            batch = new ArrayList<>(batch.subList(startIndex, batch.size()));
+        }
+    }
+
+    private int findMessageEnd(int startIndex) {
+        int maxEndIndex = Math.min(batch.size(), startIndex + MAX_BATCH_REQUESTS);
+        int endIndex = startIndex;
+        int payloadBytes = 0;
+        while (endIndex < maxEndIndex && payloadBytes < MAX_BATCH_PAYLOAD_BYTES) {
+            payloadBytes += batch.get(endIndex++) instanceof PlayerRequest.Edit edit ? edit.payload().length : 0;
+        }
+        return endIndex;
+    }
+
+    /** Bounds the batch of an unwritable connection, to which every resend adds a transmission. */
+    private void dropResentRequests() {
+        int previousSize = batch.size();
+        batch.removeIf(router::isSuperseded);
+        unansweredCount -= previousSize - batch.size();
     }
 
     void checkProgress() {
+        if (connection != null && !connection.isWritable()) {
+            dropResentRequests();
+        }
+        readyCheckCount = Math.max(0, readyCheckCount - 1);
         idleCheckCount = unansweredCount > 0 || hasSentSinceCheck ? 0 : Math.min(idleCheckCount + 1, RECENT_CHECKS);
         silentCheckCount = Math.min(silentCheckCount + 1, RECENT_CHECKS);
         boolean isStalled = (unansweredCount > 0 || hasSentSinceCheck) && !hasCompletedSinceCheck;
@@ -139,6 +172,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         batch.clear();
         advice = BatchAdvice.NONE;
         hasAnswered = false;
+        readyCheckCount = 0;
         unansweredCount = 0;
     }
 
@@ -157,7 +191,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             return;
         }
         if (EditProtocol.Replies.STALLED.equals(message)) {
+            readyCheckCount = 0;
             return;
+        }
+        if (message.replies().isEmpty()) {
+            readyCheckCount = RECENT_CHECKS;
         }
         hasAnswered = true;
         advice = message.advice();
@@ -168,6 +206,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
             hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect);
             router.handleReply(reply);
         }
+    }
+
+    @Override
+    public void onWritable() {
+        sendBatch();
     }
 
     @Override

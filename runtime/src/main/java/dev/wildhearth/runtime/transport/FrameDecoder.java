@@ -28,6 +28,11 @@ final class FrameDecoder extends ByteToMessageDecoder {
 
     private boolean isMalformed;
 
+    /** Returns whether a frame's header has arrived without all of its payload. A ping has no payload. */
+    boolean hasPartialFrame() {
+        return actualReadableBytes() >= FrameType.HEADER_BYTES;
+    }
+
     @Override
     protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
         if (isMalformed) {

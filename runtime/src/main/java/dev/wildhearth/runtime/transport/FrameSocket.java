@@ -33,6 +33,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
     private static final int MAX_COALESCED_BYTES = 256 << 10;
 
     private final SocketGroup group;
+    private final FrameDecoder decoder = new FrameDecoder();
     private final Predicate<NodeId> isExpectedPeer;
     private Listener listener = _ -> {};
     private @Nullable Channel channel;
@@ -45,6 +46,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
 
     private int silentPeriodCount;
     private boolean hasSentInPeriod;
+    private boolean hasInputSincePoll;
     private boolean isWritable = true;
     private boolean isClosed;
 
@@ -63,7 +65,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         channel = newChannel;
         NativeTransport.limitRetransmissionBackoff(newChannel);
         SslHandler tlsHandler = tlsContext.newHandler(newChannel.alloc());
-        newChannel.pipeline().addLast(tlsHandler, new ActivityDetector(), new FrameDecoder(), this);
+        newChannel.pipeline().addLast(tlsHandler, new ActivityDetector(), decoder, this);
         var _ = tlsHandler.handshakeFuture().addListener(handshake -> {
             if (handshake.isSuccess()) {
                 group.getLoop()
@@ -79,6 +81,12 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
 
     boolean isWritable() {
         return isWritable && !isClosed;
+    }
+
+    boolean pollPartialFrame() {
+        boolean hasAdvanced = hasInputSincePoll && decoder.hasPartialFrame();
+        hasInputSincePoll = false;
+        return hasAdvanced;
     }
 
     boolean hasUnflushedFrames() {
@@ -229,6 +237,7 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
         @Override
         public void channelRead(ChannelHandlerContext context, Object bytes) {
             silentPeriodCount = 0;
+            hasInputSincePoll = true;
             context.fireChannelRead(bytes);
         }
     }

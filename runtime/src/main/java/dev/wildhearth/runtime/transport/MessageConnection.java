@@ -102,6 +102,11 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
     }
 
     @Override
+    public boolean pollPartialMessage() {
+        return socket.pollPartialFrame();
+    }
+
+    @Override
     public void close() {
         if (!isClosedLocally) {
             isClosedLocally = true;
