@@ -8,6 +8,8 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { promisify } from "node:util";
+import { fromBinary, toBinary } from "@bufbuild/protobuf";
+import { protocol } from "@wildhearth/client";
 import { chromium, type Page, type Route } from "playwright-core";
 
 const COMMAND = fileURLToPath(new URL("../../../../wildhearth", import.meta.url));
@@ -72,8 +74,15 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   };
   const page = await createPage();
   let dropsServerFrames = false;
+  let changesExpectedBlocks = false;
   await page.routeWebSocket(/\/play/, (socket) => {
     const server = socket.connectToServer();
+    socket.onMessage((message) => {
+      const frame = fromBinary(protocol.ClientFrameSchema, Buffer.from(message));
+      if (changesExpectedBlocks)
+        for (const block of frame.edits.flatMap((edit) => edit.expectedBlocks)) block.blockType++;
+      server.send(Buffer.from(toBinary(protocol.ClientFrameSchema, frame)));
+    });
     server.onMessage((frame) => {
       if (!dropsServerFrames) socket.send(frame);
     });
@@ -160,6 +169,20 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     await tab.close();
   });
 
+  await context.test("lists a refused edit after a later success", async () => {
+    await hoverColumn(page, -2);
+    await waitForText(page, "#pointer-details", "Chest, y");
+    changesExpectedBlocks = true;
+    // A click submits nothing until the column's chunk has arrived.
+    do await clickColumn(page, -2, "right");
+    while ((await page.innerText("#play-message")).includes("has not arrived"));
+    await waitForText(page, "#failed-edits", "Break block: refused");
+    changesExpectedBlocks = false;
+    await clickColumn(page, -2, "right");
+    await waitForText(page, "#play-message", "Break block: saved");
+    await waitForText(page, "#failed-edits", /^Break block: refused[^=]+$/);
+  });
+
   await context.test("covers no control in small windows", async () => {
     for (const viewport of [
       { width: 390, height: 800 },
@@ -178,8 +201,11 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
   });
 
   await context.test("lists an edit that was unanswered when the guest left", async () => {
+    const allowsUnload = () => page.evaluate(() => dispatchEvent(new Event("beforeunload", { cancelable: true })));
+    assert.equal(await allowsUnload(), true);
     dropsServerFrames = true;
     await page.click("#grant-items");
+    assert.equal(await allowsUnload(), false);
     await page.click("#leave");
     await waitForText(page, "#failed-edits", "Get starter items: you left before the answer");
     dropsServerFrames = false;
