@@ -43,7 +43,10 @@ public interface ClientListener {
     /** Reports the final outcome of a sent edit once, even if it was already reported as unknown. */
     default void onEditResolved(EditResult result) {}
 
-    /** Reports a call of {@link WildhearthClient#openContainer}. The contents follow in a frame. */
+    /**
+     * Reports a call of {@link WildhearthClient#openContainer}, and reports it again if an older refusal arrived before
+     * its answer. The contents follow in a frame.
+     */
     default void onContainerOpened(Position position) {}
 
     /** Reports a call of {@link WildhearthClient#closeContainer}. */

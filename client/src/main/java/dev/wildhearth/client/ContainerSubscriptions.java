@@ -7,10 +7,12 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
 import java.util.Set;
+import java.util.function.Consumer;
 
 /** The containers that the application has open, and the requests about them that are not sent yet. */
 final class ContainerSubscriptions {
     private static final int MAX_REQUESTS_PER_FRAME = 32;
+    private static final int MAX_REFUSED_CONTAINERS = 1024;
 
     private final Set<Position> openContainers = new LinkedHashSet<>();
 
@@ -19,14 +21,19 @@ final class ContainerSubscriptions {
 
     private final SequencedSet<Position> unsentCloses = new LinkedHashSet<>();
 
+    /** The latest refusals on this connection. Each may precede the gateway's answer to a newer open. */
+    private final SequencedSet<Position> refusedContainers = new LinkedHashSet<>();
+
+    /** Also requests an open container again, because its refusal may be in flight. */
     void openContainer(Position position) {
-        if (openContainers.add(position)) {
-            unsentOpens.add(position);
-        }
+        openContainers.add(position);
+        unsentOpens.add(position);
     }
 
     void closeContainer(Position position) {
-        if (openContainers.remove(position) && !unsentOpens.remove(position)) {
+        unsentOpens.remove(position);
+        boolean wasRefused = refusedContainers.remove(position);
+        if (openContainers.remove(position) || wasRefused) {
             unsentCloses.add(position);
         }
     }
@@ -34,15 +41,25 @@ final class ContainerSubscriptions {
     /** A new connection has no open container. */
     void startConnection() {
         unsentCloses.clear();
+        refusedContainers.retainAll(openContainers);
         unsentOpens.addAll(openContainers);
     }
 
-    /** Forgets the containers that the gateway has closed. */
-    void applyUpdates(List<ContainerUpdate> updates) {
+    /** Forgets the containers that the gateway has closed, and reports those that it opens again for a newer request. */
+    void applyUpdates(List<ContainerUpdate> updates, Consumer<Position> onReopened) {
         for (ContainerUpdate update : updates) {
-            if (!update.getCloseReason().isEmpty()) {
-                openContainers.remove(update.getPosition());
-                unsentOpens.remove(update.getPosition());
+            Position position = update.getPosition();
+            if (!update.getCloseReason().isEmpty() && openContainers.contains(position)) {
+                if (!unsentOpens.contains(position)) {
+                    openContainers.remove(position);
+                }
+                refusedContainers.addLast(position);
+                if (refusedContainers.size() > MAX_REFUSED_CONTAINERS) {
+                    refusedContainers.removeFirst();
+                }
+            } else if (update.getIsSnapshot() && refusedContainers.remove(position)) {
+                openContainers.add(position);
+                onReopened.accept(position);
             }
         }
     }

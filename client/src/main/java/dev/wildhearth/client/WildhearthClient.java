@@ -390,7 +390,7 @@ public final class WildhearthClient {
                 path.applyCorrection(frame);
                 sender.scheduleFlush();
             }
-            containers.applyUpdates(frame.getContainerUpdatesList());
+            containers.applyUpdates(frame.getContainerUpdatesList(), listener::onContainerOpened);
             listener.onFrameReceived(receivedFrame);
             for (EditReply reply : frame.getEditRepliesList()) {
                 handleReply(reply);

@@ -16,9 +16,12 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Slot;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.game.TradeOffer;
+import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test starts with an empty inventory, and an open chest that holds 10 stone. */
 class PredictedViewTest {
@@ -77,6 +80,29 @@ class PredictedViewTest {
         view.submit(client, Actions.acceptTrade(2, 3), _ -> {});
 
         assertThat(view.getInventory()).extracting(Items::getCount).containsExactly(10);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true,true", "true,false", "false,true", "false,false"})
+    void keepsContainerThatWasOpenedWhileRefusalWasInFlight(boolean closesFirst, boolean isOpenSent) {
+        if (closesFirst) {
+            client.closeContainer(CHEST);
+        }
+        client.openContainer(CHEST);
+        if (isOpenSent) {
+            network.advanceTime(Duration.ZERO);
+        }
+
+        deliverRefusal();
+        assertThat(connection.frames)
+                .anyMatch(frame -> frame.getOpenContainersList().contains(CHEST));
+        deliverChest(10);
+
+        assertThat(view.getContainer(CHEST)).isPresent();
+        connection.handler.onClose("reset");
+        acceptLogin();
+        assertThat(connection.frames)
+                .anyMatch(frame -> frame.getOpenContainersList().contains(CHEST));
     }
 
     @Test

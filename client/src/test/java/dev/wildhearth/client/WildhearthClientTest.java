@@ -181,6 +181,7 @@ class WildhearthClientTest {
                 .toList();
         positions.forEach(client::openContainer);
         client.closeContainer(positions.get(0));
+        network.advanceTime(Duration.ZERO);
         connection.deliverFrame(ServerFrame.newBuilder()
                 .addContainerUpdates(ContainerUpdate.newBuilder()
                         .setPosition(positions.get(1))
