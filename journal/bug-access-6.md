@@ -9,3 +9,7 @@
 **Fix.** `JwtVerifier` checks the range of both raw claims first.
 
 **Test.** `JwtVerifierTest.refusesTimesThatOverflowMilliseconds`.
+
+**The players' certificate.** `gateway-0-players.pem` could read `/status` and `/metrics`, because the operations port accepted
+every certificate of the cluster's authority. The port now treats that common name as anonymous, which also covers
+certificates issued earlier. Test: `OperationsPortTest.refusesPlayerEndpointCredential`.

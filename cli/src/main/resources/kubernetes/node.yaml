@@ -73,6 +73,16 @@ spec:
         volumeMounts:
         - {name: data, mountPath: /var/lib/wildhearth}
         - {name: tmp, mountPath: /tmp}
+      # install-exports.sh reaches the volume through this container, also while the node keeps crashing.
+      - name: install-export
+        image: "${image}"
+        command: [sh, -c, "trap 'exit 0' TERM; sleep infinity & wait"]
+        resources:
+          requests: {cpu: 10m, memory: 16Mi}
+          limits: {memory: 256Mi}
+        securityContext: {allowPrivilegeEscalation: false, readOnlyRootFilesystem: true, capabilities: {drop: [ALL]}}
+        volumeMounts:
+        - {name: data, mountPath: /var/lib/wildhearth}
       volumes:
       - {name: tmp, emptyDir: {}}
   volumeClaimTemplates:

@@ -44,6 +44,10 @@ public final class ClassArchive {
             return List.of();
         }
         Path file = directory.root().resolve("tmp/classes/" + computeFingerprint(settings, classPath) + ".jsa");
+        if (file.toString().contains(File.pathSeparator)) {
+            // The JVM splits SharedArchiveFile at this character, which cannot be escaped.
+            return List.of();
+        }
         if (Files.exists(file)) {
             return List.of("-XX:SharedArchiveFile=" + file, "-XX:+VerifySharedSpaces");
         }

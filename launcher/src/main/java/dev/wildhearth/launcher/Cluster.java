@@ -134,9 +134,7 @@ public final class Cluster implements Closeable {
 
     /** Prepares the directories of a stopped node, and returns the command that runs it. */
     public List<String> prepareNode(NodeId nodeId) {
-        ClusterConfig config = getConfig();
-        var machineNodes = new TreeSet<>(getLocalNodes());
-        machineNodes.addAll(config.getNode(nodeId).host().getNodeIds());
+        var commandLine = NodeCommandLine.createForNode(directory, getConfig(), locator, nodeId);
         Path temporaryDirectory = directory.getTemporaryDirectory(nodeId);
         try (var _ = directory.lockDataDirectory(nodeId)) {
             DurableFiles.deleteRecursively(temporaryDirectory);
@@ -144,8 +142,7 @@ public final class Cluster implements Closeable {
             // Created later, this file could belong to another user, or find the disk full.
             ProcessLock.tryAcquire(directory.getRestartLockFile(nodeId)).ifPresent(ProcessLock::close);
         }
-        JvmSettings settings = config.getSettings(JvmSettings.SECTION, JvmSettings.DEFAULTS);
-        return new NodeCommandLine(directory, settings, machineNodes).createCommand(nodeId);
+        return commandLine.createCommand(nodeId);
     }
 
     /** Returns when all {@code nodeIds} serve, and fails at once if one of this machine has no process. */

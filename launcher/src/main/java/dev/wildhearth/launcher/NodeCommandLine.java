@@ -3,6 +3,7 @@ package dev.wildhearth.launcher;
 import com.sun.management.OperatingSystemMXBean;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.os.BackgroundThreads;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
 
 /** Builds the command that runs a node from this process's class path, sized for sharing a machine. */
@@ -58,6 +60,16 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
             "-XX:-PartialPeelLoop",
             "-XX:-LoopUnswitching",
             "-XX:-SplitIfBlocks");
+
+    static NodeCommandLine createForNode(
+            ClusterDirectory directory, ClusterConfig config, NodeLocator locator, NodeId nodeId) {
+        var machineNodes = new TreeSet<>(config.getNode(nodeId).host().getNodeIds());
+        config.getAllNodes().stream()
+                .filter(otherId -> locator.isLocal(config.getNode(otherId)))
+                .forEach(machineNodes::add);
+        return new NodeCommandLine(
+                directory, config.getSettings(JvmSettings.SECTION, JvmSettings.DEFAULTS), machineNodes);
+    }
 
     List<String> createCommand(NodeId nodeId) {
         List<String> command = createServerPrefix(settings.cpuList());
@@ -151,7 +163,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
         return machineNodes.stream().filter(node -> node.role() == Role.WORKER).count() > 4;
     }
 
-    private long computeHeapMib(NodeId nodeId) {
+    long computeHeapMib(NodeId nodeId) {
         long machineBytes =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
         long limitMib = (settings.memoryLimitBytes() > 0 ? settings.memoryLimitBytes() : machineBytes) >> 20;

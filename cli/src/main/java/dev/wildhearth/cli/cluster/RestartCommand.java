@@ -2,6 +2,7 @@ package dev.wildhearth.cli.cluster;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
+import dev.wildhearth.cli.node.HeapCheck;
 import dev.wildhearth.cli.node.PluginCheck;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.RestartTurn;
@@ -41,6 +42,8 @@ final class RestartCommand implements Runnable {
                 ownNodes.retainAll(cluster.getConfig().getAllNodes());
                 return List.copyOf(ownNodes);
             });
+            nodeIds.forEach(nodeId ->
+                    new HeapCheck(cluster.getConfig(), nodeId).requireFitAfterRestart(cluster.getDirectory()));
             for (NodeId nodeId : nodeIds) {
                 restartNode(cluster, cluster.getConfig().getNode(nodeId).id());
                 directoryOption.getOutput().printf("Restarted %s.%n", nodeId);

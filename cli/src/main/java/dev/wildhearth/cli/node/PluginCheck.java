@@ -6,6 +6,7 @@ import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.JavaCommand;
 import dev.wildhearth.launcher.JvmFlags;
 import dev.wildhearth.launcher.JvmSettings;
+import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.launcher.plugin.PluginValidator;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -30,6 +31,9 @@ public final class PluginCheck {
 
     /** Fails, and names the jars, if {@code workerId} would refuse them. */
     public static void requireLoadablePlugins(ClusterDirectory directory, NodeId workerId) {
+        if (PluginStore.findActivatedVersion(directory, workerId).isPresent()) {
+            return;
+        }
         List<Path> jars = directory.listPluginJars();
         if (jars.isEmpty()) {
             return;

@@ -4,14 +4,11 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cli.plugin.JarRuleSource;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
-import dev.wildhearth.launcher.plugin.PluginSnapshot;
-import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.FileMonitor;
-import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import io.netty.handler.ssl.SslContext;
@@ -20,8 +17,6 @@ import java.net.InetSocketAddress;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Creates a real node's server, with its database, plug-ins, keys and player sockets. */
 record ServerFactory(
@@ -30,11 +25,9 @@ record ServerFactory(
         NodeContext context,
         FileMonitor fileMonitor,
         ProcessReplacement replacement) {
-    private static final Logger LOGGER = LoggerFactory.getLogger(ServerFactory.class);
-
     /** Must be called on the node's event loop. */
     Server createServer() throws IOException, ExecutionException, InterruptedException {
-        requireHeap();
+        new HeapCheck(directory.loadConfig(), context.nodeId()).requireFitInProcess(settings);
         var directoryCheck = new DataDirectoryCheck(directory, context.nodeId(), settings.world());
         directoryCheck.requireOwnDirectory();
         directoryCheck.discardInitialState();
@@ -53,32 +46,10 @@ record ServerFactory(
         };
     }
 
-    /** The retained records count twice, since the last snapshot may hold as many truncated ones. */
-    private void requireHeap() {
-        switch (context.nodeId().role()) {
-            case COMMITLOG ->
-                HeapBudget.requireFit(
-                        "commitlog.retention_budget_bytes", settings.commitlog().retentionBudgetBytes(), 35);
-            case CHUNKSTORE ->
-                HeapBudget.requireFit(
-                        "chunkstore.cache_bytes", settings.chunkstore().cacheBytes(), 70);
-            case WORKER ->
-                HeapBudget.requireFit("worker.cache_bytes", settings.worker().cacheBytes(), 70);
-            case GATEWAY ->
-                HeapBudget.requireFit(
-                        "gateway.views.cache_bytes", settings.gateway().views().cacheBytes(), 70);
-            case LOCK, ADMIN -> {}
-        }
-    }
-
     private Server createWorker(ServerAssembly assembly) throws IOException {
         RulePreloader.runActions();
-        var plugins = PluginSnapshot.copyInstalledJars(
-                directory, directory.getTemporaryDirectory(context.nodeId()).resolve("plugins"));
-        var ruleSource = new JarRuleSource(
-                context, new PluginStore(context, directory, plugins), replacement.getBlockingRuleIds(), replacement);
-        LOGGER.info("loading plug-ins: jars={}", plugins.getJars());
-        return assembly.createWorker(settings.worker(), ruleSource.loadInstalledRules(), ruleSource);
+        var ruleSource = new JarRuleSource(context, directory, replacement.getBlockingRuleIds(), replacement);
+        return assembly.createWorker(settings.worker(), ruleSource.getInitialRules(), ruleSource);
     }
 
     private Server createChunkStore(ServerAssembly assembly)

@@ -17,16 +17,24 @@ import java.net.JarURLConnection;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.security.CodeSource;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
 import java.util.jar.Manifest;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Loads plug-in jars, adding a call of {@link RuleTimer#checkAbort} to every method entry and backward branch. */
 final class InstrumentingClassLoader extends URLClassLoader {
     private static final Logger LOGGER = LoggerFactory.getLogger(InstrumentingClassLoader.class);
+
+    /** These close once the loader is unreachable, unlike the files in the JDK's process-wide cache of jar URLs. */
+    private final Map<String, JarFile> jarsByUrl = new HashMap<>();
 
     InstrumentingClassLoader(List<URL> jars) {
         super(jars.toArray(URL[]::new), RuleTimer.class.getClassLoader());
@@ -51,9 +59,39 @@ final class InstrumentingClassLoader extends URLClassLoader {
         }
     }
 
+    @Override
+    public @Nullable InputStream getResourceAsStream(String name) {
+        URL url = getResource(name);
+        if (url == null) {
+            return null;
+        }
+        try {
+            if (url.openConnection() instanceof JarURLConnection entry) {
+                JarFile jar = openJar(entry);
+                return jar.getInputStream(jar.getJarEntry(entry.getEntryName()));
+            }
+            return url.openStream();
+        } catch (IOException _) {
+            return null;
+        }
+    }
+
+    private synchronized JarFile openJar(JarURLConnection entry) throws IOException {
+        String jarUrl = entry.getJarFileURL().toString();
+        JarFile jar = jarsByUrl.get(jarUrl);
+        if (jar == null) {
+            entry.setUseCaches(false);
+            jar = entry.getJarFile();
+            jarsByUrl.put(jarUrl, jar);
+        }
+        return jar;
+    }
+
     private Class<?> defineInstrumentedClass(String name, JarURLConnection entry) throws IOException {
+        JarFile jar = openJar(entry);
+        JarEntry classEntry = jar.getJarEntry(entry.getEntryName());
         byte[] bytes;
-        try (InputStream input = entry.getInputStream()) {
+        try (InputStream input = jar.getInputStream(classEntry)) {
             ClassFile classFile = ClassFile.of(ClassFile.ClassHierarchyResolverOption.of(
                     ClassHierarchyResolver.ofResourceParsing(this).cached()));
             bytes = classFile.transformClass(
@@ -61,16 +99,12 @@ final class InstrumentingClassLoader extends URLClassLoader {
                     ClassTransform.transformingMethodBodies(CodeTransform.ofStateful(AbortCheckInserter::new)));
         }
         String packageName = name.substring(0, Math.max(0, name.lastIndexOf('.')));
-        Manifest manifest = entry.getManifest();
+        Manifest manifest = jar.getManifest();
         if (manifest != null && getDefinedPackage(packageName) == null) {
             definePackage(packageName, manifest, entry.getJarFileURL());
         }
         return defineClass(
-                name,
-                bytes,
-                0,
-                bytes.length,
-                new CodeSource(entry.getJarFileURL(), entry.getJarEntry().getCodeSigners()));
+                name, bytes, 0, bytes.length, new CodeSource(entry.getJarFileURL(), classEntry.getCodeSigners()));
     }
 
     private static final class AbortCheckInserter implements CodeTransform {

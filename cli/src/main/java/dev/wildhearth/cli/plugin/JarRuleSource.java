@@ -11,12 +11,17 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.os.BackgroundThreads;
 import dev.wildhearth.worker.RuleSource;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,29 +32,36 @@ public final class JarRuleSource implements RuleSource {
     private static final Logger LOGGER = LoggerFactory.getLogger(JarRuleSource.class);
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
-    private record LoadedVersion(PluginSnapshot plugins, RuleRegistry rules) {}
+    /** Below the timeout of {@code plugins deploy}, so that the command receives the reason. */
+    private static final Duration REGISTRATION_TIMEOUT = Duration.ofSeconds(100);
+
+    record LoadedVersion(PluginSnapshot plugins, RuleRegistry rules) {}
 
     private final NodeContext context;
     private final PluginStore store;
     private final Set<Integer> blockingRuleIds;
     private final RuleWatchdog watchdog;
     private final BlockingExecutor executor;
+    private final RuleRegistry initialRules;
     private @Nullable LoadedVersion staged;
     private boolean isRequested;
 
+    /** Blocks until the initial plug-ins are loaded. */
     public JarRuleSource(
-            NodeContext context, PluginStore store, Set<Integer> blockingRuleIds, RuleFaultListener listener) {
+            NodeContext context, ClusterDirectory directory, Set<Integer> blockingRuleIds, RuleFaultListener listener) {
         this.context = context;
-        this.store = store;
         this.blockingRuleIds = blockingRuleIds;
         watchdog = new RuleWatchdog(listener);
         executor = context.loop().createBackgroundExecutor("plugin-loader");
+        LoadedVersion initial = new InitialPlugins(directory, context.nodeId(), this::loadInitialVersion).loadVersion();
+        initialRules = initial.rules();
+        store = new PluginStore(context, directory, initial.plugins());
         store.startServing(this::stageVersion);
     }
 
-    /** Returns the rules of this host's jars, which apply until a version is deployed. Blocking. */
-    public RuleRegistry loadInstalledRules() throws IOException {
-        return loadVersion(store.getRunningPlugins()).rules();
+    /** Returns the rules that apply until the worker activates a deployed version. */
+    public RuleRegistry getInitialRules() {
+        return initialRules;
     }
 
     @Override
@@ -85,19 +97,45 @@ public final class JarRuleSource implements RuleSource {
         List<NodeId> peers = context.topology().getNodes(Role.WORKER).stream()
                 .filter(workerId -> !workerId.equals(context.nodeId()))
                 .toList();
+        Consumer<Exception> onFailure = failure -> {
+            LOGGER.warn("cannot stage plug-ins: version={} cause={}", version, failure.toString());
+            callback.accept(new PluginProtocol.Failed(String.valueOf(failure.getMessage())));
+        };
         executor.submit(
-                () -> loadVersion(store.obtainVersion(version, peers)),
-                loaded -> {
-                    staged = loaded;
-                    callback.accept(new PluginProtocol.Completed());
+                () -> loadVersion(
+                        store.obtainVersion(version, peers), BackgroundThreads.createFactory("plugin-registration")),
+                loading -> {
+                    var _ = loading.whenComplete((_, _) -> context.loop().execute(() -> {
+                        try {
+                            staged = awaitVersion(loading);
+                        } catch (ConfigurationException e) {
+                            onFailure.accept(e);
+                            return;
+                        }
+                        callback.accept(new PluginProtocol.Completed());
+                    }));
                 },
-                failure -> {
-                    LOGGER.warn("cannot stage plug-ins: version={} cause={}", version, failure.toString());
-                    callback.accept(new PluginProtocol.Failed(String.valueOf(failure.getMessage())));
-                });
+                onFailure);
     }
 
-    private LoadedVersion loadVersion(PluginSnapshot plugins) throws IOException {
-        return new LoadedVersion(plugins, PluginLoader.loadRules(plugins.getFiles(), blockingRuleIds, watchdog));
+    private LoadedVersion loadInitialVersion(PluginSnapshot plugins) {
+        LOGGER.info("loading plug-ins: jars={}", plugins.getJars());
+        return awaitVersion(loadVersion(
+                plugins,
+                Thread.ofPlatform().daemon().name("plugin-registration").factory()));
+    }
+
+    private CompletableFuture<LoadedVersion> loadVersion(PluginSnapshot plugins, ThreadFactory threadFactory) {
+        return PluginLoader.loadRulesAsync(
+                        plugins.getFiles(), blockingRuleIds, watchdog, threadFactory, REGISTRATION_TIMEOUT)
+                .thenApply(rules -> new LoadedVersion(plugins, rules));
+    }
+
+    private static LoadedVersion awaitVersion(CompletableFuture<LoadedVersion> loading) {
+        try {
+            return loading.join();
+        } catch (CompletionException e) {
+            throw e.getCause() instanceof ConfigurationException refusal ? refusal : e;
+        }
     }
 }

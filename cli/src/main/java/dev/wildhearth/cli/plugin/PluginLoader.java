@@ -17,12 +17,15 @@ import dev.wildhearth.world.ItemDefinition;
 import java.io.IOException;
 import java.net.URL;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
 
 /** Finds the game's plug-ins, and limits the run time of the rules that come from plug-in jars. */
 public final class PluginLoader {
@@ -42,7 +45,7 @@ public final class PluginLoader {
         }
         try {
             return new RuleRegistry(loadPlugins(urls, blockingRuleIds, watchdog));
-        } catch (ServiceConfigurationError | LinkageError | AssertionError | StackOverflowError | RuntimeException e) {
+        } catch (Throwable e) {
             throw new ConfigurationException(
                     "cannot load the plug-ins: files=%s cause=%s%s"
                             .formatted(
@@ -51,6 +54,40 @@ public final class PluginLoader {
                                     e.getCause() == null ? "" : ": " + e.getCause()),
                     e);
         }
+    }
+
+    /**
+     * Registers the rules on a new thread, so that a plug-in that blocks delays no other version. After {@code timeout},
+     * the thread is interrupted and abandoned. Every failure is a {@link ConfigurationException}.
+     */
+    static CompletableFuture<RuleRegistry> loadRulesAsync(
+            List<Path> jars,
+            Set<Integer> blockingRuleIds,
+            RuleWatchdog watchdog,
+            ThreadFactory threadFactory,
+            Duration timeout) {
+        var result = new CompletableFuture<RuleRegistry>();
+        Thread thread = threadFactory.newThread(() -> {
+            try {
+                result.complete(loadRules(jars, blockingRuleIds, watchdog));
+            } catch (Throwable e) {
+                result.completeExceptionally(e);
+            }
+        });
+        thread.start();
+        return result.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS).exceptionally(failure -> {
+            if (failure instanceof ConfigurationException refusal) {
+                throw refusal;
+            }
+            thread.interrupt();
+            throw new ConfigurationException(
+                    "the plug-ins did not finish registering: files=%s timeout_seconds=%d cause=%s"
+                            .formatted(
+                                    jars.stream().map(Path::getFileName).toList(),
+                                    timeout.toSeconds(),
+                                    failure.getClass().getName()),
+                    failure);
+        });
     }
 
     /**

@@ -39,6 +39,8 @@ class ManifestsTest {
         }
         assertThat(specs).hasSize(15 * 2 + 3 + 5);
         JsonNode pod = specs.get("StatefulSet gateway-1").at("/template/spec");
+        assertThat(pod.at("/containers/1/name").asText()).isEqualTo("install-export");
+        assertThat(pod.at("/containers/1/volumeMounts/0")).isEqualTo(pod.at("/containers/0/volumeMounts/0"));
         assertThat(pod.at("/containers/0/args/4").asText()).isEqualTo("gateway-1");
         assertThat(pod.at("/containers/0/readinessProbe/httpGet/port").asInt()).isEqualTo(21020);
         assertThat(pod.get("nodeSelector").get("topology.kubernetes.io/zone").asText())

@@ -16,6 +16,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
@@ -33,13 +34,26 @@ public final class PluginStore {
         this.context = context;
         versionRoot = getVersionRoot(directory, context.nodeId());
         uploadRoot = directory.getDataDirectory(context.nodeId()).resolve("plugin-uploads");
-        activations =
-                new ActivationLog(directory.getDataDirectory(context.nodeId()).resolve("plugin-activations"));
+        activations = openActivationLog(directory, context.nodeId());
         running = installed;
     }
 
     static Path getVersionRoot(ClusterDirectory directory, NodeId nodeId) {
         return directory.getDataDirectory(nodeId).resolve("plugin-versions");
+    }
+
+    /** Returns the directory of the version that {@code workerId} activated last, if its jars are intact. Blocking. */
+    public static Optional<Path> findActivatedVersion(ClusterDirectory directory, NodeId workerId) {
+        Path root = getVersionRoot(directory, workerId);
+        return openActivationLog(directory, workerId).listActivations().stream()
+                .max(Comparator.comparingLong(PluginActivation::rolloutNumber))
+                .map(PluginActivation::version)
+                .filter(version -> hasVersion(root.resolve(version), version))
+                .map(root::resolve);
+    }
+
+    private static ActivationLog openActivationLog(ClusterDirectory directory, NodeId workerId) {
+        return new ActivationLog(directory.getDataDirectory(workerId).resolve("plugin-activations"));
     }
 
     /** Blocking. */

@@ -82,7 +82,10 @@ public final class ClusterConfig implements Topology {
             return new ClusterConfig(file, YamlParsers.createParser().load(input));
         } catch (NoSuchFileException e) {
             throw new ConfigurationException(file + ": no such file; `wildhearth cluster init` creates one", e);
-        } catch (IOException | YAMLException e) {
+        } catch (IOException e) {
+            throw new ConfigurationException(
+                    "%s: cannot be opened: user=%s cause=%s".formatted(file, System.getProperty("user.name"), e), e);
+        } catch (YAMLException e) {
             throw new ConfigurationException("%s: cannot be read as YAML: %s".formatted(file, e.getMessage()), e);
         }
     }
@@ -147,6 +150,15 @@ public final class ClusterConfig implements Topology {
     /** Binds every section to the component of {@code defaults} that has its name. An unknown section is an error. */
     public <T extends Record> T getAllSettings(T defaults) {
         return binder.bindSettings("", sections, defaults);
+    }
+
+    /** Returns whether the file sets the field at {@code dottedPath}, such as {@code world.seed}. */
+    public boolean hasField(String dottedPath) {
+        Object value = sections;
+        for (String name : dottedPath.split("\\.", -1)) {
+            value = value instanceof Map<?, ?> fields ? fields.get(name) : null;
+        }
+        return value != null;
     }
 
     /** Returns a copy in which the field at {@code dottedPath}, such as {@code world.seed}, has a new value. */

@@ -12,11 +12,11 @@ public final class HeapBudget {
     }
 
     /** Refuses a setting that would leave too little of the heap for everything else. */
-    public static void requireFit(String field, long byteCount, int maxHeapPercent) {
-        if (byteCount > HEAP_BYTES / 100 * maxHeapPercent) {
+    public static void requireFit(String field, long byteCount, int maxHeapPercent, long heapBytes) {
+        if (byteCount > heapBytes / 100 * maxHeapPercent) {
             throw new ConfigurationException(
                     "%s exceeds %d%% of the heap; lower it or raise jvm.memory_limit_bytes: %s=%d heap_bytes=%d"
-                            .formatted(field, maxHeapPercent, field, byteCount, HEAP_BYTES));
+                            .formatted(field, maxHeapPercent, field, byteCount, heapBytes));
         }
     }
 }

@@ -45,7 +45,7 @@ public final class DurableFiles {
         }
     }
 
-    /** Atomically creates or replaces {@code file}, which only its owner may read. */
+    /** Atomically writes {@code file}, which keeps its owner and mode. Only its directory's owner may read a new one. */
     public static void replaceFile(Path file, String contents) {
         replaceFile(file, new ByteArrayInputStream(contents.getBytes(StandardCharsets.UTF_8)));
     }
@@ -57,6 +57,11 @@ public final class DurableFiles {
             Path temporaryFile = Files.createTempFile(directory, ".", ".tmp");
             try (var channel = FileChannel.open(temporaryFile, StandardOpenOption.WRITE)) {
                 contents.transferTo(Channels.newOutputStream(channel));
+                if (Files.exists(file)) {
+                    FileOwnership.copyAttributes(file, temporaryFile);
+                } else {
+                    FileOwnership.inheritOwner(temporaryFile);
+                }
                 channel.force(true);
                 Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
             } finally {
@@ -157,6 +162,7 @@ public final class DurableFiles {
             createDirectories(getParent(directory));
             try {
                 Files.createDirectories(directory);
+                FileOwnership.inheritOwner(directory);
                 syncPath(getParent(directory));
             } catch (IOException e) {
                 throw createFailure("create", directory, e);

@@ -40,7 +40,11 @@ public final class ProcessLock implements Closeable {
         }
         DurableFiles.createDirectories(DurableFiles.getParent(file));
         try {
+            boolean isNew = Files.notExists(file);
             var channel = FileChannel.open(file, StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+            if (isNew) {
+                FileOwnership.inheritOwner(file);
+            }
             if (channel.tryLock(OWNERSHIP_OFFSET, 1, false) == null) {
                 channel.close();
                 return Optional.empty();

@@ -1,9 +1,11 @@
 package dev.wildhearth.runtime.operations;
 
+import dev.wildhearth.runtime.tls.CertificateAuthority;
 import dev.wildhearth.runtime.tls.TlsContexts;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.NettyEventLoop;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -22,9 +24,12 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.timeout.ReadTimeoutHandler;
+import io.netty.util.AttributeKey;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -45,10 +50,14 @@ public final class OperationsServer {
     private static final int MAX_CONNECTION_COUNT = 256;
     private static final int IDLE_TIMEOUT_SECONDS = 120;
     private static final int STATUS_TIMEOUT_SECONDS = 2;
+    private static final AttributeKey<Boolean> IS_AUTHENTICATED =
+            AttributeKey.valueOf(OperationsServer.class, "isAuthenticated");
 
     private final PrometheusMetrics metrics;
     private final Supplier<CompletableFuture<StatusReport>> statusSource;
-    private int connectionCount;
+
+    /** In the order of their acceptance. */
+    private final SequencedSet<Channel> connections = new LinkedHashSet<>();
 
     public OperationsServer(PrometheusMetrics metrics, Supplier<CompletableFuture<StatusReport>> statusSource) {
         this.metrics = metrics;
@@ -59,21 +68,44 @@ public final class OperationsServer {
     public void bindPort(NettyEventLoop loop, InetSocketAddress address, TlsContexts tlsContexts) {
         Supplier<SslContext> contexts = tlsContexts.createServerContexts(ClientAuth.OPTIONAL);
         NativeTransport.bindPort(loop, address, channel -> {
-            if (connectionCount == MAX_CONNECTION_COUNT) {
-                var _ = channel.close();
-                return;
+            if (connections.size() == MAX_CONNECTION_COUNT) {
+                evictConnection();
             }
-            connectionCount++;
-            var _ = channel.closeFuture().addListener(_ -> connectionCount--);
+            connections.add(channel);
+            var _ = channel.closeFuture().addListener(_ -> connections.remove(channel));
+            SslHandler tlsHandler = contexts.get().newHandler(channel.alloc());
+            var _ = tlsHandler.handshakeFuture().addListener(handshake -> {
+                if (handshake.isSuccess()
+                        && hasClusterCredential(tlsHandler.engine().getSession())) {
+                    channel.attr(IS_AUTHENTICATED).set(true);
+                }
+            });
             channel.pipeline()
                     .addLast(
-                            contexts.get().newHandler(channel.alloc()),
+                            tlsHandler,
                             new ReadTimeoutHandler(IDLE_TIMEOUT_SECONDS),
                             new HttpServerCodec(),
                             new HttpServerKeepAliveHandler(),
                             new HttpObjectAggregator(MAX_BODY_BYTES),
                             new RequestHandler());
         });
+    }
+
+    /** Refusing the new connection instead would let idle ones block the liveness probe, which has no certificate. */
+    private void evictConnection() {
+        Channel evicted = connections.stream()
+                .filter(channel -> !channel.hasAttr(IS_AUTHENTICATED))
+                .findFirst()
+                .orElseGet(connections::getFirst);
+        connections.remove(evicted);
+        var _ = evicted.close();
+    }
+
+    /** The authority also issues the players' endpoint credential, which a proxy outside the cluster may hold. */
+    private static boolean hasClusterCredential(SSLSession session) {
+        return TlsContexts.findPeerName(session)
+                .filter(name -> !name.equals(CertificateAuthority.PLAYER_COMMON_NAME))
+                .isPresent();
     }
 
     private CompletableFuture<FullHttpResponse> routeRequest(String path, boolean isAuthenticated) {
@@ -133,13 +165,12 @@ public final class OperationsServer {
                 return;
             }
             isResponding = true;
-            SSLSession session =
-                    context.pipeline().get(SslHandler.class).engine().getSession();
+
             CompletableFuture<FullHttpResponse> pendingResponse =
                     request.method().equals(HttpMethod.GET)
                             ? routeRequest(
                                     new QueryStringDecoder(request.uri()).rawPath(),
-                                    TlsContexts.findPeerName(session).isPresent())
+                                    context.channel().hasAttr(IS_AUTHENTICATED))
                             : createError(HttpResponseStatus.METHOD_NOT_ALLOWED, "method must be GET");
             var _ = pendingResponse.thenAccept(response -> {
                 var _ = context.writeAndFlush(response).addListener(_ -> isResponding = false);

@@ -17,6 +17,7 @@ import java.util.stream.Stream;
  * @param certificateExpiration the earliest expiration among the certificates that it uses
  * @param restarting whether `cluster restart` or `cluster down` has claimed its turn
  * @param voters of its replica group, or none
+ * @param removed whether the cluster file omits it or lists it as retiring
  */
 public record StatusReport(
         NodeId id,
@@ -28,14 +29,16 @@ public record StatusReport(
         Instant certificateExpiration,
         boolean restarting,
         long unverifiedCopyCount,
-        List<NodeId> voters) {
+        List<NodeId> voters,
+        boolean removed) {
     boolean isReady() {
-        return state == Server.State.SERVING && problems.isEmpty();
+        return state == Server.State.SERVING && problems.isEmpty() && !removed;
     }
 
     /** Returns the state, followed by one line for each problem. */
     String formatReadiness() {
-        return Stream.concat(Stream.of(getStateName()), problems.stream()).collect(Collectors.joining("\n"));
+        return Stream.concat(Stream.of(removed ? "removed" : getStateName()), problems.stream())
+                .collect(Collectors.joining("\n"));
     }
 
     /** Avoids Jackson's object mapper, whose loading would delay every start. */

@@ -43,8 +43,14 @@ public record StatusReporter(NodeContext context, Server server, FileMonitor fil
                         Collections.min(files.getExpirations().values()),
                         isRestarting,
                         server.countUnverifiedCopies(),
-                        server.getMembers()),
+                        server.getMembers(),
+                        isRemoved()),
                 loop::execute);
+    }
+
+    private boolean isRemoved() {
+        return context.topology().isRetiring(context.nodeId())
+                || !context.topology().getNodes(context.nodeId().role()).contains(context.nodeId());
     }
 
     private List<String> listWarnings() {

@@ -39,7 +39,7 @@ public record CertificateAuthority(Credential credential) {
     /** Apple's platforms refuse a server certificate that is valid for more than 825 days, {@link #BACKDATING} included. */
     private static final Duration PLAYER_VALIDITY = Duration.ofDays(800);
 
-    private static final String PLAYER_COMMON_NAME = "player endpoint";
+    public static final String PLAYER_COMMON_NAME = "player endpoint";
 
     /** Certificates are valid from this long before their creation, to tolerate wrong clocks. */
     private static final Duration BACKDATING = Duration.ofDays(7);

@@ -157,6 +157,11 @@ public final class NettyEventLoop implements EventLoop, Closeable {
         }
     }
 
+    /** Runs {@code task} on the loop's thread while the loop closes. */
+    void addShutdownHook(Runnable task) {
+        nettyLoop.addShutdownHook(task);
+    }
+
     /** Runs {@code task} after this iteration's input, timers and tasks, before the loop blocks. */
     void executeAfterIteration(Runnable task) {
         nettyLoop.executeAfterEventLoopIteration(() -> runCallback(task));

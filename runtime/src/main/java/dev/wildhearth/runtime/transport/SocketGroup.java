@@ -21,6 +21,8 @@ final class SocketGroup {
     SocketGroup(NettyEventLoop loop) {
         this.loop = loop;
         loop.execute(() -> loop.scheduleRepeating(TransportLimits.KEEPALIVE_PERIOD, this::checkKeepalives));
+        // A connecting socket has a buffer, but no channel whose closing would release it.
+        loop.addShutdownHook(() -> List.copyOf(sockets).forEach(FrameSocket::abort));
     }
 
     NettyEventLoop getLoop() {

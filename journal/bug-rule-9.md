@@ -1,0 +1,15 @@
+# rule-9: Refused jars kept a worker from starting
+
+Found by the independent, model-run tester `rules`.
+
+**Symptom.** After a refused deployment from `plugins/`, a killed worker did not start, although another version was
+deployed.
+
+**Cause.** A worker always loaded `plugins/` first, and `cluster restart` always checked it.
+
+**Fix.** A worker starts with the stored version that it activated last. Without one it tries `plugins/`. If that fails
+and the lock service confirms a deployment, it starts without plug-ins and fetches the deployed version.
+
+**Cost and limits.** A worker with unusable jars, no stored version and no lock leader refuses to start, after 30 s.
+
+**Test.** `DeploymentFaultsIT.ignoresDamagedPluginDirectoryAfterDeployment`.
