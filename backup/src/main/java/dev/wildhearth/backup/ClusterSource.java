@@ -75,9 +75,9 @@ public final class ClusterSource implements ChangeSource {
         if (isActivationOf(known, rollout)) {
             return List.of();
         }
-        var activations = new ArrayList<>(fetcher.fetchActivations(PLUGIN_TIMEOUT));
-        activations.removeIf(activation ->
-                activation.rolloutNumber() <= known.rolloutNumber() || activation.rolloutNumber() > rollout.number());
+        var activations = new ArrayList<>(fetcher.fetchActivations(
+                PLUGIN_TIMEOUT, activation -> !activation.conflictsWithRollout(rollout.number(), rollout.version())));
+        activations.removeIf(activation -> activation.rolloutNumber() <= known.rolloutNumber());
         if (rollout.isComplete() && activations.stream().noneMatch(activation -> isActivationOf(activation, rollout))) {
             activations.add(new PluginActivation(rollout.number(), rollout.version(), 0));
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cli.node.ClusterSettings;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.CommandLock;
 import dev.wildhearth.launcher.HostExporter;
@@ -31,6 +32,7 @@ import picocli.CommandLine.Option;
         description = "Writes OUTPUT/HOST for each host: a cluster directory with only that host's keys.")
 final class ExportCommand implements Runnable {
     private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(10);
 
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
@@ -83,20 +85,34 @@ final class ExportCommand implements Runnable {
         }
         Path downloadDirectory = directory.getTemporaryDirectory(NodeRuntime.ADMIN_ID);
         DurableFiles.deleteRecursively(downloadDirectory);
-        // The lock service may be waiting for the exported host, and a worker without a session runs no deployed
-        // version.
         var fetcher = new PluginFetcher(cluster);
-        List<PluginActivation> activations = fetcher.fetchActivations(WORKER_TIMEOUT);
-        if (activations.isEmpty()) {
+        Optional<String> deployedVersion = findDeployedVersion(fetcher);
+        if (deployedVersion.isEmpty()) {
             Optional<RunningPlugins> plugins = RunningPlugins.findPlugins(cluster);
             if (plugins.isEmpty()) {
                 return directory.listPluginJars();
             }
             plugins.get().downloadJars(downloadDirectory);
         } else {
-            fetcher.copyVersion(activations.getLast().version(), downloadDirectory);
+            fetcher.copyVersion(deployedVersion.get(), downloadDirectory);
         }
         return ClusterDirectory.listJars(downloadDirectory);
+    }
+
+    /**
+     * A worker without a session runs no deployed version, and its activations may be from a discarded history. They
+     * decide only without a lock leader, whose election may need the exported host.
+     */
+    private static Optional<String> findDeployedVersion(PluginFetcher fetcher) {
+        List<PluginActivation> activations = fetcher.fetchActivations(WORKER_TIMEOUT, _ -> true);
+        if (activations.isEmpty()) {
+            return Optional.empty();
+        }
+        Optional<PluginRollout> rollout = fetcher.findRollout(ROLLOUT_TIMEOUT);
+        if (rollout.isEmpty()) {
+            return Optional.of(activations.getLast().version());
+        }
+        return rollout.filter(current -> current.number() > 0).map(PluginRollout::version);
     }
 
     private ClusterDirectory getTarget(HostConfig host) {

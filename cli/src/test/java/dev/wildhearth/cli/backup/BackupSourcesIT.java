@@ -11,11 +11,13 @@ import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.cli.plugin.PluginJars;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -131,6 +133,54 @@ class BackupSourcesIT {
             }
         }
         assertThat(root.resolve("second/local-1/bootstrap/plugins/auction.jar")).exists();
+    }
+
+    @Test
+    void exportsNoPluginsOfDiscardedHistory() throws IOException {
+        try (RunningCluster cluster = startClusterWithStaleActivation()) {
+            for (String name : List.of("first", "second")) {
+                cluster.runCommand("cluster export --host local-0", "--output", root.resolve(name))
+                        .assertSuccess();
+            }
+        }
+        assertThat(root.resolve("second/local-0/keys")).isDirectoryContaining("glob:**worker-0*");
+        assertThat(root.resolve("second/local-0/bootstrap/plugins/auction.jar")).doesNotExist();
+    }
+
+    @Test
+    @KnownBug(id = "backup-18", failure = "Expecting empty but was.*auction")
+    void restoresPluginsFromBeforeRepeatedDeployment() throws Exception {
+        Instant timeBeforeDeployment;
+        try (RunningCluster cluster = startClusterWithStaleActivation()) {
+            var source = new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {});
+            var schedule = new ContinuousBackup.Schedule(Duration.ofDays(1), Duration.ofDays(1));
+            try (var backup = new ContinuousBackup(source, root.resolve("series"), schedule)) {
+                backup.updateSeries(Instant.now());
+                timeBeforeDeployment = Instant.now();
+                cluster.runCommand("plugins deploy", "--from", root.resolve("build"))
+                        .assertSuccess();
+                cluster.waitForJson(
+                        "cluster status",
+                        status -> !status.at("/plugins/mismatch").asBoolean());
+                backup.updateSeries(Instant.now());
+            }
+        }
+
+        assertThat(restoreJarNames("series", "--time", timeBeforeDeployment)).isEmpty();
+    }
+
+    /** The worker's disk has the jars and the activation of a deployment that the lock service does not have. */
+    private RunningCluster startClusterWithStaleActivation() throws IOException {
+        buildPlugin();
+        var directory = new ClusterDirectory(root.resolve("source"));
+        CommandResult.runCommand(directory.root(), "cluster init " + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+        String version = PluginSnapshot.openDirectory(root.resolve("build")).getVersion();
+        Path dataDirectory = directory.getDataDirectory(WORKER_ID);
+        Path storedJar = dataDirectory.resolve("plugin-versions/" + version + "/auction.jar");
+        DurableFiles.copyFile(root.resolve("build/auction.jar"), storedJar);
+        DurableFiles.replaceFile(dataDirectory.resolve("plugin-activations/1-" + version + "-1000"), "");
+        return new RunningCluster(directory.root());
     }
 
     private void buildPlugin() throws IOException {

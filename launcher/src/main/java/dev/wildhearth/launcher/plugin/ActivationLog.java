@@ -12,14 +12,20 @@ record ActivationLog(Path directory) {
 
     /** Ignores a repetition, which follows each restart. */
     void recordActivation(PluginActivation activation) {
+        deleteConflictingActivations(activation.rolloutNumber(), activation.version());
         if (listActivations().stream()
                 .noneMatch(known -> known.rolloutNumber() == activation.rolloutNumber()
                         && known.version().equals(activation.version()))) {
-            DurableFiles.replaceFile(
-                    directory.resolve(activation.rolloutNumber() + "-" + activation.version() + "-"
-                            + activation.wallClockMillis()),
-                    "");
+            DurableFiles.replaceFile(resolveFile(activation), "");
         }
+    }
+
+    /** Deletes the entries of a discarded history, given the current rollout's number and version. */
+    void deleteConflictingActivations(long rolloutNumber, String version) {
+        listActivations().stream()
+                .filter(known -> known.conflictsWithRollout(rolloutNumber, version))
+                .map(this::resolveFile)
+                .forEach(DurableFiles::deleteRecursively);
     }
 
     List<PluginActivation> listActivations() {
@@ -29,5 +35,10 @@ record ActivationLog(Path directory) {
                 .map(name -> new PluginActivation(
                         Long.parseLong(name.group(1)), name.group(2), Long.parseLong(name.group(3))))
                 .toList();
+    }
+
+    private Path resolveFile(PluginActivation activation) {
+        return directory.resolve(
+                activation.rolloutNumber() + "-" + activation.version() + "-" + activation.wallClockMillis());
     }
 }

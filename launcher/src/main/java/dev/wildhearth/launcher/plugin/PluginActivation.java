@@ -6,4 +6,9 @@ package dev.wildhearth.launcher.plugin;
  * @param rolloutNumber 0 for jars that were installed without a deployment
  * @param wallClockMillis when a worker first ran the version, by that worker's clock; 0 if unknown
  */
-public record PluginActivation(long rolloutNumber, String version, long wallClockMillis) {}
+public record PluginActivation(long rolloutNumber, String version, long wallClockMillis) {
+    /** Returns whether the current rollout excludes this activation. A restore or a rollback of disks reuses numbers. */
+    public boolean conflictsWithRollout(long currentNumber, String currentVersion) {
+        return rolloutNumber > currentNumber || (rolloutNumber == currentNumber && !version.equals(currentVersion));
+    }
+}

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Finds the plug-ins that were deployed, which a stopped or starting worker does not report as running. Blocking. */
@@ -29,8 +30,19 @@ public record PluginFetcher(Cluster cluster) {
         }
     }
 
-    /** Returns the earliest activation of each rollout that a worker reports within {@code timeout}, oldest first. */
-    public List<PluginActivation> fetchActivations(Duration timeout) {
+    /** Like {@link #fetchRollout}, but the result is empty if the lock service has no leader within {@code timeout}. */
+    public Optional<PluginRollout> findRollout(Duration timeout) {
+        try (var deployer = new PluginDeployer(cluster)) {
+            var _ = Polling.pollUntil(() -> deployer.findRollout().isPresent(), timeout);
+            return deployer.findRollout();
+        }
+    }
+
+    /**
+     * Returns the earliest activation of each rollout that a worker reports within {@code timeout} and that
+     * {@code filter} accepts, oldest first.
+     */
+    public List<PluginActivation> fetchActivations(Duration timeout, Predicate<PluginActivation> filter) {
         var responses = cluster.getConfig().getNodes(Role.WORKER).stream()
                 .map(worker -> RunningPlugins.sendRequest(
                         cluster.getAdminContext(), worker, new PluginProtocol.ListActivations(), timeout))
@@ -38,10 +50,12 @@ public record PluginFetcher(Cluster cluster) {
         var activationsByNumber = new TreeMap<Long, PluginActivation>();
         for (var response : responses) {
             if (response.join().orElse(null) instanceof PluginProtocol.ActivationList(var activations)) {
-                activations.forEach(activation -> activationsByNumber.merge(
-                        activation.rolloutNumber(),
-                        activation,
-                        BinaryOperator.minBy(Comparator.comparingLong(PluginActivation::wallClockMillis))));
+                activations.stream()
+                        .filter(filter)
+                        .forEach(activation -> activationsByNumber.merge(
+                                activation.rolloutNumber(),
+                                activation,
+                                BinaryOperator.minBy(Comparator.comparingLong(PluginActivation::wallClockMillis))));
             }
         }
         return List.copyOf(activationsByNumber.values());

@@ -1,0 +1,24 @@
+package dev.wildhearth.launcher.plugin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ActivationLogTest {
+    @Test
+    void deletesEntriesOfDiscardedHistory(@TempDir Path directory) {
+        var log = new ActivationLog(directory);
+        var common = new PluginActivation(1, "a".repeat(16), 1000);
+        log.recordActivation(common);
+        log.recordActivation(new PluginActivation(2, "b".repeat(16), 2000));
+        log.recordActivation(new PluginActivation(3, "c".repeat(16), 3000));
+
+        var current = new PluginActivation(2, "d".repeat(16), 4000);
+        log.recordActivation(current);
+        log.recordActivation(new PluginActivation(2, current.version(), 5000));
+
+        assertThat(log.listActivations()).containsExactly(common, current);
+    }
+}
