@@ -7,7 +7,7 @@ deployed.
 
 **Cause.** A worker always loaded `plugins/` first, and `cluster restart` always checked it.
 
-**Fix.** A worker starts with the stored version that it activated last. Without one it tries `plugins/`. If that fails
+**Fix.** If `plugins/` is unusable, a worker starts with the stored version that it activated last. If it has none
 and the lock service confirms a deployment, it starts without plug-ins and fetches the deployed version.
 
 **Cost and limits.** A worker with unusable jars, no stored version and no lock leader refuses to start, after 30 s.

@@ -82,6 +82,9 @@ final class RolloutFollower {
         isPaused =
                 session == null || worker.placement().isOlderThan(session.sessionId) || rollout.number() > activeNumber;
         if (session != null && wasPaused && !isPaused) {
+            if (rollout.number() == 0) {
+                source.onNoRollout();
+            }
             session.scheduler.resumeExecution();
         }
     }

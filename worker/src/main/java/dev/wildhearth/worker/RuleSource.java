@@ -10,4 +10,7 @@ public interface RuleSource {
 
     /** The worker runs {@code version} from now on. */
     default void onActivated(long rolloutNumber, String version) {}
+
+    /** The lock service has confirmed that no version was deployed. */
+    default void onNoRollout() {}
 }

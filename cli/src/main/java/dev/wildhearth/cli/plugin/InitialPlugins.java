@@ -25,10 +25,6 @@ record InitialPlugins(ClusterDirectory directory, NodeId workerId, Function<Plug
     private static final Logger LOGGER = LoggerFactory.getLogger(InitialPlugins.class);
     private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(30);
 
-    LoadedVersion loadVersion() {
-        return loadActivatedVersion().orElseGet(this::loadInstalledVersion);
-    }
-
     private Optional<LoadedVersion> loadActivatedVersion() {
         try {
             return PluginStore.findActivatedVersion(directory, workerId)
@@ -40,11 +36,18 @@ record InitialPlugins(ClusterDirectory directory, NodeId workerId, Function<Plug
         }
     }
 
-    private LoadedVersion loadInstalledVersion() {
+    /** Prefers the installed jars, which apply at rollout 0 even if a discarded history has left activations. */
+    LoadedVersion loadVersion() {
         Path copyDirectory = directory.getTemporaryDirectory(workerId).resolve("plugins");
         try {
             return loader.apply(PluginSnapshot.copyInstalledJars(directory, copyDirectory));
         } catch (ConfigurationException | UncheckedIOException e) {
+            Optional<LoadedVersion> activated = loadActivatedVersion();
+            if (activated.isPresent()) {
+                LOGGER.warn(
+                        "ignoring the plug-in directory, because a version was activated: cause={}", e.getMessage());
+                return activated.get();
+            }
             if (!isDeploymentConfirmed()) {
                 throw e;
             }

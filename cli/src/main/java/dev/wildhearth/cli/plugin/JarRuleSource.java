@@ -93,6 +93,17 @@ public final class JarRuleSource implements RuleSource {
                         "cannot record the activation or delete old plug-ins: cause={}", failure.toString()));
     }
 
+    @Override
+    public void onNoRollout() {
+        executor.submit(
+                () -> {
+                    store.deleteActivations();
+                    return true;
+                },
+                _ -> {},
+                failure -> LOGGER.warn("cannot delete stale activations: cause={}", failure.toString()));
+    }
+
     private void stageVersion(String version, Consumer<PluginProtocol.Response> callback) {
         List<NodeId> peers = context.topology().getNodes(Role.WORKER).stream()
                 .filter(workerId -> !workerId.equals(context.nodeId()))

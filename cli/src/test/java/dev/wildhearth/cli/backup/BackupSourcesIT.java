@@ -17,7 +17,6 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
-import dev.wildhearth.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -148,7 +147,6 @@ class BackupSourcesIT {
     }
 
     @Test
-    @KnownBug(id = "backup-18", failure = "Expecting empty but was.*auction")
     void restoresPluginsFromBeforeRepeatedDeployment() throws Exception {
         Instant timeBeforeDeployment;
         try (RunningCluster cluster = startClusterWithStaleActivation()) {

@@ -61,6 +61,11 @@ public final class PluginStore {
         activations.recordActivation(activation);
     }
 
+    /** Call it if the rollout number is 0, which makes every activation one of a discarded history. Blocking. */
+    public void deleteActivations() {
+        activations.deleteConflictingActivations(0, "");
+    }
+
     public PluginSnapshot getRunningPlugins() {
         return running;
     }
