@@ -3,17 +3,27 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.wildhearth.api.GamePlugin;
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.commitlog.RollbackAcceptance;
+import dev.wildhearth.game.Materials;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNetwork;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.world.ItemStack;
+import dev.wildhearth.world.NaturalBlocks;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -23,6 +33,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogRollbackTest {
+    private static final int CREATE_ITEM_ACTION_ID = 2000;
+
     @Test
     void logStopsAndStaysStoppedWhenStoresAreAheadOfIt() {
         try (var cluster = new TestCluster()) {
@@ -198,6 +210,96 @@ class LogRollbackTest {
             cluster.saveEdit(cluster.logIn(2), Town.changeAllChunks());
             cluster.servers.waitUntilReplicated();
         }
+    }
+
+    @Test
+    @KnownBug(id = "core-16", failure = "stone in the viewer's inventory")
+    void runningGatewayDiscardsLostHistoryAfterAcceptedRollback() throws IOException {
+        assertViewFollowsAcceptedRollback(false);
+    }
+
+    @Test
+    void restartedGatewayDiscardsLostHistoryAfterAcceptedRollback() throws IOException {
+        assertViewFollowsAcceptedRollback(true);
+    }
+
+    @Test
+    @KnownBug(id = "core-17", failure = "unique item ids.*duplicate")
+    void issuesNewItemIdsAfterAcceptedRollbackOfLogAndLockService() throws IOException {
+        assertItemIdsStayUnique(List.of(Role.COMMITLOG, Role.LOCK));
+    }
+
+    @Test
+    void issuesNewItemIdsAfterAcceptedRollbackOfLog() throws IOException {
+        assertItemIdsStayUnique(List.of(Role.COMMITLOG));
+    }
+
+    private static void assertViewFollowsAcceptedRollback(boolean restartsGatewaysAndWorkers) throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            PlayerClient viewer = cluster.logIn(2);
+            var disks = new DiskDamage(cluster.servers);
+            IntStream.range(0, 3).forEach(_ -> cluster.saveEdit(player, grantStone(viewer, 1)));
+            cluster.waitUntil(() -> viewer.getView().countInventoryItems(NaturalBlocks.STONE) == 3);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(node -> rollBackWithWitness(disks, node));
+            cluster.servers.getNodes(Role.CHUNKSTORE).forEach(node -> rollBackWithWitness(disks, node));
+
+            acceptRollback(cluster, false);
+            cluster.servers.waitUntilReplicated();
+            if (restartsGatewaysAndWorkers) {
+                cluster.servers.getNodes(Role.GATEWAY).forEach(ClusterNode::crashProcess);
+                cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::crashProcess);
+                cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+            }
+            cluster.saveEdit(cluster.logIn(3), grantStone(viewer, 10));
+            cluster.runMillis(15_000);
+
+            assertThat(viewer.getView().countInventoryItems(NaturalBlocks.STONE))
+                    .as("stone in the viewer's inventory")
+                    .isEqualTo(10);
+        }
+    }
+
+    private static void assertItemIdsStayUnique(List<Role> rolledBackRoles) throws IOException {
+        GamePlugin plugin = registry ->
+                registry.addAction(CREATE_ITEM_ACTION_ID, PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> {
+                    ItemStack item = transaction.createUniqueItem(Materials.AMULET);
+                    transaction.declareDestroyed(item);
+                    transaction.setReply(Long.toString(item.uniqueId()).getBytes(StandardCharsets.UTF_8));
+                }));
+        try (TestCluster cluster =
+                PluginAssembly.startCluster(SimulationSettings.DEFAULTS.withWorkerCount(1), plugin)) {
+            PlayerClient player = cluster.logIn(1);
+            var disks = new DiskDamage(cluster.servers);
+            var results = new ArrayList<>(createItemsInNewSessions(cluster, player));
+            cluster.runMillis(10_000);
+            cluster.servers.getNodes().forEach(ClusterNode::losePower);
+            rolledBackRoles.forEach(role -> cluster.servers.getNodes(role).forEach(disks::rollBackDisk));
+
+            acceptRollback(cluster, false);
+            results.addAll(createItemsInNewSessions(cluster, player));
+
+            assertThat(results)
+                    .allMatch(EditResult::isSaved)
+                    .extracting(result -> result.payload().toStringUtf8())
+                    .as("unique item ids")
+                    .doesNotHaveDuplicates();
+        }
+    }
+
+    /** Restarts the worker before each edit, because an item id contains the worker's session id. */
+    private static List<EditResult> createItemsInNewSessions(TestCluster cluster, PlayerClient player) {
+        var results = new ArrayList<EditResult>();
+        for (int count = 0; count < 5; count++) {
+            cluster.getWorker(0).crashProcess();
+            cluster.getWorker(0).ensureRunning();
+            results.add(cluster.runEdit(player, PluginAssembly.createAction(CREATE_ITEM_ACTION_ID, 0)));
+        }
+        return results;
+    }
+
+    private static Action grantStone(PlayerClient recipient, int count) {
+        return Actions.grantItemsToPlayer(recipient.getPlayerId(), List.of(TestCluster.createStone(count)), 0, 0);
     }
 
     private static void acceptRollback(TestCluster cluster, boolean allowsPartialEdits) throws IOException {
