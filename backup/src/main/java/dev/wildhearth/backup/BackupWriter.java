@@ -145,7 +145,7 @@ public record BackupWriter(
         DurableFiles.listDirectory(directory).stream()
                 .filter(PartitionFile::hasPartitionName)
                 .forEach(DurableFiles::deleteRecursively);
-        DurableFiles.syncRecursively(directory);
+        DurableFiles.syncDirectory(directory);
     }
 
     private Manifest createManifest(String createdAt, String hostCreatedAt, ItemCounter counter) {

@@ -94,6 +94,22 @@ class BackupTest {
     }
 
     @Test
+    void restartsInterruptedBackupWithoutReadingLostAndFound() throws IOException {
+        Path volume = root.resolve("volume");
+        Path lostAndFound = Files.createDirectories(volume.resolve("lost+found"));
+        // Unlike permissions, a symbolic link cycle fails a traversal for root too.
+        Files.createSymbolicLink(lostAndFound.resolve("cycle"), lostAndFound);
+        var first = new BackupWriter(new InMemorySnapshot(WORLD, 10, 20, 20), source, 1 << 20, 1, (_, _, _) -> {
+            throw new IllegalStateException("interrupted");
+        });
+        assertThatThrownBy(() -> first.writeBackup(volume)).hasMessage("interrupted");
+
+        new BackupWriter(new InMemorySnapshot(WORLD, 11, 22, 22), source, 1 << 20, 3, NO_PROGRESS).writeBackup(volume);
+
+        assertThat(Backup.open(volume).getManifest().getPosition()).isEqualTo(11);
+    }
+
+    @Test
     void leavesBackupIncompleteIfExportAndCensusDiffer() {
         var writer = new BackupWriter(new InMemorySnapshot(WORLD, 10, 19, 20), source, 1 << 20, 3, NO_PROGRESS);
 

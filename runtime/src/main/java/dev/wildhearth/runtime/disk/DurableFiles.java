@@ -204,6 +204,15 @@ public final class DurableFiles {
         }
     }
 
+    /** Syncs the entries of {@code directory}, without opening its descendants. */
+    public static void syncDirectory(Path directory) {
+        try {
+            syncPath(directory);
+        } catch (IOException e) {
+            throw createFailure("sync", directory, e);
+        }
+    }
+
     public static boolean isAbsentOrEmpty(Path directory) {
         return listDirectory(directory).stream().allMatch(entry -> entry.endsWith("lost+found"));
     }
