@@ -8,6 +8,7 @@ import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.NodeStatus;
+import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
@@ -18,19 +19,22 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** The snapshots that the stores of a running cluster keep at a marker. */
-public record MarkerSnapshot(Cluster cluster, AdminSession session, long position, LogHead head, PluginRollout rollout)
+public record MarkerSnapshot(
+        Cluster cluster, AdminSession session, long position, LogHead head, PluginActivation plugins)
         implements WorldSnapshot {
     private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(30);
+    private static final Duration WORKER_TIMEOUT = Duration.ofSeconds(5);
 
     /** The result includes every edit that was saved before this call. */
     public static MarkerSnapshot capture(Cluster cluster) {
         AdminSession session = AdminSession.open(cluster);
         while (true) {
-            PluginRollout rollout = fetchRollout(cluster);
-            var snapshot = new MarkerSnapshot(cluster, session, session.holdMarker(), session.fetchLogHead(), rollout);
-            if (fetchRollout(cluster).number() == rollout.number()) {
+            PluginActivation plugins = fetchPlugins(cluster);
+            var snapshot = new MarkerSnapshot(cluster, session, session.holdMarker(), session.fetchLogHead(), plugins);
+            if (fetchPlugins(cluster).rolloutNumber() == plugins.rolloutNumber()) {
                 return snapshot;
             }
         }
@@ -40,7 +44,7 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
     static Optional<MarkerSnapshot> reopen(Cluster cluster, Manifest manifest) {
         AdminSession session = AdminSession.open(cluster);
         var snapshot = new MarkerSnapshot(
-                cluster, session, manifest.getPosition(), session.fetchLogHead(), fetchRollout(cluster));
+                cluster, session, manifest.getPosition(), session.fetchLogHead(), fetchPlugins(cluster));
         return BackupWriter.isSameSnapshot(manifest, snapshot) && session.tryHoldMarker(manifest.getPosition())
                 ? Optional.of(snapshot)
                 : Optional.empty();
@@ -48,7 +52,7 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
 
     @Override
     public long getRolloutNumber() {
-        return rollout.number();
+        return plugins.rolloutNumber();
     }
 
     @Override
@@ -68,8 +72,8 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
 
     @Override
     public void copyPlugins(Path outputDirectory) {
-        if (rollout.number() > 0) {
-            new PluginFetcher(cluster).copyVersion(rollout.version(), outputDirectory);
+        if (plugins.rolloutNumber() > 0) {
+            new PluginFetcher(cluster).copyVersion(plugins.version(), outputDirectory);
             return;
         }
         RunningPlugins.findPlugins(cluster)
@@ -86,7 +90,31 @@ public record MarkerSnapshot(Cluster cluster, AdminSession session, long positio
         var _ = PluginSnapshot.copyInstalledJars(cluster.getDirectory(), outputDirectory);
     }
 
-    private static PluginRollout fetchRollout(Cluster cluster) {
-        return new PluginFetcher(cluster).fetchRollout(ROLLOUT_TIMEOUT);
+    private static PluginActivation fetchPlugins(Cluster cluster) {
+        var fetcher = new PluginFetcher(cluster);
+        return selectPlugins(
+                fetcher.findRollout(ROLLOUT_TIMEOUT),
+                () -> RunningPlugins.groupWorkers(cluster, WORKER_TIMEOUT).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(fetcher.fetchActivations(WORKER_TIMEOUT, _ -> true)));
+    }
+
+    /**
+     * Falls back to the workers' latest activation, so that a world whose lock service is lost can be backed up.
+     *
+     * @param rollout empty if the lock service has no leader
+     * @param workerActivations oldest first; an empty optional if no worker answers
+     */
+    static PluginActivation selectPlugins(
+            Optional<PluginRollout> rollout, Supplier<Optional<List<PluginActivation>>> workerActivations) {
+        if (rollout.isPresent()) {
+            return new PluginActivation(rollout.get().number(), rollout.get().version(), 0);
+        }
+        List<PluginActivation> activations = workerActivations
+                .get()
+                .orElseThrow(
+                        () -> new ClusterException(
+                                "the lock service has no leader and no worker answers, so the deployed plug-ins are unknown; start the workers"));
+        return activations.isEmpty() ? new PluginActivation(0, "", 0) : activations.getLast();
     }
 }
