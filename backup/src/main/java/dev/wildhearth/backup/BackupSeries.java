@@ -80,9 +80,7 @@ public record BackupSeries(Path directory) {
         List<ChangeFile> files = chain.files();
         OptionalLong laterPosition =
                 files.isEmpty() ? OptionalLong.empty() : files.getLast().findFirstPosition(basePosition, millis);
-        Instant endTime = files.isEmpty()
-                ? base.getManifest().getCreationTime()
-                : Instant.ofEpochMilli(files.getLast().getRange().endMillis());
+        Instant endTime = getEndTime(base, files);
         if (laterPosition.isEmpty() && endTime.toEpochMilli() < millis) {
             chain.requireUnbroken();
             throw new BackupException("the backup ends before the time: time=%s end_time=%s".formatted(time, endTime));
@@ -304,9 +302,20 @@ public record BackupSeries(Path directory) {
                 return new Chain(base, files, true, damage);
             }
             if (file.endsAfter(manifest)) {
+                boolean isLastFile;
+                try {
+                    isLastFile = isLast.isMet(file);
+                } catch (BackupException e) {
+                    // An end time after this file's is from a wrong clock, and would hide the loss of its records.
+                    if (getEndTime(base, files).toEpochMilli() > file.getRange().endMillis()) {
+                        throw e;
+                    }
+                    damage = damage.or(() -> Optional.of(e));
+                    continue;
+                }
                 files.add(file);
                 damage = Optional.empty();
-                if (isLast.isMet(file)) {
+                if (isLastFile) {
                     break;
                 }
             }
@@ -318,6 +327,12 @@ public record BackupSeries(Path directory) {
         return files.isEmpty()
                 ? base.getManifest().getPosition()
                 : files.getLast().getRange().endPosition();
+    }
+
+    private static Instant getEndTime(Backup base, List<ChangeFile> files) {
+        return files.isEmpty()
+                ? base.getManifest().getCreationTime()
+                : Instant.ofEpochMilli(files.getLast().getRange().endMillis());
     }
 
     private List<Path> listFullDirectories() {

@@ -107,16 +107,18 @@ public final class ContinuousBackup implements AutoCloseable {
             Path directory = series.selectFullDirectory();
             runningFullBackup = executor.submit(() -> source.writeFullBackup(directory, headWitness));
         }
-        writer.saveChanges(fullBackups, head);
+        try {
+            writer.saveChanges(fullBackups, head);
+        } catch (ClusterException e) {
+            // The changes may stay unavailable until a full backup succeeds.
+            collectFullBackupResult();
+            throw e;
+        }
         if (gapFilling.isDone()) {
             ParallelTasks.awaitResult(gapFilling);
             gapFilling = executor.submit(() -> fillGaps(fullBackups));
         }
-        Future<Manifest> fullBackup = runningFullBackup;
-        if (fullBackup != null && fullBackup.isDone()) {
-            runningFullBackup = null;
-            ParallelTasks.awaitResult(fullBackup);
-        }
+        collectFullBackupResult();
         return head;
     }
 
@@ -125,6 +127,15 @@ public final class ContinuousBackup implements AutoCloseable {
         executor.shutdownNow();
         executor.close();
         lock.close();
+    }
+
+    /** If the scheduled full backup has ended, allows the next one and throws its exception, if any. */
+    private void collectFullBackupResult() throws IOException, InterruptedException {
+        Future<Manifest> fullBackup = runningFullBackup;
+        if (fullBackup != null && fullBackup.isDone()) {
+            runningFullBackup = null;
+            ParallelTasks.awaitResult(fullBackup);
+        }
     }
 
     /** Returns the ends of the series, all of which the log has unless it was rolled back. */

@@ -13,12 +13,14 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
+import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
@@ -97,6 +99,54 @@ class ContinuousBackupTest {
             }
         }
         assertThat(refusalCount).isGreaterThan(original.length / 20);
+    }
+
+    @Test
+    void restoresTimeBeforeFileWithDamagedPages() throws IOException {
+        corruptPages(series.listChangeFiles().getLast());
+
+        assertRestores(series.findPoint(world.getTime(15)), 15);
+        assertThatThrownBy(() -> series.findPoint(world.getTime(16)))
+                .hasMessageContainingAll("damaged change file", "end_position=15");
+    }
+
+    @Test
+    void refusesTimeInDamagedFileAfterClockWasAhead() throws Exception {
+        world.logClockOffset = Duration.ofDays(8);
+        updateSeries();
+        world.logClockOffset = Duration.ZERO;
+        world.appendBatches(10);
+        updateSeries();
+        corruptPages(series.listChangeFiles().getLast());
+
+        assertThatThrownBy(() -> series.findPoint(world.getTime(30))).hasMessageContaining("damaged change file");
+    }
+
+    @Test
+    void retriesScheduledFullBackupWhileChangesAreUnavailable() throws Exception {
+        world.appendBatches(10);
+        world.unavailablePosition = 26;
+        var hasFailed = new AtomicBoolean();
+        world.onFullBackup = () -> {
+            if (!hasFailed.getAndSet(true)) {
+                throw new ClusterException("full backup failed");
+            }
+        };
+        var errorMessages = new HashSet<String>();
+
+        try (ContinuousBackup backup = openBackup(Duration.ofHours(1), FOREVER)) {
+            Instant deadline = Instant.now().plusSeconds(30);
+            while (series.listFullBackups().size() < 2 && Instant.now().isBefore(deadline)) {
+                try {
+                    backup.updateSeries(Instant.now());
+                } catch (ClusterException e) {
+                    errorMessages.add(String.valueOf(e.getMessage()));
+                }
+            }
+        }
+
+        assertThat(errorMessages).contains("full backup failed");
+        assertRestores(series.findLatestPoint(), 35);
     }
 
     @Test
@@ -453,6 +503,17 @@ class ContinuousBackupTest {
     private void pruneSeries(Duration retention, Instant hostTime) throws IOException, InterruptedException {
         try (ContinuousBackup backup = openBackup(FOREVER, retention)) {
             backup.updateSeries(hostTime);
+        }
+    }
+
+    private static void corruptPages(Path changeFile) throws IOException {
+        try (var archive = FileSystems.newFileSystem(changeFile)) {
+            for (int partition = 0; partition < InMemoryWorld.WORLD.partitionCount(); partition++) {
+                Path page = archive.getPath(partition + "/0");
+                if (Files.exists(page)) {
+                    Files.writeString(page, "not a Zstandard frame");
+                }
+            }
         }
     }
 

@@ -55,6 +55,7 @@ final class InMemoryWorld implements ChangeSource {
     volatile boolean isLockServiceDown;
     volatile Duration logClockOffset = Duration.ZERO;
     volatile Runnable onRead = () -> {};
+    volatile Runnable onFullBackup = () -> {};
 
     InMemoryWorld(ClusterDirectory directory, Duration batchInterval) {
         this.directory = directory;
@@ -173,6 +174,7 @@ final class InMemoryWorld implements ChangeSource {
 
     @Override
     public Manifest writeFullBackup(Path outputDirectory, LogWitness predecessor) throws IOException {
+        onFullBackup.run();
         LogHead head = fetchHead();
         long position = BackupWriter.findInterruptedBackup(outputDirectory)
                 .map(Manifest::getPosition)
