@@ -17,3 +17,6 @@ any key of their algorithm goes.
 
 **Test.** `TokenRenewalTest.endsTheConnectionOfARevokedToken`; `TokenVerifierFactoryTest.revokesVerifiedIdentityWithItsKey`
 and `reportsFailedReloadWithoutLogin`.
+
+The model-run tester `membership-access` noted a further cost: an unreadable file also blocks renewals, so connections end as their
+tokens expire. Accepting a renewal would let the removed key extend its own access.

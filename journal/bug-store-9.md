@@ -13,3 +13,6 @@ exceed its share, for one record.
 record must still fit the heap.
 
 **Tests.** `MemoryBoundTest.replayOfSmallEditsWritesWithinBudget`.
+
+The model-run tester `execution` measured a cost, in one run on a busy machine: after small edits of one 3.5 MB chunk, catching up took
+22.8 s and wrote 4,885 MiB, against 5.3 s and 297 MiB before.

@@ -91,7 +91,13 @@ class TokenVerifierFactoryTest {
         monitor.pollFiles();
         assertThat(monitor.getWarnings().toString())
                 .contains("failed reload", "refusing logins", "token-public-keys.json");
-        assertThat(isAccepted(OLD_KEYS)).isFalse();
+        assertThat(monitor.getWarnings()).hasSize(2);
+        String token = new TokenIssuer(OLD_KEYS, INSTANCE_ID)
+                .issueToken(7, List.of(), Instant.now().plusSeconds(600));
+        assertThatThrownBy(() -> verifier.verifyToken(token))
+                .isInstanceOfSatisfying(
+                        InvalidTokenException.class,
+                        refusal -> assertThat(refusal.isUnverifiable()).isTrue());
 
         replaceKeySet(NEW_KEYS.toPublicJson());
         monitor.pollFiles();

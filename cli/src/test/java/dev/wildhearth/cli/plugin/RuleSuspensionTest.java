@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
@@ -36,6 +37,10 @@ class RuleSuspensionTest {
                     registry.addInterceptor(1001, (changes, transaction) -> {
                         int type = transaction.getBlock(changes.get(0).position());
                         while (type == 9) {}
+                    });
+                    registry.addBlockRule(1003, java.util.Set.of(500), (position, transaction) -> {
+                        int type = transaction.getBlock(position);
+                        while (type == 500) {}
                     });
                     registry.addMachine(1002, new Rule<Byte, MachineTransaction>() {
                         public Byte decodePayload(byte[] payload) { return payload[0]; }
@@ -88,6 +93,21 @@ class RuleSuspensionTest {
                         new Machine(1002, "test", new Machine.Schedule(1, 0), new byte[] {type.byteValue()}))));
 
         assertThat(world.advanceTicks(1)).map(Outcome::reason).containsExactly("rule timed out: ruleId=1002", "");
+    }
+
+    @Test
+    @KnownBug(id = "access-9", failure = "timeouts of one edit's blocks")
+    void blocksOfOneEditTimeOutOnce() {
+        world.update(transaction -> {
+            for (int x = 0; x < 8; x++) {
+                transaction.setBlock(new BlockPosition(x, 220, 0), 500);
+            }
+        });
+
+        assertThat(world.advanceTicks(1))
+                .filteredOn(outcome -> outcome.reason().startsWith("rule timed out"))
+                .as("timeouts of one edit's blocks")
+                .hasSizeLessThan(2);
     }
 
     private Outcome setBlock(int playerId, int blockType) {
