@@ -12,3 +12,7 @@ feature keep the old rule, as their frames lack the information.
 **Cost.** Each edit carries its origin.
 
 **Test.** `EditOriginTest`, `MovementCheckTest` and `positions.test.ts`.
+
+The model-run tester `origins` found a regression of this fix: a hello acknowledged a teleport, but named the origin of an older,
+resent edit, and so moved the player back. Such a login now stays at the destination, from which the client replays its moves
+(`EditOriginTest.keepsTeleportWhenOlderEditIsResentAtReconnection`).

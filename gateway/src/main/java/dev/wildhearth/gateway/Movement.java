@@ -181,8 +181,10 @@ final class Movement {
                 : hello.hasPosition()) {
             BlockPosition target = services.clampPosition(isAnswered ? hello.getNextPosition() : hello.getPosition());
             long nowNanos = loop.getMonotonicNanos();
+            // The origin of a resent edit can precede a teleport that this hello has completed.
+            boolean completesTeleport = completedTeleportNumber != 0;
             // A resuming client replays its path, which includes the saved position but not the end of a blocked move.
-            if (!hasEditOrigins || !hello.getResume() || !isMoveBlocked(target, nowNanos)) {
+            if (!completesTeleport && (!hasEditOrigins || !hello.getResume() || !isMoveBlocked(target, nowNanos))) {
                 moveToward(target, nowNanos);
             }
         }

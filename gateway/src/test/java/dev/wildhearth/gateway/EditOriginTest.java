@@ -8,6 +8,7 @@ import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.EditResult.Status;
 import dev.wildhearth.gateway.view.WireValues;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.PlayerRecord;
@@ -55,6 +56,23 @@ class EditOriginTest {
 
         assertThat(results).map(EditResult::status).containsExactly(Status.SAVED);
         assertPlayerIsAt(520);
+    }
+
+    @Test
+    void keepsTeleportWhenOlderEditIsResentAtReconnection() {
+        fixture.runMillis(22_000);
+        player.uplink.stall(Duration.ofSeconds(10));
+        teleportPlayer(400);
+        TestClient client = fixture.createClient("1");
+        client.hello
+                .addFeatures(Feature.EDIT_ORIGINS)
+                .setTeleportNumber(
+                        fixture.log.getPlayer(1).findPendingTeleport().number())
+                .setPosition(toPosition(0));
+
+        client.logIn(0);
+
+        assertThat(client.received.getWelcome().getPosition()).isEqualTo(toPosition(400));
     }
 
     @Test
