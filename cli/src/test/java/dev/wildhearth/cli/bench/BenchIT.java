@@ -95,7 +95,10 @@ class BenchIT {
                 view_radius_chunks: 1
                 arrivals: {process: poisson, edits_per_s: 2}
                 actions: [{type: block_edit}, {type: trade, accept_delay_s: 1}]
-            phases: [{name: steady, duration_s: 10}]
+            phases:
+              - {name: steady, duration_s: 10}
+              # Keeps the delay until the pending edits have committed, so that every trace includes it.
+              - {name: drain, duration_s: 15, measured: false, overrides: {traders: {rate_multiplier: 0}}}
             faults:
               - {phase: steady, type: slow_network, delay_ms: 200, target: {role: commitlog, selection: all}}
               - {phase: steady, type: cpu_throttle, running_ms: 40, stopped_ms: 20, target: {role: worker}, duration_s: 3}
