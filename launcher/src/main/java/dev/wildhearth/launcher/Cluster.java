@@ -113,8 +113,7 @@ public final class Cluster implements Closeable {
 
     /** Starts those of {@code nodeIds} that have no process, without waiting for them. */
     public void startNodes(Collection<NodeId> nodeIds) {
-        List<NodeId> stoppedNodes =
-                nodeIds.stream().filter(nodeId -> !processes.isRunning(nodeId)).toList();
+        List<NodeId> stoppedNodes = processes.findStoppedNodes(nodeIds);
         units.controlUnits("start", stoppedNodes);
         for (NodeId nodeId : stoppedNodes) {
             if (!units.isSupervised(nodeId)) {

@@ -94,6 +94,15 @@ final class NodeProcesses {
                 .toList();
     }
 
+    /**
+     * Returns those of {@code nodeIds} that have no process. A live child without the lock is either starting, or exiting
+     * after another command has reported it as stopped, so this waits until it has the lock or has exited.
+     */
+    List<NodeId> findStoppedNodes(Collection<NodeId> nodeIds) {
+        var _ = Polling.pollUntil(() -> nodeIds.stream().noneMatch(this::isStarting), STOP_TIMEOUT);
+        return nodeIds.stream().filter(nodeId -> !isRunning(nodeId)).toList();
+    }
+
     /** Fails unless {@link #stopNodes} can reach the process of each of {@code nodeIds}. */
     void requireStoppable(Collection<NodeId> nodeIds) {
         List<NodeId> hiddenNodes = nodeIds.stream()
