@@ -61,8 +61,8 @@ final class ChangeWriter {
         requireWitness(head, next.getWitness());
         Start start = findStart(previous, next.getPosition() - 1);
         List<PluginActivation> activations = savePlugins(start);
-        for (ChangeFile.Range range :
-                splitRange(start, next.getPosition(), next.getCreationTime().toEpochMilli())) {
+        for (ChangeFile.Range range : splitRange(
+                head, start, next.getPosition(), next.getCreationTime().toEpochMilli())) {
             saveFile(".partial-gap", ChangeFile.formatName(range.endPosition()), range, head, activations);
         }
     }
@@ -104,11 +104,11 @@ final class ChangeWriter {
             activations = savePlugins(start);
         } catch (ClusterException e) {
             if (start.position() < head.position()) {
-                appendFiles(splitRange(start, head.position(), endMillis), head, List.of(start.plugins()));
+                appendFiles(splitRange(head, start, head.position(), endMillis), head, List.of(start.plugins()));
             }
             throw e;
         }
-        appendFiles(splitRange(start, head.position(), head.wallClockMillis()), head, activations);
+        appendFiles(splitRange(head, start, head.position(), head.wallClockMillis()), head, activations);
     }
 
     /** Returns the plug-ins of {@code start} and all later ones. One without a time counts from {@code start}. */
@@ -136,16 +136,18 @@ final class ChangeWriter {
     }
 
     /** Returns at least one range, which may be empty. Only the last reaches {@code targetMillis}. */
-    private static List<ChangeFile.Range> splitRange(Start start, long targetPosition, long targetMillis) {
+    private static List<ChangeFile.Range> splitRange(
+            LogHead head, Start start, long targetPosition, long targetMillis) {
         var ranges = new ArrayList<ChangeFile.Range>();
         long position = start.position();
-        for (;
-                targetPosition - position > ContinuousBackup.MAX_POSITIONS_PER_FILE;
-                position += ContinuousBackup.MAX_POSITIONS_PER_FILE) {
-            ranges.add(new ChangeFile.Range(
-                    position,
-                    position + ContinuousBackup.MAX_POSITIONS_PER_FILE,
-                    start.millis() <= targetMillis ? start.millis() : 0));
+        while (true) {
+            long endPosition = head.skipLostPositions(position + ContinuousBackup.MAX_POSITIONS_PER_FILE);
+            if (endPosition >= targetPosition) {
+                break;
+            }
+            ranges.add(
+                    new ChangeFile.Range(position, endPosition, start.millis() <= targetMillis ? start.millis() : 0));
+            position = endPosition;
         }
         ranges.add(new ChangeFile.Range(position, targetPosition, targetMillis));
         return ranges;

@@ -484,6 +484,19 @@ class ContinuousBackupTest {
         assertThat(actual).map(ResourceImage::encodeState).containsExactlyElementsOf(encodeStates(25));
     }
 
+    @Test
+    void savesPositionsThatAcceptedRollbackSkipsInOneFile() throws Exception {
+        world.skipPositions(2 * ContinuousBackup.MAX_POSITIONS_PER_FILE);
+        world.appendBatches(2);
+
+        updateSeries();
+
+        assertThat(series.listChangeFiles())
+                .map(ChangeFile::parseEndPosition)
+                .endsWith(25L, world.fetchPosition() - 1, world.fetchPosition());
+        assertRestores(series.findPoint(world.fetchPosition()), world.fetchPosition());
+    }
+
     private ContinuousBackup openBackup(Duration fullInterval, Duration retention) throws IOException {
         return new ContinuousBackup(world, series.directory(), new ContinuousBackup.Schedule(fullInterval, retention));
     }

@@ -40,12 +40,14 @@ import java.util.stream.Stream;
 /** A world whose batch at each position gives two players that many items, and is stamped that many intervals after the start. */
 final class InMemoryWorld implements ChangeSource {
     static final WorldSettings WORLD = new WorldSettings(7, 1, 64, 4, 0, 99);
+    private static final long FIRST_INCARNATION = LogWitness.LOST_INCARNATION + 1;
 
     private final Instant startTime = Instant.now();
     private final List<List<ResourceDelta>> batches = new CopyOnWriteArrayList<>();
     private final ClusterDirectory directory;
     private final Duration batchInterval;
-    private final List<LogWitness> incarnationStarts = new CopyOnWriteArrayList<>(List.of(new LogWitness(1, 1)));
+    private final List<LogWitness> incarnationStarts =
+            new CopyOnWriteArrayList<>(List.of(new LogWitness(1, FIRST_INCARNATION)));
     private final List<PluginActivation> activations = new CopyOnWriteArrayList<>();
     volatile long trimmedPosition;
 
@@ -89,7 +91,14 @@ final class InMemoryWorld implements ChangeSource {
     /** Later batches give another type of item. */
     void rollBackLog(int position) {
         batches.subList(position, batches.size()).clear();
-        incarnationStarts.add(new LogWitness(position + 1L, incarnationStarts.size() + 1L));
+        incarnationStarts.add(new LogWitness(position + 1L, FIRST_INCARNATION + incarnationStarts.size()));
+    }
+
+    /** Acts like an accepted rollback that has lost no batch. */
+    void skipPositions(int count) {
+        incarnationStarts.add(new LogWitness(fetchPosition() + 1, LogWitness.LOST_INCARNATION));
+        appendEmptyBatches(count);
+        rollBackLog(batches.size());
     }
 
     /** Activates one jar with {@code contents}, just after the last batch. */

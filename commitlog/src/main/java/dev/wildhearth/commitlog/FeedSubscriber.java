@@ -1,9 +1,11 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.log.FeedMessage;
 import dev.wildhearth.cluster.log.FeedRequest;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionHistory;
+import dev.wildhearth.cluster.log.RecoveryState;
 import dev.wildhearth.runtime.Connection;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntIterator;
@@ -11,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One store's feed connection: its cursors and its flow-control credit. */
@@ -20,6 +23,7 @@ final class FeedSubscriber {
     private record Subscription(int partition, RecordPages.Cursor cursor) {}
 
     private final Connection<FeedMessage> connection;
+    private final LogStateMachine state;
     private final PartitionTable partitions;
     private final IncarnationTable incarnations;
     private final HistoryTable histories;
@@ -38,11 +42,14 @@ final class FeedSubscriber {
 
     private long sentPosition;
     private long sentFollowCount;
+    private long sentIncarnation;
+    private LockWitness sentLockWitness = LockWitness.NONE;
     private boolean isLagging;
     private boolean hasSentSinceHeartbeat;
 
     FeedSubscriber(Connection<FeedMessage> connection, LogStateMachine state, StorePositionGuard positionGuard) {
         this.connection = connection;
+        this.state = state;
         this.positionGuard = positionGuard;
         partitions = state.getPartitions();
         incarnations = state.getIncarnations();
@@ -73,7 +80,7 @@ final class FeedSubscriber {
 
     void sendHeartbeatIfIdle() {
         if (!confirmWitness()) {
-            connection.send(createMessage(0, List.of(), List.of(), List.of(), List.of()));
+            connection.send(createMessage(0, List.of(), List.of(), List.of(), List.of(), Optional.empty()));
         } else if (!hasSentSinceHeartbeat) {
             sendMessage();
         }
@@ -92,7 +99,8 @@ final class FeedSubscriber {
             List<FeedMessage.Slice> slices,
             List<Integer> laggingPartitions,
             List<Integer> truncatedPartitions,
-            List<PartitionHistory.Entry> historyEntries) {
+            List<PartitionHistory.Entry> historyEntries,
+            Optional<RecoveryState> recoveryState) {
         long position = partitions.getPosition();
         return new FeedMessage(
                 servedFollowCount,
@@ -101,7 +109,19 @@ final class FeedSubscriber {
                 slices,
                 laggingPartitions,
                 truncatedPartitions,
-                historyEntries);
+                historyEntries,
+                recoveryState);
+    }
+
+    private Optional<RecoveryState> takeChangedRecoveryState() {
+        long incarnation = incarnations.getIncarnation(partitions.getPosition());
+        if (incarnation == sentIncarnation && state.getLockWitness().equals(sentLockWitness)) {
+            return Optional.empty();
+        }
+        sentIncarnation = incarnation;
+        sentLockWitness = state.getLockWitness();
+        return Optional.of(
+                new RecoveryState(incarnations.listLatestStarts(RecoveryState.MAX_INCARNATION_COUNT), sentLockWitness));
     }
 
     private void sendMessage() {
@@ -135,7 +155,13 @@ final class FeedSubscriber {
         sentFollowCount = followCount;
         isLagging = !lagging.isEmpty();
         hasSentSinceHeartbeat = true;
-        connection.send(createMessage(followCount, slices, laggingPartitions, truncatedPartitions, historyEntries));
+        connection.send(createMessage(
+                followCount,
+                slices,
+                laggingPartitions,
+                truncatedPartitions,
+                historyEntries,
+                takeChangedRecoveryState()));
     }
 
     /** Reads pages round-robin, so a partition that is catching up delays no other. Leaves the rest in {@code lagging}. */

@@ -1,5 +1,6 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.log.ProgressReport;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -55,10 +56,10 @@ final class HistoryCheck {
     }
 
     /** Returns whether {@code report} describes copies of this log's history. */
-    boolean checkReport(NodeId store, ProgressReport report) {
+    boolean checkReport(NodeId store, ProgressReport report, LockWitness storedLockWitness) {
         if (acceptance.isRequested()) {
             reports.put(store, report);
-            proposeRecoveryIfReady();
+            proposeRecoveryIfReady(storedLockWitness);
             return false;
         }
         if (!positionGuard.checkReport(store, report)) {
@@ -66,6 +67,11 @@ final class HistoryCheck {
         }
         if (!leadership.isHistoryConfirmed()) {
             reports.put(store, report);
+            // A lock witness takes no position, so a log that has every position may still have lost one.
+            LockWitness lockWitness = report.recoveryState().lockWitness();
+            if (!storedLockWitness.includesWitness(lockWitness)) {
+                leadership.proposeCommand(new LogCommand.RecordLockWitness(lockWitness));
+            }
             if (hasMajorityReported()) {
                 leadership.setHistoryConfirmed(true);
                 onConfirmed.run();
@@ -85,12 +91,12 @@ final class HistoryCheck {
                         + listMissingStores());
     }
 
-    private void proposeRecoveryIfReady() {
+    private void proposeRecoveryIfReady(LockWitness storedLockWitness) {
         if (!isRecoveryProposed && findRecoveryRefusal().isEmpty()) {
             isRecoveryProposed = true;
-            LogCommand.AcceptRollback command = new RecoveryPlan(partitions, reports)
-                    .createCommand(leadership.getTerm(), context.random().nextLong());
-            var positions = Arrays.stream(command.copyPositions()).summaryStatistics();
+            LogCommand.RecoverFromStores command = new RecoveryPlan(partitions, reports)
+                    .createCommand(leadership.getTerm(), context.random().nextLong(), storedLockWitness);
+            var positions = Arrays.stream(command.acceptance().copyPositions()).summaryStatistics();
             LOGGER.warn(
                     "continuing from the stores' copies: logPosition={} minCopyPosition={} maxCopyPosition={}",
                     partitions.getPosition(),

@@ -1,5 +1,8 @@
 package dev.wildhearth.commitlog;
 
+import static dev.wildhearth.cluster.log.LogWitness.LOST_INCARNATION;
+import static dev.wildhearth.cluster.log.LogWitness.UNKNOWN_INCARNATION;
+
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -10,12 +13,6 @@ import java.util.TreeMap;
 
 /** Replicated: the {@linkplain LogWitness incarnation} that assigned each position, for the latest incarnations. */
 final class IncarnationTable {
-    /** Stands for the incarnation of a position that precedes the table. */
-    private static final long UNKNOWN_INCARNATION = 0;
-
-    /** Stands for the incarnations of positions that the log has lost, and that only stores have. */
-    private static final long LOST_INCARNATION = 1;
-
     private static final int MAX_INCARNATION_COUNT = 4096;
     private static final Codec<List<LogWitness>> CODEC = Codecs.createListCodec(Codecs.derive(LogWitness.class));
 
@@ -53,9 +50,15 @@ final class IncarnationTable {
 
     /** Returns the first position of each incarnation, in ascending order. */
     List<LogWitness> listStarts() {
-        return incarnationsByFirstPosition.entrySet().stream()
+        return listLatestStarts(MAX_INCARNATION_COUNT);
+    }
+
+    List<LogWitness> listLatestStarts(int maxCount) {
+        return incarnationsByFirstPosition.reversed().entrySet().stream()
+                .limit(maxCount)
                 .map(entry -> new LogWitness(entry.getKey(), entry.getValue()))
-                .toList();
+                .toList()
+                .reversed();
     }
 
     byte[] takeSnapshot() {

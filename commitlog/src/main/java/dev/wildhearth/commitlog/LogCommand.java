@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LogAdminRequest;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.cluster.log.ProgressReport;
 import dev.wildhearth.codec.Codec;
@@ -83,6 +84,16 @@ sealed interface LogCommand {
      */
     @Tag(62)
     record AcceptRollback(int term, long incarnation, long lastLostPosition, long[] copyPositions)
+            implements LogCommand {}
+
+    /**
+     * Applies {@code acceptance}, and restores what the stores have kept of the log's own state.
+     *
+     * @param incarnationStarts those of the positions between the log's and the last lost one
+     * @param lockWitness replaces the stored witness
+     */
+    @Tag(63)
+    record RecoverFromStores(AcceptRollback acceptance, List<LogWitness> incarnationStarts, LockWitness lockWitness)
             implements LogCommand {}
 
     /** All that a store confirms; empty for a silent store. */

@@ -167,6 +167,11 @@ final class LogStateMachine implements DecidingStateMachine {
             case LogCommand.ClaimSession(var request) -> applyClaim(request);
             case LogCommand.RecordLockWitness(var witness) -> recordLockWitness(witness);
             case LogCommand.AcceptRollback acceptance -> acceptRollback(acceptance);
+            case LogCommand.RecoverFromStores(var acceptance, var starts, var witness) -> {
+                acceptRollback(acceptance);
+                starts.forEach(start -> incarnations.startIncarnation(start.position(), start.incarnation()));
+                lockWitness = witness;
+            }
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
                 partitions.appendMarker(0, world.partitionCount());

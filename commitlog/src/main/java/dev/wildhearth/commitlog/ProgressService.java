@@ -51,7 +51,7 @@ final class ProgressService extends LeaderService<ProgressReport> {
             closeConnection(connection);
         } else if (leadership.isAccepting() && report.epoch() == state.getEpoch()) {
             liveness.recordReport(connection.getPeer());
-            if (historyCheck.checkReport(connection.getPeer(), report)) {
+            if (historyCheck.checkReport(connection.getPeer(), report, state.getLockWitness())) {
                 withdrawnStores.remove(connection.getPeer());
                 replaceEntries(connection.getPeer(), report.entries());
             }

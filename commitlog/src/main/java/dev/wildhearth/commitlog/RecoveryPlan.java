@@ -1,11 +1,17 @@
 package dev.wildhearth.commitlog;
 
+import dev.wildhearth.cluster.lock.LockWitness;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.ProgressReport;
 import dev.wildhearth.runtime.NodeId;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The positions from which a rolled-back log can continue, according to the reports of all stores. */
 final class RecoveryPlan {
@@ -58,10 +64,56 @@ final class RecoveryPlan {
         return Optional.empty();
     }
 
-    LogCommand.AcceptRollback createCommand(int term, long incarnation) {
+    LogCommand.RecoverFromStores createCommand(int term, long incarnation, LockWitness storedLockWitness) {
         long lastPosition = reports.values().stream()
                 .mapToLong(ProgressReport::getLastPosition)
                 .reduce(partitions.getPosition(), Math::max);
-        return new LogCommand.AcceptRollback(term, incarnation, lastPosition + SKIPPED_POSITION_COUNT, copyPositions);
+        return new LogCommand.RecoverFromStores(
+                new LogCommand.AcceptRollback(term, incarnation, lastPosition + SKIPPED_POSITION_COUNT, copyPositions),
+                listRecoveredStarts(),
+                createLockWitness(incarnation, storedLockWitness));
+    }
+
+    /** Positions that every partition has keep their incarnations, so that a backup which ends at one can continue. */
+    private List<LogWitness> listRecoveredStarts() {
+        ProgressReport latest = Collections.max(
+                reports.values(),
+                Comparator.comparingLong(report -> report.witness().position()));
+        long firstPosition = partitions.getPosition() + 1;
+        long lastPosition = Arrays.stream(copyPositions).reduce(latest.witness().position(), Math::min);
+        if (lastPosition < firstPosition) {
+            return List.of();
+        }
+        return Stream.concat(
+                        latest.recoveryState().incarnationStarts().stream()
+                                .filter(start -> start.position() <= lastPosition)
+                                .map(start ->
+                                        new LogWitness(Math.max(start.position(), firstPosition), start.incarnation())),
+                        Stream.of(new LogWitness(lastPosition + 1, LogWitness.LOST_INCARNATION)))
+                .toList();
+    }
+
+    /**
+     * The lock service may have been rolled back too, and a store can have items of sessions that its witness lacks. No
+     * lock history includes the result, so the service always skips session ids past it, and restores its rollout.
+     */
+    private LockWitness createLockWitness(long incarnation, LockWitness storedWitness) {
+        List<LockWitness> witnesses = Stream.concat(
+                        reports.values().stream()
+                                .map(report -> report.recoveryState().lockWitness()),
+                        Stream.of(storedWitness))
+                .toList();
+        return new LockWitness(
+                List.of(new LockWitness.Incarnation(incarnation, 1)),
+                witnesses.stream().mapToLong(LockWitness::lastSessionId).max().orElseThrow(),
+                witnesses.stream().mapToLong(LockWitness::lastToken).max().orElseThrow(),
+                witnesses.stream()
+                        .mapToLong(LockWitness::placementVersion)
+                        .max()
+                        .orElseThrow(),
+                witnesses.stream()
+                        .map(LockWitness::rollout)
+                        .max(Comparator.comparingLong(LockWitness.Rollout::number))
+                        .orElseThrow());
     }
 }

@@ -16,6 +16,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.worker.context.WorkerSettings;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -64,10 +65,7 @@ class LockRollbackTest {
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void keepsDeployedPlugins(boolean areAllRestarted) {
-        var placement = new PlacementClient(cluster.servers.getAdminContext());
-        cluster.waitUntil(placement::isConnected);
-        placement.sendRequest(new PlacementProtocol.ActivatePlugins(1, "deployed", ""));
-        cluster.runMillis(100);
+        deployPlugins();
         assertThat(incrementCounter()).isEqualTo("deployed 1");
 
         if (areAllRestarted) {
@@ -99,6 +97,33 @@ class LockRollbackTest {
 
         assertThat(cluster.measureDuration(() -> incrementCounter(3))).isLessThan(Duration.ofSeconds(5));
         assertThat(incrementCounter()).isEqualTo("initial 2");
+    }
+
+    /** A log that has lost no position continues without an operator. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void keepsDeployedPluginsWhenLogIsRolledBackToo(int lostEditCount) throws IOException {
+        deployPlugins();
+        IntStream.range(0, lostEditCount).forEach(_ -> incrementCounter());
+        cluster.runMillis(10_000);
+        cluster.servers.getNodes().forEach(ClusterNode::losePower);
+        cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+
+        rollBackReplicas();
+        if (lostEditCount > 0) {
+            LogRollbackTest.acceptRollback(cluster, false);
+        }
+        cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+
+        assertThat(incrementCounter()).isEqualTo("deployed " + (lostEditCount + 1));
+    }
+
+    private void deployPlugins() {
+        var placement = new PlacementClient(cluster.servers.getAdminContext());
+        cluster.waitUntil(placement::isConnected);
+        placement.sendRequest(new PlacementProtocol.ActivatePlugins(1, "deployed", ""));
+        cluster.runMillis(100);
+        placement.close();
     }
 
     private void rollBackReplicas() {

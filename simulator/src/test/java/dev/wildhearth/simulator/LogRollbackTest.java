@@ -8,6 +8,8 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogAdminClient;
+import dev.wildhearth.cluster.log.LogHead;
+import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.commitlog.RollbackAcceptance;
 import dev.wildhearth.game.Materials;
 import dev.wildhearth.runtime.Role;
@@ -26,6 +28,7 @@ import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -224,7 +227,6 @@ class LogRollbackTest {
     }
 
     @Test
-    @KnownBug(id = "core-17", failure = "unique item ids.*duplicate")
     void issuesNewItemIdsAfterAcceptedRollbackOfLogAndLockService() throws IOException {
         assertItemIdsStayUnique(List.of(Role.COMMITLOG, Role.LOCK));
     }
@@ -232,6 +234,42 @@ class LogRollbackTest {
     @Test
     void issuesNewItemIdsAfterAcceptedRollbackOfLog() throws IOException {
         assertItemIdsStayUnique(List.of(Role.COMMITLOG));
+    }
+
+    /** A continuous backup goes on only if the log contains its last witness. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptedRollbackContainsOnlyWitnessesWhoseEditsStoresHave(boolean areStoresRolledBack) throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            var disks = new DiskDamage(cluster.servers);
+            var witnesses = new ArrayList<LogWitness>();
+            for (int count = 0; count < 2; count++) {
+                cluster.restartAfterPowerLoss();
+                cluster.saveEdit(player, Town.changeAllChunks());
+                LogHead head = fetchHead(cluster);
+                witnesses.add(head.createWitness(head.position()));
+            }
+            cluster.runMillis(200);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+            if (areStoresRolledBack) {
+                cluster.servers.getNodes(Role.CHUNKSTORE).forEach(node -> rollBackWithWitness(disks, node));
+            }
+
+            acceptRollback(cluster, false);
+
+            LogHead head = fetchHead(cluster);
+            assertThat(witnesses).map(head::containsWitness).containsOnly(!areStoresRolledBack);
+        }
+    }
+
+    private static LogHead fetchHead(TestCluster cluster) {
+        var head = new CompletableFuture<LogHead>();
+        var log = new LogAdminClient(cluster.servers.getAdminContext());
+        log.fetchHead(head::complete);
+        cluster.waitUntil(head::isDone);
+        log.close();
+        return head.join();
     }
 
     private static void assertViewFollowsAcceptedRollback(boolean restartsGatewaysAndWorkers) throws IOException {
@@ -302,7 +340,7 @@ class LogRollbackTest {
         return Actions.grantItemsToPlayer(recipient.getPlayerId(), List.of(TestCluster.createStone(count)), 0, 0);
     }
 
-    private static void acceptRollback(TestCluster cluster, boolean allowsPartialEdits) throws IOException {
+    static void acceptRollback(TestCluster cluster, boolean allowsPartialEdits) throws IOException {
         for (ClusterNode replica : cluster.servers.getNodes(Role.COMMITLOG)) {
             replica.crashProcess();
             RollbackAcceptance.writeRequest(replica.getMachine().getDisk(), allowsPartialEdits);

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * New records of all the partitions that a store follows. An empty message is a heartbeat.
@@ -11,6 +12,7 @@ import java.util.List;
  * @param laggingPartitions partitions that have more records up to {@code position} than were sent
  * @param truncatedPartitions partitions whose next records are gone, and which are no longer followed
  * @param histories present after each choice of a branch and each follow request
+ * @param recoveryState present at the start of the feed, and after each change
  */
 public record FeedMessage(
         long followCount,
@@ -19,7 +21,8 @@ public record FeedMessage(
         List<Slice> slices,
         List<Integer> laggingPartitions,
         List<Integer> truncatedPartitions,
-        List<PartitionHistory.Entry> histories) {
+        List<PartitionHistory.Entry> histories,
+        Optional<RecoveryState> recoveryState) {
     /** Consecutive records of one partition, in the format of {@link RecordCursor}. */
     public record Slice(int partition, byte[] records) {}
 }

@@ -25,6 +25,18 @@ public record LogHead(long position, long wallClockMillis, List<LogWitness> inca
                         .orElse(0));
     }
 
+    /** Returns {@code candidate}, or the first position after an accepted rollback that has skipped it. */
+    public long skipLostPositions(long candidate) {
+        if (createWitness(candidate).incarnation() != LogWitness.LOST_INCARNATION) {
+            return candidate;
+        }
+        return incarnationStarts.stream()
+                .filter(start -> start.position() > candidate && start.incarnation() != LogWitness.LOST_INCARNATION)
+                .mapToLong(LogWitness::position)
+                .findFirst()
+                .orElse(candidate);
+    }
+
     /** Returns whether {@code witness} is part of this history. With an incarnation of 0, only its position is compared. */
     public boolean containsWitness(LogWitness witness) {
         return witness.position() <= position

@@ -10,7 +10,8 @@ import java.util.List;
  * @param witness the last position that the store has received
  * @param isFlushed whether no copy has received a position beyond that of its entry
  */
-public record ProgressReport(long epoch, LogWitness witness, boolean isFlushed, List<Entry> entries) {
+public record ProgressReport(
+        long epoch, LogWitness witness, RecoveryState recoveryState, boolean isFlushed, List<Entry> entries) {
     /** What a store says about one copy. */
     public enum Kind {
         /** The copy is complete and durable up to the entry's position. */

@@ -69,7 +69,8 @@ final class ProgressReporter {
         List<ProgressReport.Entry> entries = List.copyOf(entriesByPartition.values());
         boolean isFlushed = entries.stream()
                 .allMatch(entry -> receivedPositions.applyAsLong(entry.partition()) <= entry.position());
-        leader.send(new ProgressReport(leader.getEpoch(), witnessFile.getWitness(), isFlushed, entries));
+        leader.send(new ProgressReport(
+                leader.getEpoch(), witnessFile.getWitness(), witnessFile.getRecoveryState(), isFlushed, entries));
         entriesByPartition.replaceAll((partition, entry) -> entry.kind() == ProgressReport.Kind.COPY_STARTED
                 ? new ProgressReport.Entry(partition, ProgressReport.Kind.COPYING, 0)
                 : entry);

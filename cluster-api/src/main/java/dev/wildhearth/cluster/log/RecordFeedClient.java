@@ -238,6 +238,7 @@ public final class RecordFeedClient implements RecordFeed {
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
             witnessFile.advanceWitness(new LogWitness(message.position(), message.incarnation()));
+            message.recoveryState().ifPresent(witnessFile::advanceRecoveryState);
             for (PartitionHistory.Entry entry : message.histories()) {
                 if (subscriptions.containsKey(entry.partition())) {
                     listener.onBranchChosen(entry.partition(), entry.history().branchPosition());

@@ -1,5 +1,10 @@
 package dev.wildhearth.cluster.log;
 
+import dev.wildhearth.cluster.lock.LockWitness;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.Codec;
+import dev.wildhearth.codec.Codecs;
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.Disk;
 import dev.wildhearth.runtime.NodeContext;
@@ -11,41 +16,65 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The latest {@link LogWitness} that a store has received, which reaches its disk within {@link #WRITE_INTERVAL}. An old,
- * missing or damaged file only shortens the history that the store can check, so errors do not stop the store.
+ * The latest {@link LogWitness} and {@link RecoveryState} that a store has received, which reach its disk within
+ * {@link #WRITE_INTERVAL}. An old, missing or damaged file only shortens the history that the store can report, so errors
+ * do not stop the store.
  */
 final class WitnessFile {
     private static final Logger LOGGER = LoggerFactory.getLogger(WitnessFile.class);
     private static final String FILE_NAME = "log-witness";
     private static final Duration WRITE_INTERVAL = Duration.ofMillis(500);
-    private static final int FORMAT_VERSION = 1;
-    /** The format version, position, incarnation and checksum. */
-    private static final int FILE_BYTES = 2 * Integer.BYTES + 2 * Long.BYTES;
+    private static final int FORMAT_VERSION = 2;
+
+    /** The format version, position and incarnation. The recovery state (since version 2) and a checksum follow. */
+    private static final int HEADER_BYTES = Integer.BYTES + 2 * Long.BYTES;
+
+    private static final int MAX_FILE_BYTES = 4096;
+    private static final Codec<RecoveryState> STATE_CODEC = Codecs.derive(RecoveryState.class);
+
+    private record Contents(LogWitness witness, RecoveryState state) {
+        static final Contents NONE = new Contents(LogWitness.NONE, RecoveryState.NONE);
+    }
 
     private final NodeContext context;
     private final BlockingExecutor writer;
-    private LogWitness witness = LogWitness.NONE;
+    private Contents contents = Contents.NONE;
     private boolean isWritePending;
 
     WitnessFile(NodeContext context) {
         this.context = context;
         writer = context.loop().createBackgroundExecutor("log-witness");
         try {
-            witness = readWitness(context.disk());
-        } catch (IOException e) {
+            contents = readContents(context.disk());
+        } catch (IOException | DecodingException e) {
             LOGGER.warn("Cannot read the log's last position: file={} error={}", FILE_NAME, e.toString());
         }
     }
 
     LogWitness getWitness() {
-        return witness;
+        return contents.witness();
+    }
+
+    RecoveryState getRecoveryState() {
+        return contents.state();
     }
 
     void advanceWitness(LogWitness received) {
-        if (received.position() > witness.position()) {
-            witness = received;
+        if (received.position() > getWitness().position()) {
+            contents = new Contents(received, contents.state());
             scheduleWrite();
         }
+    }
+
+    /** A lock witness takes no position, so the sender's can be older than the stored one. */
+    void advanceRecoveryState(RecoveryState received) {
+        LockWitness storedWitness = contents.state().lockWitness();
+        contents = new Contents(
+                getWitness(),
+                storedWitness.includesWitness(received.lockWitness())
+                        ? new RecoveryState(received.incarnationStarts(), storedWitness)
+                        : received);
+        scheduleWrite();
     }
 
     private void scheduleWrite() {
@@ -56,49 +85,63 @@ final class WitnessFile {
     }
 
     private void submitWrite() {
-        LogWitness submitted = witness;
+        Contents submitted = contents;
         writer.submit(
-                () -> writeWitness(context.disk(), submitted), this::finishWrite, _ -> finishWrite(LogWitness.NONE));
+                () -> writeContents(context.disk(), submitted), this::finishWrite, _ -> finishWrite(Contents.NONE));
     }
 
-    private void finishWrite(LogWitness written) {
+    private void finishWrite(Contents written) {
         isWritePending = false;
-        if (!written.equals(witness)) {
+        if (!written.equals(contents)) {
             scheduleWrite();
         }
     }
 
-    private static LogWitness writeWitness(Disk disk, LogWitness witness) throws IOException {
+    private static Contents writeContents(Disk disk, Contents contents) throws IOException {
         try (Disk.File file = disk.openFile(FILE_NAME)) {
             boolean isNew = file.getSize() == 0;
-            file.write(0, encodeWitness(witness));
+            file.write(0, encodeContents(contents, FORMAT_VERSION));
             file.sync();
             if (isNew) {
                 disk.syncDirectory();
             }
         }
-        return witness;
+        return contents;
     }
 
-    private static LogWitness readWitness(Disk disk) throws IOException {
+    private static Contents readContents(Disk disk) throws IOException {
         if (!disk.listFiles().contains(FILE_NAME)) {
-            return LogWitness.NONE;
+            return Contents.NONE;
         }
         try (Disk.File file = disk.openFile(FILE_NAME)) {
-            if (file.getSize() < FILE_BYTES) {
-                return LogWitness.NONE;
-            }
-            ByteBuffer bytes = ByteBuffer.wrap(file.read(0, FILE_BYTES));
-            var stored = new LogWitness(bytes.getLong(Integer.BYTES), bytes.getLong(Integer.BYTES + Long.BYTES));
-            return encodeWitness(stored).equals(bytes) ? stored : LogWitness.NONE;
+            return file.getSize() < HEADER_BYTES
+                    ? Contents.NONE
+                    : decodeContents(file.read(0, (int) Math.min(file.getSize(), MAX_FILE_BYTES)));
         }
     }
 
-    private static ByteBuffer encodeWitness(LogWitness witness) {
-        ByteBuffer bytes = ByteBuffer.allocate(FILE_BYTES)
-                .putInt(FORMAT_VERSION)
-                .putLong(witness.position())
-                .putLong(witness.incarnation());
+    /** {@code bytes} can end with the rest of longer, earlier contents. */
+    private static Contents decodeContents(byte[] bytes) {
+        ByteBuffer header = ByteBuffer.wrap(bytes);
+        int formatVersion = Math.clamp(header.getInt(), 1, FORMAT_VERSION);
+        var stored = new Contents(
+                new LogWitness(header.getLong(), header.getLong()),
+                formatVersion == 1
+                        ? RecoveryState.NONE
+                        : STATE_CODEC.read(new ByteReader(bytes, HEADER_BYTES, bytes.length - HEADER_BYTES)));
+        ByteBuffer expected = encodeContents(stored, formatVersion);
+        return expected.equals(ByteBuffer.wrap(bytes, 0, Math.min(bytes.length, expected.limit())))
+                ? stored
+                : Contents.NONE;
+    }
+
+    private static ByteBuffer encodeContents(Contents contents, int formatVersion) {
+        byte[] state = formatVersion == 1 ? new byte[0] : STATE_CODEC.encode(contents.state());
+        ByteBuffer bytes = ByteBuffer.allocate(HEADER_BYTES + state.length + Integer.BYTES)
+                .putInt(formatVersion)
+                .putLong(contents.witness().position())
+                .putLong(contents.witness().incarnation())
+                .put(state);
         var checksum = new CRC32C();
         checksum.update(bytes.array(), 0, bytes.position());
         return bytes.putInt((int) checksum.getValue()).flip();

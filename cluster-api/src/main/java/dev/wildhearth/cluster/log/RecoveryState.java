@@ -1,0 +1,16 @@
+package dev.wildhearth.cluster.log;
+
+import dev.wildhearth.cluster.lock.LockWitness;
+import java.util.List;
+
+/**
+ * What a rolled-back log needs besides the records to continue. Each store keeps a copy.
+ *
+ * @param incarnationStarts the first position of each of the latest incarnations, in ascending order
+ */
+public record RecoveryState(List<LogWitness> incarnationStarts, LockWitness lockWitness) {
+    public static final RecoveryState NONE = new RecoveryState(List.of(), LockWitness.NONE);
+
+    /** With this many incarnations, a store's copy fits in one disk sector. */
+    public static final int MAX_INCARNATION_COUNT = 8;
+}
