@@ -46,7 +46,7 @@ public class ServerAssembly {
         return context;
     }
 
-    public Server createLockServer(LockSettings settings, ConsensusSettings consensus) {
+    public LockServer createLockServer(LockSettings settings, ConsensusSettings consensus) {
         return HealthMonitor.attachTo(
                 context,
                 new LockServer(

@@ -5,6 +5,7 @@ import dev.wildhearth.cluster.lock.LockAdminProtocol;
 import dev.wildhearth.cluster.lock.ProbeProtocol;
 import dev.wildhearth.cluster.lock.SessionProtocol;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.consensus.Replica;
 import dev.wildhearth.consensus.verdict.VerdictMonitor;
 import dev.wildhearth.runtime.NodeContext;
@@ -52,6 +53,11 @@ public final class LockServer implements Server {
                 sessionEndpoint::getConnectedPeers,
                 (reporter, sessionId) -> term.ifPresent(current -> current.sessions.recordExit(reporter, sessionId)));
         node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state.sessions));
+    }
+
+    /** Returns the latest rollout that this replica has applied. */
+    public PluginRollout getRollout() {
+        return context.state().getRollout();
     }
 
     @Override

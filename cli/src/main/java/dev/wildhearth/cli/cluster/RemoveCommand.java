@@ -5,7 +5,11 @@ import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.MetricSamples;
 import dev.wildhearth.launcher.NodeListEditor;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.launcher.plugin.PluginFetcher;
+import dev.wildhearth.launcher.plugin.PluginQuorum;
+import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import java.io.PrintWriter;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -20,6 +24,8 @@ import picocli.CommandLine.Option;
         description =
                 "Marks a node as retiring, waits until the cluster no longer needs it, unlists it, and stops it if it runs on this machine.")
 final class RemoveCommand implements Runnable {
+    private static final Duration ROLLOUT_TIMEOUT = Duration.ofSeconds(3);
+
     @Mixin
     private final DirectoryOption directoryOption = new DirectoryOption();
 
@@ -84,13 +90,29 @@ final class RemoveCommand implements Runnable {
 
     private static boolean isDrained(Cluster cluster, NodeId nodeId) {
         return switch (nodeId.role()) {
-            case LOCK, COMMITLOG -> hasReplicaRetired(cluster, nodeId);
+            case LOCK -> hasReplicaRetired(cluster, nodeId) && !holdsRequiredPlugins(cluster, nodeId);
+            case COMMITLOG -> hasReplicaRetired(cluster, nodeId);
             case CHUNKSTORE ->
                 cluster.fetchLogStatus()
                         .filter(status -> status.isDrained(nodeId))
                         .isPresent();
-            case WORKER, GATEWAY, ADMIN -> true;
+            case WORKER -> !holdsRequiredPlugins(cluster, nodeId);
+            case GATEWAY, ADMIN -> true;
         };
+    }
+
+    /** Returns whether {@code nodeId} has deployed plug-ins that no majority of the remaining lock replicas can store. */
+    private static boolean holdsRequiredPlugins(Cluster cluster, NodeId nodeId) {
+        var quorum = new PluginQuorum(cluster, cluster.getConfig().getTargetNodes(Role.LOCK));
+        return new PluginFetcher(cluster)
+                .findRollout(ROLLOUT_TIMEOUT)
+                .map(rollout -> rollout.listVersions().stream()
+                        .filter(version -> RunningPlugins.findVersion(
+                                        cluster.getAdminContext(), List.of(nodeId), version)
+                                .isPresent())
+                        .anyMatch(version -> !quorum.tryStoreVersion(version)))
+                // A worker can also be removed from a stopped cluster.
+                .orElse(nodeId.role() == Role.LOCK);
     }
 
     /** Returns whether a majority of the remaining replicas answers, and all that do have the new file and members. */

@@ -4,6 +4,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cli.plugin.JarRuleSource;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
+import dev.wildhearth.launcher.plugin.PluginReplica;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
@@ -33,7 +34,7 @@ record ServerFactory(
         directoryCheck.discardInitialState();
         var assembly = new ServerAssembly(context, settings.world());
         return switch (context.nodeId().role()) {
-            case LOCK -> assembly.createLockServer(settings.lock(), settings.consensus());
+            case LOCK -> createLockServer(assembly);
             case COMMITLOG -> assembly.createCommitLog(settings.commitlog(), settings.consensus());
             case CHUNKSTORE -> {
                 Server store = createChunkStore(assembly);
@@ -44,6 +45,12 @@ record ServerFactory(
             case GATEWAY -> createGateway(assembly);
             case ADMIN -> throw new IllegalArgumentException("role has no server: id=" + context.nodeId());
         };
+    }
+
+    private Server createLockServer(ServerAssembly assembly) {
+        var server = assembly.createLockServer(settings.lock(), settings.consensus());
+        new PluginReplica(context, directory, server::getRollout, server::hasWorkerSession).startReplication();
+        return server;
     }
 
     private Server createWorker(ServerAssembly assembly) throws IOException {

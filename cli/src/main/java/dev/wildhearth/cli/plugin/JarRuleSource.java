@@ -10,7 +10,6 @@ import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.os.BackgroundThreads;
@@ -105,9 +104,7 @@ public final class JarRuleSource implements RuleSource {
     }
 
     private void stageVersion(String version, Consumer<PluginProtocol.Response> callback) {
-        List<NodeId> peers = context.topology().getNodes(Role.WORKER).stream()
-                .filter(workerId -> !workerId.equals(context.nodeId()))
-                .toList();
+        List<NodeId> peers = PluginStore.listPeers(context);
         Consumer<Exception> onFailure = failure -> {
             LOGGER.warn("cannot stage plug-ins: version={} cause={}", version, failure.toString());
             callback.accept(new PluginProtocol.Failed(String.valueOf(failure.getMessage())));

@@ -5,22 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
+import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
+import dev.wildhearth.launcher.plugin.PluginStore;
+import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.disk.DurableFiles;
-import dev.wildhearth.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class DeploymentFaultsIT {
     private static final NodeId WORKER_ID = NodeId.parse("worker-0");
+    private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(20);
     private static final String SOURCE = """
             import dev.wildhearth.api.*;
             public class TestPlugin implements GamePlugin {
@@ -90,25 +96,91 @@ class DeploymentFaultsIT {
     }
 
     @Test
-    @KnownBug(id = "rule-8", failure = "no worker has the deployed plug-ins")
-    void keepsDeployedVersionAfterAllWorkersLoseTheirDisks() throws IOException {
+    void keepsDeployedVersionsAfterAllWorkersAndOneLockReplicaLoseTheirDisks() throws IOException {
         deployVersion("first");
+        deployVersion("second");
 
-        cluster.getCluster().killNodes(List.of(WORKER_ID));
-        DurableFiles.deleteRecursively(cluster.getCluster().getDirectory().getDataDirectory(WORKER_ID));
-        cluster.getCluster().startNodes(List.of(WORKER_ID));
+        cluster.getCluster().killNodes(List.of(NodeId.parse("lock-0")));
+        replaceWorkerDisk();
+
+        waitForRunningJar("second.jar");
+        cluster.runCommand("plugins rollback").assertSuccess();
+        waitForRunningJar("first.jar");
+    }
+
+    /** Version 0.2.0 stored the jars only on workers. */
+    @Test
+    void lockReplicasFetchVersionsThatOnlyWorkersHave() throws IOException {
+        deployVersion("first");
+        deployVersion("second");
+        List<NodeId> replicas = cluster.getCluster().getConfig().getNodes(Role.LOCK);
+        cluster.getCluster().killNodes(replicas);
+        replicas.forEach(replica -> DurableFiles.deleteRecursively(getVersionRoot(replica)));
+        cluster.getCluster().startNodes(replicas);
+
+        PluginRollout rollout = new PluginFetcher(cluster.getCluster()).fetchRollout(RunningCluster.TIMEOUT);
         Polling.waitUntil(
-                () -> cluster.getCluster().fetchStatus(WORKER_ID).hasAnswered(),
-                RunningCluster.TIMEOUT,
-                () -> "the worker has not started");
+                () -> replicas.stream().allMatch(replica -> hasVersions(replica, rollout)),
+                FETCH_TIMEOUT,
+                () -> "a lock replica lacks a version");
+        replaceWorkerDisk();
 
-        var fetcher = new PluginFetcher(cluster.getCluster());
-        fetcher.copyVersion(fetcher.fetchRollout(RunningCluster.TIMEOUT).version(), root.resolve("fetched"));
-        assertThat(root.resolve("fetched/first.jar")).exists();
+        waitForRunningJar("second.jar");
     }
 
     @Test
-    @KnownBug(id = "rule-14", failure = "no worker has the plug-ins")
+    void removesLockReplicaOnlyAfterRemainingMajorityHasVersions() throws IOException {
+        deployVersion("first");
+        deployVersion("second");
+        PluginRollout rollout = new PluginFetcher(cluster.getCluster()).fetchRollout(RunningCluster.TIMEOUT);
+        cluster.runCommand("cluster add --role lock --host local-0").assertSuccess();
+        List<NodeId> replicas = cluster.getCluster().getConfig().getNodes(Role.LOCK);
+        Polling.waitUntil(
+                () -> replicas.stream().allMatch(replica -> hasVersions(replica, rollout)),
+                FETCH_TIMEOUT,
+                () -> "a lock replica lacks a version");
+        cluster.getCluster().killNodes(List.of(WORKER_ID));
+        replicas.stream().skip(1).forEach(replica -> DurableFiles.deleteAtomically(getVersionRoot(replica)));
+
+        cluster.runCommand("cluster remove --id lock-0").assertSuccess();
+
+        replaceWorkerDisk();
+        waitForRunningJar("second.jar");
+        cluster.runCommand("plugins rollback").assertSuccess();
+    }
+
+    @Test
+    void refusesDeploymentThatNoMajorityOfLockReplicasCanStore() throws IOException {
+        for (String replica : List.of("lock-0", "lock-1")) {
+            Files.createFile(getVersionRoot(NodeId.parse(replica)));
+        }
+
+        cluster.runCommand("plugins deploy", "--from", buildVersion("first", ""))
+                .assertFailure("unchanged", "no majority of lock replicas");
+
+        assertThat(new PluginFetcher(cluster.getCluster()).fetchRollout(RunningCluster.TIMEOUT))
+                .isEqualTo(PluginRollout.NONE);
+    }
+
+    /** A restore puts its jars into {@code plugins/} too. */
+    @Test
+    void rollsBackToInstalledJarsAfterAllWorkersLoseTheirDisks() throws IOException {
+        Path pluginDirectory = cluster.getCluster().getDirectory().getPluginDirectory();
+        DurableFiles.copyFile(
+                buildVersion("installed", "").resolve("installed.jar"), pluginDirectory.resolve("installed.jar"));
+        replaceWorkerDisk();
+        waitForRunningJar("installed.jar");
+        deployVersion("first");
+
+        DurableFiles.deleteRecursively(pluginDirectory);
+        replaceWorkerDisk();
+
+        waitForRunningJar("first.jar");
+        cluster.runCommand("plugins rollback").assertSuccess();
+        waitForRunningJar("installed.jar");
+    }
+
+    @Test
     void rollsBackAfterAllWorkersAreReplaced() throws IOException {
         deployVersion("first");
         deployVersion("second");
@@ -119,6 +191,31 @@ class DeploymentFaultsIT {
         cluster.runCommand("cluster remove --id worker-0").assertSuccess();
 
         cluster.runCommand("plugins rollback").assertSuccess();
+    }
+
+    private void replaceWorkerDisk() {
+        cluster.getCluster().killNodes(List.of(WORKER_ID));
+        DurableFiles.deleteRecursively(cluster.getCluster().getDirectory().getDataDirectory(WORKER_ID));
+        cluster.getCluster().startNodes(List.of(WORKER_ID));
+    }
+
+    private void waitForRunningJar(String name) {
+        Polling.waitUntil(
+                () -> RunningPlugins.groupWorkers(cluster.getCluster(), Duration.ofSeconds(3)).keySet().stream()
+                        .flatMap(List::stream)
+                        .anyMatch(jar -> jar.name().equals(name)),
+                FETCH_TIMEOUT,
+                () -> "the worker does not run the jar: name=" + name);
+    }
+
+    private Path getVersionRoot(NodeId nodeId) {
+        return cluster.getCluster().getDirectory().getDataDirectory(nodeId).resolve("plugin-versions");
+    }
+
+    private boolean hasVersions(NodeId nodeId, PluginRollout rollout) {
+        return Stream.of(rollout.version(), rollout.previousVersion())
+                .allMatch(
+                        version -> PluginStore.hasVersion(getVersionRoot(nodeId).resolve(version), version));
     }
 
     private void startWorker() {

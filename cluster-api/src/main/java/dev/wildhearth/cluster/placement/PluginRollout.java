@@ -17,6 +17,11 @@ public record PluginRollout(long number, String version, String previousVersion,
         return awaitedSessions.isEmpty();
     }
 
+    /** Returns the versions whose jars must be kept: this one, and the one that a rollback activates. */
+    public List<String> listVersions() {
+        return number == 0 ? List.of() : List.of(version, previousVersion);
+    }
+
     public PluginRollout withoutSession(SessionId sessionId) {
         return new PluginRollout(
                 number,

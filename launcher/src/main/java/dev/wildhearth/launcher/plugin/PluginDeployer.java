@@ -5,9 +5,11 @@ import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.NodeStatus;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -88,6 +90,10 @@ public final class PluginDeployer implements AutoCloseable {
     private PluginRollout activateVersion(
             List<NodeId> workers, PluginRollout current, String version, String previousVersion) {
         sendToWorkers(workers, new PluginProtocol.StageVersion(version));
+        var quorum = new PluginQuorum(cluster, fetchLockVoters());
+        quorum.storeVersion(version);
+        // A previous version that is lost or damaged must not prevent its replacement.
+        var _ = quorum.tryStoreVersion(previousVersion);
         long number = version.equals(current.version()) ? current.number() : current.number() + 1;
         var request = new PlacementProtocol.ActivatePlugins(number, version, previousVersion);
         Polling.waitUntil(
@@ -106,6 +112,16 @@ public final class PluginDeployer implements AutoCloseable {
                     "a concurrent command has activated other plug-ins: version=" + result.version());
         }
         return result;
+    }
+
+    private List<NodeId> fetchLockVoters() {
+        return Polling.waitForValue(
+                () -> cluster.fetchStatuses(cluster.getConfig().getNodes(Role.LOCK)).stream()
+                        .filter(NodeStatus::leader)
+                        .map(NodeStatus::voters)
+                        .findFirst(),
+                LIST_TIMEOUT,
+                () -> "the lock service has no leader");
     }
 
     private void sendToWorkers(List<NodeId> workers, PluginProtocol.Request request) {

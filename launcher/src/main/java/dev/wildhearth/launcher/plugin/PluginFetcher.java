@@ -61,19 +61,21 @@ public record PluginFetcher(Cluster cluster) {
         return List.copyOf(activationsByNumber.values());
     }
 
-    /** Writes the jars of {@code version} into the empty {@code outputDirectory}, from the cluster directory or a worker. */
+    /** Writes the jars of {@code version} into the empty {@code outputDirectory}, from a node or the cluster directory. */
     public void copyVersion(String version, Path outputDirectory) {
         ClusterDirectory directory = cluster.getDirectory();
-        List<NodeId> workers = cluster.getConfig().getNodes(Role.WORKER);
+        List<NodeId> nodeIds = PluginStore.STORING_ROLES.stream()
+                .flatMap(role -> cluster.getConfig().getNodes(role).stream())
+                .toList();
         DurableFiles.createDirectories(outputDirectory);
-        Optional<RunningPlugins> remote = RunningPlugins.findVersion(cluster.getAdminContext(), workers, version);
+        Optional<RunningPlugins> remote = RunningPlugins.findVersion(cluster.getAdminContext(), nodeIds, version);
         if (remote.isPresent()) {
             remote.get().downloadJars(outputDirectory);
         } else {
             Stream.concat(
                             Stream.of(directory.getPluginDirectory()),
-                            workers.stream()
-                                    .map(worker -> PluginStore.getVersionRoot(directory, worker)
+                            nodeIds.stream()
+                                    .map(nodeId -> PluginStore.getVersionRoot(directory, nodeId)
                                             .resolve(version)))
                     .filter(candidate -> PluginStore.hasVersion(candidate, version))
                     .limit(1)
@@ -82,7 +84,7 @@ public record PluginFetcher(Cluster cluster) {
         }
         if (!PluginStore.hasVersion(outputDirectory, version)) {
             throw new ClusterException(
-                    "no worker has the deployed plug-ins; start one that has them, or deploy them again: version="
+                    "no worker or lock replica has the deployed plug-ins; start one that has them, or deploy them again: version="
                             + version);
         }
     }

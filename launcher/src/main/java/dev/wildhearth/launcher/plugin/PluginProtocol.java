@@ -9,10 +9,10 @@ import java.util.List;
 import java.util.UUID;
 import java.util.stream.Collectors;
 
-/** Lets the administrator and workers list, read and upload plug-in jars. Each request has one response. */
+/** Lets the administrator, workers and lock replicas list, read and upload plug-in jars. Each request has one response. */
 public final class PluginProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("plugins", 2, Request.class, Response.class, Role.ADMIN, Role.WORKER);
+            Protocol.of("plugins", 3, Request.class, Response.class, Role.ADMIN, Role.WORKER, Role.LOCK);
 
     static final int PAGE_BYTES = 1 << 20;
 
@@ -35,7 +35,7 @@ public final class PluginProtocol {
     @Tag(3)
     public record WritePage(String version, String name, long offset, byte[] bytes) implements Request {}
 
-    /** Stores and loads a version that was uploaded, or that another worker has. It does not activate it. */
+    /** Stores a version that was uploaded, or that another node has. A worker loads it, but does not activate it. */
     @Tag(4)
     public record StageVersion(String version) implements Request {}
 

@@ -15,19 +15,27 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
-/** The versions of the plug-ins on a worker's disk, each a directory of jars. A missing one comes from another worker. */
+/** The versions of the plug-ins on the disk of a worker or lock replica, each a directory of jars. */
 public final class PluginStore {
+    static final List<Role> STORING_ROLES = List.of(Role.WORKER, Role.LOCK);
+
     private static final int RETAINED_VERSION_COUNT = 16;
 
     private final NodeContext context;
     private final Path versionRoot;
     private final Path uploadRoot;
     private final ActivationLog activations;
+
+    /** Spares the serving thread one pass over the jars for each peer. A download verifies the digests itself. */
+    private final Map<String, List<PluginProtocol.Jar>> jarsByVersion = new HashMap<>();
+
     private volatile PluginSnapshot running;
 
     public PluginStore(NodeContext context, ClusterDirectory directory, PluginSnapshot installed) {
@@ -36,6 +44,14 @@ public final class PluginStore {
         uploadRoot = directory.getDataDirectory(context.nodeId()).resolve("plugin-uploads");
         activations = openActivationLog(directory, context.nodeId());
         running = installed;
+    }
+
+    /** Returns the other nodes that may store a version, workers first. Call it on the event loop. */
+    public static List<NodeId> listPeers(NodeContext context) {
+        return STORING_ROLES.stream()
+                .flatMap(role -> context.topology().getNodes(role).stream())
+                .filter(nodeId -> !nodeId.equals(context.nodeId()))
+                .toList();
     }
 
     static Path getVersionRoot(ClusterDirectory directory, NodeId nodeId) {
@@ -104,19 +120,27 @@ public final class PluginStore {
                 current.getVersion(),
                 upload -> current.getFiles()
                         .forEach(jar -> DurableFiles.copyFile(jar, upload.resolve(jar.getFileName()))));
+        fetchVersion(version, peers);
+        return PluginSnapshot.openDirectory(resolveVersion(versionRoot, version));
+    }
+
+    /** Syncs an intact copy of {@code version} to this disk, unless it has one. Blocking, and for one thread. */
+    void fetchVersion(String version, List<NodeId> peers) {
         storeVersion(
                 version,
                 upload -> RunningPlugins.findVersion(context, peers, version)
                         .orElseThrow(() -> new ClusterException(
-                                "no worker has the plug-ins; deploy them again: version=" + version))
+                                "no worker or lock replica has the plug-ins; deploy them again: version=" + version))
                         .downloadJars(upload));
-        return PluginSnapshot.openDirectory(resolveVersion(versionRoot, version));
     }
 
     /** Marks {@code versions} as used, and deletes those that were used longest ago. For the thread of {@link #obtainVersion}. */
     public void retainVersions(List<String> versions) throws IOException {
         for (String version : versions) {
-            Files.setLastModifiedTime(resolveVersion(versionRoot, version), FileTime.from(Instant.now()));
+            Path stored = resolveVersion(versionRoot, version);
+            if (Files.exists(stored)) {
+                Files.setLastModifiedTime(stored, FileTime.from(Instant.now()));
+            }
         }
         DurableFiles.listDirectory(versionRoot).stream()
                 .sorted(Comparator.comparingLong(
@@ -148,8 +172,7 @@ public final class PluginStore {
 
     private PluginProtocol.Response answerRequest(PluginProtocol.Request request, boolean isAdmin) throws IOException {
         return switch (request) {
-            case PluginProtocol.ListJars list ->
-                new PluginProtocol.JarList(openVersion(list.version()).getJars());
+            case PluginProtocol.ListJars list -> new PluginProtocol.JarList(listJars(list.version()));
             case PluginProtocol.ListActivations _ -> new PluginProtocol.ActivationList(activations.listActivations());
             case PluginProtocol.ReadPage read ->
                 PluginSnapshot.readPage(
@@ -174,15 +197,15 @@ public final class PluginStore {
         return new PluginProtocol.Completed();
     }
 
-    private PluginSnapshot openVersion(String version) {
+    private List<PluginProtocol.Jar> listJars(String version) {
         if (isRunning(version)) {
-            return running;
+            return running.getJars();
         }
         Path stored = resolveVersion(versionRoot, version);
-        if (!hasVersion(stored, version)) {
+        if (!(jarsByVersion.containsKey(version) ? Files.isDirectory(stored) : hasVersion(stored, version))) {
             throw new ClusterException("unknown version: version=" + version);
         }
-        return PluginSnapshot.openDirectory(stored);
+        return jarsByVersion.computeIfAbsent(version, _ -> describeJars(stored));
     }
 
     private boolean isRunning(String version) {
@@ -190,10 +213,13 @@ public final class PluginStore {
     }
 
     public static boolean hasVersion(Path directory, String version) {
-        return Files.isDirectory(directory)
-                && version.equals(PluginProtocol.computeVersion(ClusterDirectory.listJars(directory).stream()
-                        .map(PluginSnapshot::describeJar)
-                        .toList()));
+        return Files.isDirectory(directory) && version.equals(PluginProtocol.computeVersion(describeJars(directory)));
+    }
+
+    private static List<PluginProtocol.Jar> describeJars(Path directory) {
+        return ClusterDirectory.listJars(directory).stream()
+                .map(PluginSnapshot::describeJar)
+                .toList();
     }
 
     private static Path resolveVersion(Path root, String version) {

@@ -8,8 +8,9 @@ import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.disk.DurableFiles;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -45,6 +46,11 @@ public final class RunningPlugins {
                 .getNodes(Role.WORKER)
                 .forEach(worker ->
                         responses.put(worker, sendRequest(context, worker, new PluginProtocol.ListJars(""), timeout)));
+        return groupResponses(responses);
+    }
+
+    private static Map<List<PluginProtocol.Jar>, List<NodeId>> groupResponses(
+            Map<NodeId, CompletableFuture<Optional<PluginProtocol.Response>>> responses) {
         var workersByJars = new LinkedHashMap<List<PluginProtocol.Jar>, List<NodeId>>();
         responses.forEach((worker, response) -> {
             if (response.join().orElse(null) instanceof PluginProtocol.JarList(List<PluginProtocol.Jar> jars)) {
@@ -70,43 +76,49 @@ public final class RunningPlugins {
                 .map(entry -> new RunningPlugins(context, entry.getValue(), entry.getKey()));
     }
 
-    /** Finds another worker that has {@code version}, whether or not it runs it. */
-    static Optional<RunningPlugins> findVersion(NodeContext context, List<NodeId> workers, String version) {
-        for (NodeId worker : workers) {
-            if (sendRequest(context, worker, new PluginProtocol.ListJars(version), PEER_TIMEOUT)
-                            .join()
-                            .orElse(null)
-                    instanceof PluginProtocol.JarList(List<PluginProtocol.Jar> jars)) {
-                return Optional.of(new RunningPlugins(context, List.of(worker), jars));
-            }
-        }
-        return Optional.empty();
+    /** Finds those of {@code nodeIds} that have {@code version}, whether or not they run it. */
+    public static Optional<RunningPlugins> findVersion(NodeContext context, List<NodeId> nodeIds, String version) {
+        var responses = new LinkedHashMap<NodeId, CompletableFuture<Optional<PluginProtocol.Response>>>();
+        nodeIds.forEach(nodeId -> responses.put(
+                nodeId, sendRequest(context, nodeId, new PluginProtocol.ListJars(version), PEER_TIMEOUT)));
+        return groupResponses(responses).entrySet().stream()
+                .findFirst()
+                .map(entry -> new RunningPlugins(context, entry.getValue(), entry.getKey()));
     }
 
-    /** Writes each jar into {@code outputDirectory}, from the first worker that sends it whole. */
+    /** Writes each jar into {@code outputDirectory}, from the first node that sends it whole. */
     public void downloadJars(Path outputDirectory) {
         for (PluginProtocol.Jar jar : jars) {
             if (!PluginProtocol.isJarName(jar.name())
                     || workers.stream()
                             .noneMatch(worker -> tryDownload(worker, jar, outputDirectory.resolve(jar.name())))) {
                 throw new ClusterException(
-                        "no worker sent a plug-in that it runs: name=%s ids=%s".formatted(jar.name(), workers));
+                        "no node sent an intact copy of a jar: name=%s ids=%s".formatted(jar.name(), workers));
             }
         }
     }
 
     private boolean tryDownload(NodeId worker, PluginProtocol.Jar jar, Path file) {
-        var contents = new ByteArrayOutputStream();
-        while (contents.size() < jar.sizeBytes()) {
-            var request = new PluginProtocol.ReadPage(PluginProtocol.computeVersion(jars), jar.name(), contents.size());
-            if (!(sendRequest(context, worker, request, REQUEST_TIMEOUT).join().orElse(null)
-                            instanceof PluginProtocol.Page(byte[] bytes))
-                    || bytes.length == 0) {
-                return false;
+        // A lock replica's heap may be smaller than a jar.
+        DurableFiles.replaceFile(file, "");
+        try (var output = new FileOutputStream(file.toFile())) {
+            long offset = 0;
+            while (offset < jar.sizeBytes()) {
+                var request = new PluginProtocol.ReadPage(PluginProtocol.computeVersion(jars), jar.name(), offset);
+                if (!(sendRequest(context, worker, request, REQUEST_TIMEOUT)
+                                        .join()
+                                        .orElse(null)
+                                instanceof PluginProtocol.Page(byte[] bytes))
+                        || bytes.length == 0) {
+                    return false;
+                }
+                output.write(bytes);
+                offset += bytes.length;
             }
-            contents.writeBytes(bytes);
+            output.getFD().sync();
+        } catch (IOException e) {
+            throw new UncheckedIOException("cannot write %s: %s".formatted(file, e), e);
         }
-        DurableFiles.replaceFile(file, new ByteArrayInputStream(contents.toByteArray()));
         return PluginSnapshot.describeJar(file).equals(jar);
     }
 
