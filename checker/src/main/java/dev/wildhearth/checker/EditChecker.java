@@ -137,13 +137,14 @@ final class EditChecker {
                                     formatKey(EditKey.of(request))));
         } else if (storedStatus == EditStatus.SAVED) {
             context.leases()
-                    .findIsolatedHolder(effects.getFirst().token(), request.sentMillis(), request.resolvedMillis())
+                    .findIsolatedHolder(effects.getFirst().token(), request)
                     .ifPresent(worker -> findings.addViolation(
                             Invariant.NO_ISOLATED_SAVES,
-                            "edit was sent and saved while its worker was cut off: worker=%s sentMillis=%d resolvedMillis=%d%s"
+                            "edit was executed and saved while its worker was cut off: worker=%s sentMillis=%d workerWaitMillis=%d resolvedMillis=%d%s"
                                     .formatted(
                                             worker,
                                             request.sentMillis(),
+                                            request.workerWaitMillis(),
                                             request.resolvedMillis(),
                                             formatKey(EditKey.of(request)))));
         }

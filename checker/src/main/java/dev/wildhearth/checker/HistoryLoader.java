@@ -34,9 +34,13 @@ final class HistoryLoader {
                 case Shard shard -> shards.add(shard);
                 case HistoryRecord.EditBlock block ->
                     EditBlockBuilder.decodeEdits(block).forEach(editConsumer);
-                case HistoryRecord.ReleasedEditBlock(long playerId, byte[] encodedEdits) ->
+                case HistoryRecord.EditBlockWithoutWaits(long playerId, Permissions permissions, byte[] encodedEdits) ->
                     EditBlockBuilder.decodeEdits(
-                                    new HistoryRecord.EditBlock(playerId, Permissions.UNRECORDED, encodedEdits))
+                                    new HistoryRecord.EditBlock(playerId, permissions, encodedEdits, new byte[0]))
+                            .forEach(editConsumer);
+                case HistoryRecord.ReleasedEditBlock(long playerId, byte[] encodedEdits) ->
+                    EditBlockBuilder.decodeEdits(new HistoryRecord.EditBlock(
+                                    playerId, Permissions.UNRECORDED, encodedEdits, new byte[0]))
                             .forEach(editConsumer);
                 case Observation observation -> observationConsumer.accept(observation);
                 case HistoryRecord.VersionDecrease decrease ->

@@ -4,6 +4,7 @@ import dev.wildhearth.checker.format.EvidenceReader;
 import dev.wildhearth.checker.format.LeaseRecord;
 import dev.wildhearth.checker.format.LeaseRecord.LeaseEvent;
 import dev.wildhearth.checker.format.ResourceIds;
+import dev.wildhearth.checker.format.SentEdit;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
@@ -63,11 +64,15 @@ final class LeaseChecker {
         return grant == null ? hasMissingEvents : grant.resourceId() == resourceId;
     }
 
-    /** Returns the holder of {@code token}, if it was cut off from the lock majority for the whole interval. */
-    Optional<String> findIsolatedHolder(long token, long startMillis, long endMillis) {
+    /** Returns the holder of {@code token}, if it was cut off from the lock majority from the execution of {@code edit} to its reply. The edit arrived after it was sent, which gives a lower bound on the time of its execution. */
+    Optional<String> findIsolatedHolder(long token, SentEdit edit) {
         return Optional.ofNullable(grantsByToken.get(token))
                 .map(grant -> workersBySession.get(grant.sessionId()))
-                .filter(worker -> connectivity.isIsolated(worker, members, startMillis, endMillis));
+                .filter(worker -> connectivity.isIsolated(
+                        worker,
+                        members,
+                        edit.sentMillis() + (connectivity.hasAccurateClock(worker) ? edit.workerWaitMillis() : 0),
+                        edit.resolvedMillis()));
     }
 
     private void addRecord(LeaseRecord record) {

@@ -20,6 +20,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /** Records what one client instance sends and receives. Use it on the client's scheduler. */
 public final class PlayerRecorder implements ClientListener {
@@ -91,7 +92,8 @@ public final class PlayerRecorder implements ClientListener {
     public void onEditResolved(EditResult result) {
         recordEdit(
                 unresolvedEdits.remove(result.sequenceNumber()),
-                EditStatus.valueOf(result.status().name()));
+                EditStatus.valueOf(result.status().name()),
+                TimeUnit.MICROSECONDS.toMillis(result.lockWaitMicros()));
     }
 
     @Override
@@ -118,7 +120,7 @@ public final class PlayerRecorder implements ClientListener {
     }
 
     private void flushRecords() {
-        unresolvedEdits.values().forEach(unresolved -> recordEdit(unresolved, EditStatus.UNKNOWN));
+        unresolvedEdits.values().forEach(unresolved -> recordEdit(unresolved, EditStatus.UNKNOWN, 0));
         unresolvedEdits.clear();
         history.appendRecord(resolvedEdits.takeBlock());
         inventory.flushViews();
@@ -126,7 +128,7 @@ public final class PlayerRecorder implements ClientListener {
         history.removeListener(this);
     }
 
-    private void recordEdit(UnresolvedEdit unresolved, EditStatus status) {
+    private void recordEdit(UnresolvedEdit unresolved, EditStatus status, long workerWaitMillis) {
         Edit edit = unresolved.edit();
         resolvedEdits.addEdit(new SentEdit(
                 playerId,
@@ -136,7 +138,8 @@ public final class PlayerRecorder implements ClientListener {
                 edit.getPayload().toByteArray(),
                 status,
                 unresolved.sentMillis(),
-                history.getClockMillis()));
+                history.getClockMillis(),
+                workerWaitMillis));
         if (resolvedEdits.getByteCount() >= EDIT_BLOCK_BYTES) {
             history.appendRecord(resolvedEdits.takeBlock());
         }

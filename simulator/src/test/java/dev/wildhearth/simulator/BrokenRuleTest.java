@@ -222,6 +222,22 @@ class BrokenRuleTest {
     }
 
     @Test
+    void detectsProbeBeforeExecutionOfEditThatArrivedBeforeIsolation() {
+        assertViolation(BrokenHandovers::breakProbeOrder, Invariant.NO_ISOLATED_SAVES, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            List<NodeId> worker = List.of(getWorkerId(0));
+            Fault loadDelay = cluster.links.blockBothWays(worker, cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            var result = cluster.startEdit(player, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
+            Fault isolation = cluster.links.blockBothWays(worker, cluster.servers.getNodeIds(Role.LOCK));
+            cluster.runMillis(100);
+            loadDelay.reversal().run();
+            cluster.runMillis(700);
+            isolation.reversal().run();
+            cluster.waitUntilSaved(result);
+        });
+    }
+
+    @Test
     void detectsUnconditionalTransfer() {
         assertForkedHistory(SimulationSettings.DEFAULTS, BrokenHandovers::breakTransferCondition, cluster -> {
             WorldSettings world = cluster.servers.getSettings().world();

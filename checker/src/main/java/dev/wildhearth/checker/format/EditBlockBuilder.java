@@ -14,6 +14,7 @@ public final class EditBlockBuilder {
     private final long playerId;
     private final Permissions permissions;
     private final ByteWriter writer = new ByteWriter();
+    private final ByteWriter waitWriter = new ByteWriter();
     private long sequenceNumber;
     private long sentMillis;
 
@@ -25,6 +26,7 @@ public final class EditBlockBuilder {
     public static List<SentEdit> decodeEdits(HistoryRecord.EditBlock block) {
         var edits = new ArrayList<SentEdit>();
         var reader = new ByteReader(block.encodedEdits());
+        var waitReader = new ByteReader(block.encodedWorkerWaits());
         long sequenceNumber = 0;
         long sentMillis = 0;
         while (reader.hasRemaining()) {
@@ -40,7 +42,8 @@ public final class EditBlockBuilder {
                     reader.readBytes(),
                     status,
                     sentMillis,
-                    resolvedMillis));
+                    resolvedMillis,
+                    waitReader.hasRemaining() ? waitReader.readLong() : 0));
         }
         return edits;
     }
@@ -52,6 +55,7 @@ public final class EditBlockBuilder {
         STATUS_CODEC.write(writer, edit.status());
         writer.writeInt(edit.actionId());
         writer.writeBytes(edit.payload());
+        waitWriter.writeLong(edit.workerWaitMillis());
         sequenceNumber = edit.sequenceNumber();
         sentMillis = edit.sentMillis();
     }
@@ -62,7 +66,8 @@ public final class EditBlockBuilder {
 
     /** Returns the edits added so far, and starts a new block. */
     public HistoryRecord.EditBlock takeBlock() {
-        var block = new HistoryRecord.EditBlock(playerId, permissions, writer.toByteArray());
+        var block = new HistoryRecord.EditBlock(playerId, permissions, writer.toByteArray(), waitWriter.toByteArray());
+        waitWriter.clear();
         writer.clear();
         sequenceNumber = 0;
         sentMillis = 0;

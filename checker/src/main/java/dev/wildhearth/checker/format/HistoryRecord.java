@@ -13,8 +13,14 @@ public sealed interface HistoryRecord {
     record Shard(int shardIndex, int shardCount) implements HistoryRecord {}
 
     /** Edits in the encoding of {@link EditBlockBuilder}. */
+    @Tag(11)
+    record EditBlock(long playerId, Permissions permissions, byte[] encodedEdits, byte[] encodedWorkerWaits)
+            implements HistoryRecord {}
+
+    /** The same, as release 0.2.0 wrote it. */
     @Tag(10)
-    record EditBlock(long playerId, Permissions permissions, byte[] encodedEdits) implements HistoryRecord {}
+    record EditBlockWithoutWaits(long playerId, Permissions permissions, byte[] encodedEdits)
+            implements HistoryRecord {}
 
     /** The same, as release 0.1.0 wrote it. */
     @Tag(2)
