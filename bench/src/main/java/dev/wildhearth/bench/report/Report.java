@@ -99,6 +99,14 @@ public record Report(
                 .filter(lag -> lag > MAX_GENERATOR_LAG_MILLIS)
                 .ifPresent(lag -> errors.add("the load generator was too slow: generator_lag_p99_ms=%s max=%s"
                         .formatted(lag, MAX_GENERATOR_LAG_MILLIS)));
+        List<String> exitedNodes = results.run().listUnplannedExits().stream()
+                .map(RunRecord.ProcessExit::node)
+                .distinct()
+                .toList();
+        if (!exitedNodes.isEmpty()
+                && limits.stream().noneMatch(limit -> limit.metric().equals("unplanned_process_exit_count"))) {
+            errors.add("nodes exited without a fault: ids=" + exitedNodes);
+        }
         double memoryLimitGib = scenario.deployment().serverMemoryLimitGib().orElse(Double.POSITIVE_INFINITY);
         evaluator
                 .computeWorstValue("server_memory_gib")

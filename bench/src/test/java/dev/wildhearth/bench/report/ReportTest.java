@@ -214,6 +214,19 @@ class ReportTest {
     }
 
     @Test
+    void unplannedExitFailsScenarioWithoutLimitOnExits() throws IOException {
+        exits.add(new RunRecord.ProcessExit("worker-1", 3, 4));
+
+        Report report = createReport("");
+
+        assertThat(report.errors()).containsExactly("nodes exited without a fault: ids=[worker-1]");
+        assertThat(report.passed()).isFalse();
+        assertThat(createReport("{metric: unplanned_process_exit_count, max: 1}")
+                        .errors())
+                .isEmpty();
+    }
+
+    @Test
     void refusesResultsWithAMissingShard() throws IOException {
         createReport("");
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.cli.faults;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.bench.cluster.ClusterOptions;
@@ -30,6 +31,9 @@ final class FaultScenario {
 
     private static final String SLOW_GENERATOR_ERROR = "the load generator was too slow";
 
+    /** The run does not know which nodes an operator has stopped. */
+    private static final String EXIT_ERROR = "nodes exited without a fault";
+
     /** Faults that await a slow repair can miss the end of the last phase. */
     private static final String SKIPPED_FAULTS = "faults: requested=";
 
@@ -56,11 +60,15 @@ final class FaultScenario {
     }
 
     Report runAndCheck() throws IOException {
-        return runAndCheck(_ -> {});
+        return runAndCheck(_ -> {}, List.of(SLOW_GENERATOR_ERROR));
     }
 
     /** {@code operator} gets the cluster's directory when the load starts, and the audit waits until it returns. */
     Report runAndCheck(Consumer<Path> operator) throws IOException {
+        return runAndCheck(operator, List.of(SLOW_GENERATOR_ERROR, EXIT_ERROR));
+    }
+
+    private Report runAndCheck(Consumer<Path> operator, List<String> allowedErrors) throws IOException {
         BenchOptions options = BenchOptions.createLocal(
                 new ScenarioSource(text, Size.ONE_MACHINE),
                 directory,
@@ -72,7 +80,9 @@ final class FaultScenario {
         TextReport.formatLines(report).forEach(output::add);
 
         assertThat(report.invariants()).as(output::toString).isNotEmpty().doesNotContainValue(false);
-        assertThat(report.errors()).as(output::toString).allMatch(error -> error.startsWith(SLOW_GENERATOR_ERROR));
+        assertThat(report.errors())
+                .as(output::toString)
+                .allMatch(error -> allowedErrors.stream().anyMatch(error::startsWith));
         assertThat(report.unsupported()).as(output::toString).allMatch(field -> field.startsWith(SKIPPED_FAULTS));
         assertThat(report.limits())
                 .as(output::toString)
