@@ -1,6 +1,6 @@
 # rule-14: A rollback failed after every worker was replaced
 
-Found while the operator's tools were reviewed for rule-8. `plugins rollback` failed with "no worker has the plug-ins".
+Found by the independent, model-run tester `runbook`. `plugins rollback` failed with "no worker has the plug-ins".
 
 **Cause.** A new worker fetches only the active version, so the previous one left the cluster with the last old worker.
 
