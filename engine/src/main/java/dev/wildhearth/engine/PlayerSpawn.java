@@ -39,8 +39,13 @@ public final class PlayerSpawn {
 
     private void applyRule(WorkingSet workingSet) {
         var transaction = new ActionContext(workingSet, actor, 0);
-        position = rule.rule().spawnPlayer(transaction);
-        transaction.requireInsideWorld(position);
-        workingSet.interceptChanges(new EditOrigin(rule.ruleId(), actor, null, true));
+        try {
+            position = rule.rule().spawnPlayer(transaction);
+            transaction.requireInsideWorld(position);
+            workingSet.interceptChanges(new EditOrigin(rule.ruleId(), actor, null, true));
+        } catch (RuleSuspendedException _) {
+            // A rejection would skip the rule for good, so the login waits.
+            throw new RuleNotReadyException();
+        }
     }
 }

@@ -227,7 +227,10 @@ public final class TestWorld {
         for (Mutation.SetBlockUpdate due :
                 chunk.getBlockUpdates().listDueUpdates(tick, BlockUpdate.MAX_COUNT_PER_CHUNK_TICK)) {
             BlockUpdate update = engine.prepareBlockUpdate(chunk, due.blockIndex());
-            ExecutionResult result = runEdit(() -> update.prepareRun(false));
+            ExecutionResult result = engine.executeEdit(update.prepareRun(false), environment);
+            if (result instanceof ExecutionResult.Deferred) {
+                continue;
+            }
             if (result instanceof ExecutionResult.Rejected rejected) {
                 runEdit(() ->
                         update.prepareRejection(rejected.isFault(), new ResourceSet(engine.getWorld(), chunk.getId())));

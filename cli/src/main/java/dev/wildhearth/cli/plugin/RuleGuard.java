@@ -1,10 +1,9 @@
 package dev.wildhearth.cli.plugin;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.engine.RuleCaller;
 import dev.wildhearth.engine.RuleFaultException;
 import dev.wildhearth.engine.RuleNotReadyException;
+import dev.wildhearth.engine.RuleSuspendedException;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,6 +26,10 @@ final class RuleGuard {
     /** A rule whose class loading outlasts so many calls times out, so that no edit is deferred for ever. */
     private static final int MAX_DEFERRAL_COUNT = 20;
 
+    // The consecutive timeouts that suspend all callers. That rejects a request, but only defers a step.
+    private static final int REQUEST_BURST_COUNT = 8;
+    private static final int STEP_BURST_COUNT = 2;
+
     /** Code of the rule. */
     interface Call<A, R, E extends Exception> {
         @Nullable
@@ -35,7 +38,8 @@ final class RuleGuard {
 
     private final int ruleId;
     private final RuleWatchdog watchdog;
-    private final SuspendedCallers suspendedCallers = new SuspendedCallers();
+    private final SuspendedCallers suspendedRequests = new SuspendedCallers(REQUEST_BURST_COUNT, System::nanoTime);
+    private final SuspendedCallers suspendedSteps = new SuspendedCallers(STEP_BURST_COUNT, System::nanoTime);
     private long remainingIsolatedCallCount;
     private int deferralCount;
     private volatile boolean hasExhaustedHeap;
@@ -43,6 +47,7 @@ final class RuleGuard {
     /** The rule does not run while this thread lives, so it holds at most one. */
     private @Nullable RuleThread abandonedThread;
 
+    /** The caller of {@link #abandonedThread}, until its timeout is recorded. */
     private @Nullable RuleCaller abandonedCaller;
 
     /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
@@ -70,20 +75,21 @@ final class RuleGuard {
 
     private void requireRunnable(RuleCaller caller) {
         if (hasExhaustedHeap) {
-            throw new RuleFaultException("rule is suspended after exhausting the heap: ruleId=" + ruleId);
+            throw new RuleSuspendedException("rule is suspended after exhausting the heap: ruleId=" + ruleId);
         }
         if (abandonedThread != null) {
             boolean isAlive = abandonedThread.isAlive();
             if (isAlive && !abandonedThread.timer.hasTimedOut()) {
                 throw new RuleNotReadyException();
             }
-            suspendAfterTimeout(isAlive ? caller : requireNonNull(abandonedCaller), abandonedThread.timer);
+            suspendAfterTimeout(abandonedCaller, abandonedThread.timer);
+            abandonedCaller = null;
             abandonedThread = isAlive ? abandonedThread : null;
         }
-        if (suspendedCallers.isSuspended(caller)) {
+        if (abandonedThread != null || selectSuspensions(caller).isSuspended(caller)) {
             // A step is deferred, because another machine or block may have caused the suspension.
             throw caller.isRequest()
-                    ? new RuleFaultException("rule is suspended after a timeout: ruleId=" + ruleId)
+                    ? new RuleSuspendedException("rule is suspended after a timeout: ruleId=" + ruleId)
                     : new RuleNotReadyException();
         }
     }
@@ -118,8 +124,8 @@ final class RuleGuard {
         var task = new FutureTask<R>(() -> runTimed(thread.timer, revocableArgument, call));
         boolean hasEnded = thread.tryRunCall(task);
         access.revokeAccess();
-        suspendAfterTimeout(caller, thread.timer);
         if (hasEnded) {
+            suspendAfterTimeout(caller, thread.timer);
             return task.state() == FutureTask.State.SUCCESS ? task.resultNow() : rethrowFailure(task.exceptionNow());
         }
         abandonedThread = thread;
@@ -127,12 +133,20 @@ final class RuleGuard {
         if (!thread.timer.hasTimedOut() && ++deferralCount <= MAX_DEFERRAL_COUNT) {
             throw new RuleNotReadyException();
         }
+        if (thread.timer.hasTimedOut()) {
+            suspendAfterTimeout(caller, thread.timer);
+            abandonedCaller = null;
+        }
         throw createTimeoutFault();
     }
 
-    private void suspendAfterTimeout(RuleCaller caller, RuleTimer timer) {
-        if (timer.hasTimedOut()) {
-            suspendedCallers.suspendCaller(caller);
+    private SuspendedCallers selectSuspensions(RuleCaller caller) {
+        return caller.isRequest() ? suspendedRequests : suspendedSteps;
+    }
+
+    private void suspendAfterTimeout(@Nullable RuleCaller caller, RuleTimer timer) {
+        if (caller != null && timer.hasTimedOut()) {
+            selectSuspensions(caller).suspendCaller(caller);
         }
         if (timer.hasIgnoredAbort()) {
             remainingIsolatedCallCount = Long.MAX_VALUE;

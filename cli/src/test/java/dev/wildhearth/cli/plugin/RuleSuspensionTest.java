@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.TestWorld;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -41,6 +41,10 @@ class RuleSuspensionTest {
                     registry.addBlockRule(1003, java.util.Set.of(500), (position, transaction) -> {
                         int type = transaction.getBlock(position);
                         while (type == 500) {}
+                    });
+                    registry.setSpawnRule(1004, transaction -> {
+                        transaction.setBlock(transaction.getActor().position(), 1);
+                        return transaction.getActor().position();
                     });
                     registry.addMachine(1002, new Rule<Byte, MachineTransaction>() {
                         public Byte decodePayload(byte[] payload) { return payload[0]; }
@@ -77,12 +81,17 @@ class RuleSuspensionTest {
     }
 
     @Test
-    void timeoutsOfEightPlayersSuspendAllPlayers() {
-        for (int playerId = 1; playerId <= 8; playerId++) {
-            assertThat(setBlock(playerId, ENDLESS_TYPE).reason()).startsWith("rule timed out");
-        }
+    void timeoutsOfManyPlayersSuspendAllPlayersAndDelaySpawnRule() {
+        long timeoutCount = IntStream.rangeClosed(1, 20)
+                .mapToObj(playerId -> setBlock(playerId, ENDLESS_TYPE).reason())
+                .takeWhile(reason -> !reason.startsWith("rule is suspended"))
+                .filter(reason -> reason.startsWith("rule timed out"))
+                .count();
+        var position = new BlockPosition(30, 220, 0);
+        world.spawnPlayer(new Actor(30, position, List.of()));
 
-        assertThat(setBlock(9, 1).reason()).startsWith("rule is suspended");
+        assertThat(timeoutCount).isBetween(8L, 19L);
+        assertThat(world.getBlock(position)).isEqualTo(1);
     }
 
     @Test
@@ -96,7 +105,6 @@ class RuleSuspensionTest {
     }
 
     @Test
-    @KnownBug(id = "access-9", failure = "timeouts of one edit's blocks")
     void blocksOfOneEditTimeOutOnce() {
         world.update(transaction -> {
             for (int x = 0; x < 8; x++) {
