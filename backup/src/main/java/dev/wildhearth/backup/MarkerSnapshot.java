@@ -93,7 +93,7 @@ public record MarkerSnapshot(
     private static PluginActivation fetchPlugins(Cluster cluster) {
         var fetcher = new PluginFetcher(cluster);
         return selectPlugins(
-                fetcher.findRollout(ROLLOUT_TIMEOUT),
+                fetcher.findReplicatedRollout(ROLLOUT_TIMEOUT),
                 () -> RunningPlugins.groupWorkers(cluster, WORKER_TIMEOUT).isEmpty()
                         ? Optional.empty()
                         : Optional.of(fetcher.fetchActivations(WORKER_TIMEOUT, _ -> true)));
@@ -102,7 +102,7 @@ public record MarkerSnapshot(
     /**
      * Falls back to the workers' latest activation, so that a world whose lock service is lost can be backed up.
      *
-     * @param rollout empty if the lock service has no leader
+     * @param rollout empty if neither the lock service nor the commit log reports it
      * @param workerActivations oldest first; an empty optional if no worker answers
      */
     static PluginActivation selectPlugins(

@@ -63,6 +63,9 @@ final class AdminService extends LeaderService<LogAdminRequest> {
             case LogAdminRequest.FetchStatus(long requestId) ->
                 leadership.confirmLeadership(
                         () -> connection.send(new LeaderMessage.StatusFetched(requestId, createStatus())));
+            case LogAdminRequest.FetchLockWitness(long requestId) ->
+                leadership.confirmHistory(
+                        () -> connection.send(new LeaderMessage.LockWitnessFetched(requestId, state.getLockWitness())));
             case LogAdminRequest.FetchHead(long requestId) -> {
                 // Read before the confirmation, because a newer leader may save edits at any later time.
                 long wallClockMillis = loop.getWallClockMillis();

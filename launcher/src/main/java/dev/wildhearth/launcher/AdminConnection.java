@@ -1,5 +1,6 @@
 package dev.wildhearth.launcher;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.log.LogAdminClient;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.runtime.NodeContext;
@@ -11,6 +12,8 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,15 +56,24 @@ final class AdminConnection implements Closeable {
 
     /** Returns empty if no commit log leader answers within {@code timeout}. */
     Optional<LogStatus> fetchLogStatus(Duration timeout) {
-        var status = new CompletableFuture<Optional<LogStatus>>();
+        return queryLog(LogAdminClient::fetchStatus, timeout);
+    }
+
+    /** Returns empty if no commit log leader answers within {@code timeout}. */
+    Optional<LockWitness> fetchLockWitness(Duration timeout) {
+        return queryLog(LogAdminClient::fetchLockWitness, timeout);
+    }
+
+    private <T> Optional<T> queryLog(BiConsumer<LogAdminClient, Consumer<T>> request, Duration timeout) {
+        var response = new CompletableFuture<Optional<T>>();
         NodeContext context = getRuntime().getContext();
         context.loop().execute(() -> {
             if (logClient == null) {
                 logClient = new LogAdminClient(context);
             }
-            logClient.fetchStatus(result -> status.complete(Optional.of(result)));
+            request.accept(logClient, result -> response.complete(Optional.of(result)));
         });
-        return status.completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
+        return response.completeOnTimeout(Optional.empty(), timeout.toMillis(), TimeUnit.MILLISECONDS)
                 .join();
     }
 

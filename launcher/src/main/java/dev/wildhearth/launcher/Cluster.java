@@ -2,6 +2,7 @@ package dev.wildhearth.launcher;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.protocol.auth.TokenIssuer;
 import dev.wildhearth.runtime.NodeContext;
@@ -220,6 +221,11 @@ public final class Cluster implements Closeable {
     /** Returns empty if no commit log leader answers in time. */
     public Optional<LogStatus> fetchLogStatus() {
         return admin.fetchLogStatus(LOG_STATUS_TIMEOUT);
+    }
+
+    /** Returns the latest state of the lock service that the commit log has stored, if its leader answers. */
+    public Optional<LockWitness> fetchLockWitness() {
+        return admin.fetchLockWitness(LOG_STATUS_TIMEOUT);
     }
 
     /** Asks all nodes and, if the directory has the administrator's credential, the commit log's leader. */

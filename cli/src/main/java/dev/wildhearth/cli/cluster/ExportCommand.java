@@ -101,14 +101,14 @@ final class ExportCommand implements Runnable {
 
     /**
      * A worker without a session runs no deployed version, and its activations may be from a discarded history. They
-     * decide only without a lock leader, whose election may need the exported host.
+     * decide only without a leader of the lock service or the commit log, whose election may need the exported host.
      */
     private static Optional<String> findDeployedVersion(PluginFetcher fetcher) {
         List<PluginActivation> activations = fetcher.fetchActivations(WORKER_TIMEOUT, _ -> true);
         if (activations.isEmpty()) {
             return Optional.empty();
         }
-        Optional<PluginRollout> rollout = fetcher.findRollout(ROLLOUT_TIMEOUT);
+        Optional<PluginRollout> rollout = fetcher.findReplicatedRollout(ROLLOUT_TIMEOUT);
         if (rollout.isEmpty()) {
             return Optional.of(activations.getLast().version());
         }

@@ -61,11 +61,21 @@ class BackupSourcesIT {
                     .assertSuccess();
 
             DurableFiles.deleteRecursively(cluster.getCluster().getDirectory().getDataDirectory(WORKER_ID));
+            cluster.runCommand("backup create", "--output", root.resolve("from-lock-replicas"))
+                    .assertSuccess();
+            List<NodeId> replicas = cluster.getCluster().getConfig().getNodes(Role.LOCK);
+            cluster.getCluster().killNodes(replicas);
+            replicas.forEach(replica -> DurableFiles.deleteRecursively(cluster.getCluster()
+                    .getDirectory()
+                    .getDataDirectory(replica)
+                    .resolve("plugin-versions")));
+            cluster.getCluster().startNodes(replicas);
             cluster.runCommand("backup create", "--output", root.resolve("second"))
                     .assertFailure("deployed plug-ins");
         }
 
         assertThat(restoreJarNames("full")).containsExactly("auction.jar");
+        assertThat(restoreJarNames("from-lock-replicas")).containsExactly("auction.jar");
         assertThat(restoreJarNames("series")).containsExactly("auction.jar");
         assertThat(restoreJarNames("series", "--time", timeAfterDeployment)).containsExactly("auction.jar");
         assertThat(restoreJarNames("series", "--time", timeBeforeDeployment)).isEmpty();
@@ -147,6 +157,22 @@ class BackupSourcesIT {
     }
 
     @Test
+    void exportsNoPluginsOfDiscardedHistoryWithoutLockLeader() throws IOException {
+        buildPlugin();
+        try (RunningCluster cluster = startCluster(1)) {
+            cluster.runCommand("cluster export --host local-0", "--output", root.resolve("first"))
+                    .assertSuccess();
+            cluster.getCluster().killNodes(cluster.getCluster().getConfig().getNodes(Role.LOCK));
+            writeStaleActivation(cluster.getCluster().getDirectory());
+            cluster.runCommand("cluster export --host local-0", "--output", root.resolve("second"))
+                    .assertSuccess();
+        }
+
+        assertThat(root.resolve("second/local-0/keys")).isDirectoryContaining("glob:**worker-0*");
+        assertThat(root.resolve("second/local-0/bootstrap/plugins/auction.jar")).doesNotExist();
+    }
+
+    @Test
     void restoresPluginsFromBeforeRepeatedDeployment() throws Exception {
         Instant timeBeforeDeployment;
         try (RunningCluster cluster = startClusterWithStaleActivation()) {
@@ -173,12 +199,16 @@ class BackupSourcesIT {
         var directory = new ClusterDirectory(root.resolve("source"));
         CommandResult.runCommand(directory.root(), "cluster init " + TestClusters.LAYOUT_OPTIONS)
                 .assertSuccess();
+        writeStaleActivation(directory);
+        return new RunningCluster(directory.root());
+    }
+
+    private void writeStaleActivation(ClusterDirectory directory) {
         String version = PluginSnapshot.openDirectory(root.resolve("build")).getVersion();
         Path dataDirectory = directory.getDataDirectory(WORKER_ID);
         Path storedJar = dataDirectory.resolve("plugin-versions/" + version + "/auction.jar");
         DurableFiles.copyFile(root.resolve("build/auction.jar"), storedJar);
         DurableFiles.replaceFile(dataDirectory.resolve("plugin-activations/1-" + version + "-1000"), "");
-        return new RunningCluster(directory.root());
     }
 
     private void buildPlugin() throws IOException {

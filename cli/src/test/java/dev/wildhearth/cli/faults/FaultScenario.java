@@ -1,6 +1,5 @@
 package dev.wildhearth.cli.faults;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.bench.cluster.ClusterOptions;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;

@@ -77,6 +77,10 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(30)
     record HeadFetched(long requestId, LogHead head) implements LeaderMessage {}
 
+    /** Answers {@link LogAdminRequest.FetchLockWitness}. */
+    @Tag(35)
+    record LockWitnessFetched(long requestId, LockWitness witness) implements LeaderMessage {}
+
     /** Answers {@link CommitRequest.ClaimSession}. */
     @Tag(40)
     record ClaimResult(SessionId sessionId, long clientId, boolean isAccepted) implements LeaderMessage {}

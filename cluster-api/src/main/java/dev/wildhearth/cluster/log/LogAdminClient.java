@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
@@ -48,6 +49,12 @@ public final class LogAdminClient implements ComparisonLog {
         sendRequest(
                 new LogAdminRequest.FetchStatus(random.nextLong()),
                 answer -> callback.accept(((LeaderMessage.StatusFetched) answer).status()));
+    }
+
+    public void fetchLockWitness(Consumer<LockWitness> callback) {
+        sendRequest(
+                new LogAdminRequest.FetchLockWitness(random.nextLong()),
+                answer -> callback.accept(((LeaderMessage.LockWitnessFetched) answer).witness()));
     }
 
     public void fetchHead(Consumer<LogHead> callback) {
@@ -105,6 +112,7 @@ public final class LogAdminClient implements ComparisonLog {
             case LeaderMessage.MarkerAppended answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.StatusFetched answer -> pendingRequests.remove(answer.requestId());
             case LeaderMessage.HeadFetched answer -> pendingRequests.remove(answer.requestId());
+            case LeaderMessage.LockWitnessFetched answer -> pendingRequests.remove(answer.requestId());
             default -> null;
         };
         if (pending != null) {

@@ -25,4 +25,8 @@ public sealed interface LogAdminRequest {
     /** Reads a {@link LogHead} that includes every batch accepted before the request. */
     @Tag(30)
     record FetchHead(long requestId) implements LogAdminRequest {}
+
+    /** Reads the latest state of the lock service that the log has stored. */
+    @Tag(35)
+    record FetchLockWitness(long requestId) implements LogAdminRequest {}
 }

@@ -1,5 +1,6 @@
 package dev.wildhearth.launcher.plugin;
 
+import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
@@ -36,6 +37,19 @@ public record PluginFetcher(Cluster cluster) {
             var _ = Polling.pollUntil(() -> deployer.findRollout().isPresent(), timeout);
             return deployer.findRollout();
         }
+    }
+
+    /**
+     * Like {@link #findRollout}, but falls back to the commit log's copy. Unlike a worker's activations, that belongs to
+     * the history of the stored world. A log has none until the first session after a restore or an upgrade.
+     */
+    public Optional<PluginRollout> findReplicatedRollout(Duration timeout) {
+        return findRollout(timeout)
+                .or(() -> cluster.fetchLockWitness()
+                        .filter(witness -> !witness.equals(LockWitness.NONE))
+                        .map(LockWitness::rollout)
+                        .map(rollout -> new PluginRollout(
+                                rollout.number(), rollout.version(), rollout.previousVersion(), List.of())));
     }
 
     /**
