@@ -3,6 +3,7 @@ package dev.wildhearth.commitlog;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.lock.LockWitness;
+import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest;
 import dev.wildhearth.cluster.log.LeaderMessage;
@@ -49,6 +50,7 @@ final class CommitService extends LeaderService<CommitRequest> {
             case CommitRequest.ExpectHistory(LogWitness witness) ->
                 positionGuard.checkClient(connection.getPeer(), witness);
             case CommitRequest.RecordLockWitness(LockWitness witness) -> handleLockWitness(connection, witness);
+            case CommitRequest.EndOtherSessions(OpenSessions sessions) -> endOtherSessions(sessions);
             case CommitRequest.ClaimSession claim -> {
                 bindSession(connection, claim.sessionId());
                 leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.ClaimSession(claim)));
@@ -91,6 +93,16 @@ final class CommitService extends LeaderService<CommitRequest> {
             }
             blockedPartitions = message;
             broadcastMessage(message);
+        }
+    }
+
+    private void endOtherSessions(OpenSessions sessions) {
+        List<SessionId> endedIds = state.getSessions()
+                .streamOpenSessions()
+                .filter(sessions::hasSessionEnded)
+                .toList();
+        if (!endedIds.isEmpty()) {
+            leadership.proposeRequest(LogCommand.CODEC.encode(new LogCommand.EndSessions(endedIds)));
         }
     }
 

@@ -12,10 +12,15 @@ import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.worker.context.WorkerSettings;
+import dev.wildhearth.world.PlayerRecord;
+import dev.wildhearth.world.ResourceId;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -31,6 +36,9 @@ import org.junit.jupiter.api.Test;
 /** Each version's rule stores its number in one record, and rejects the edit if a later version has run before it. */
 class PluginRolloutTest {
     private static final int ACTION_ID = 2000;
+
+    /** Replies with the version, and uses no shared resource. */
+    private static final int REPLY_ACTION_ID = 2001;
 
     private final Set<NodeId> workersWithoutJars = new HashSet<>();
     private final TestCluster cluster = new TestCluster(
@@ -98,6 +106,42 @@ class PluginRolloutTest {
         waitForEdits();
     }
 
+    @Test
+    void savesNoBatchOfExpiredSessionAfterEditOfNewVersion() {
+        isStopped = true;
+        PlayerClient delayedPlayer = cluster.logIn(10);
+        PlayerClient otherPlayer = cluster.logIn(11);
+        Action delayedAction = cluster.routeToWorker(1, PluginAssembly.createAction(REPLY_ACTION_ID, 0));
+        Action otherAction = cluster.routeToWorker(0, delayedAction);
+        cluster.saveEdit(delayedPlayer, delayedAction);
+        cluster.saveEdit(otherPlayer, otherAction);
+        cluster.runMillis(500);
+        List<NodeId> worker = List.of(TestCluster.getWorkerId(1));
+        List<NodeId> lockReplicas = cluster.servers.getNodeIds(Role.LOCK);
+        List<NodeId> logReplicas = cluster.servers.getNodeIds(Role.COMMITLOG);
+        Fault logIsolation = cluster.links.blockBothWays(logReplicas, lockReplicas);
+        Fault batchDelay = cluster.links.blockBothWays(worker, logReplicas);
+        var _ = cluster.startEdit(delayedPlayer, delayedAction);
+        // Without its gateway, no resend fences the batch.
+        delayedPlayer.getSdk().close();
+        cluster.servers.getNodes(Role.GATEWAY).forEach(ClusterNode::crashProcess);
+        cluster.servers.getNodes(Role.GATEWAY).forEach(ClusterNode::ensureRunning);
+        Fault workerIsolation = cluster.links.blockBothWays(worker, lockReplicas);
+
+        placement.sendRequest(new PlacementProtocol.ActivatePlugins(1, "1", ""));
+        cluster.waitUntil(() ->
+                placement.getRollout().number() == 1 && placement.getRollout().isComplete());
+        assertThat(cluster.runEdit(otherPlayer, otherAction).payload().toStringUtf8())
+                .isEqualTo("1");
+        batchDelay.reversal().run();
+        cluster.runMillis(5000);
+        logIsolation.reversal().run();
+        workerIsolation.reversal().run();
+
+        var record = (PlayerRecord) new UndoOperator(cluster.servers).readResource(ResourceId.ofPlayer(10));
+        assertThat(record.getLastSequenceNumber()).isEqualTo(1);
+    }
+
     private void waitForEdits() {
         int expectedCount = results.size() + 100;
         cluster.waitUntil(() -> results.size() >= expectedCount);
@@ -128,6 +172,9 @@ class PluginRolloutTest {
                     data.setValue("last", encoding);
                     transaction.setReply(encoding);
                 }));
-        return new RuleRegistry(List.of(plugin));
+        GamePlugin replyPlugin = registry -> registry.addAction(
+                REPLY_ACTION_ID,
+                PluginAssembly.createRule((_, _) -> {}, (_, transaction) -> transaction.setReply(encoding)));
+        return new RuleRegistry(List.of(plugin, replyPlugin));
     }
 }

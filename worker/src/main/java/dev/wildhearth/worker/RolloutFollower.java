@@ -100,6 +100,8 @@ final class RolloutFollower {
 
     private void activateRules(RuleRegistry rules) {
         LOGGER.info("activating plug-ins: version={} number={}", rollout.version(), rollout.number());
+        // A session that ended without acknowledging may have a batch of the earlier rules in flight.
+        worker.commitStream().endOtherSessions(worker.placement().getOpenSessions());
         worker.engine().replaceRules(rules);
         activeNumber = rollout.number();
         source.onActivated(rollout.number(), rollout.version());

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.cluster.lock.LockWitness;
+import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.codec.Tag;
 import dev.wildhearth.runtime.Idempotent;
@@ -64,6 +65,10 @@ public sealed interface CommitRequest extends Idempotent {
     /** Precedes the other requests of each epoch. */
     @Tag(12)
     record ExpectHistory(LogWitness witness) implements CommitRequest {}
+
+    /** Ends the sessions that had ended in {@code sessions}, even if the leader does not reach the lock service. */
+    @Tag(20)
+    record EndOtherSessions(OpenSessions sessions) implements CommitRequest {}
 
     /** A fence whose holder uses the image that the lease with {@code previousToken} ended with. */
     record Transfer(Fence fence, FencingToken previousToken) {}

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import dev.wildhearth.cluster.lock.LockWitness;
+import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.world.FencingToken;
 import dev.wildhearth.world.ResourceId;
@@ -39,6 +40,9 @@ public interface CommitStream {
 
     /** Sends {@code witness} once. The next {@link #startSession} requires one that has its session. */
     default void recordLockWitness(LockWitness witness) {}
+
+    /** No batch of a session that had ended in {@code sessions} is accepted after a later batch of this stream. */
+    default void endOtherSessions(OpenSessions sessions) {}
 
     /** Abandons all unanswered requests, which may still land, and sends later ones under {@code sessionId}. */
     void startSession(SessionId sessionId);

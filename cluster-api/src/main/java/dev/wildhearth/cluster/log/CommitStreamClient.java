@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.cluster.lock.LockWitness;
+import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitRequest.Fence;
 import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
@@ -60,6 +61,7 @@ public final class CommitStreamClient implements CommitStream {
 
     private LogWitness logWitness = LogWitness.NONE;
     private LockWitness lockWitness = LockWitness.NONE;
+    private Optional<CommitRequest> sessionEndRequest = Optional.empty();
 
     /** Present until the log has accepted the session's claim. Until then, the session sends and receives nothing else. */
     private Optional<LockWitness> claimWitness = Optional.empty();
@@ -87,6 +89,12 @@ public final class CommitStreamClient implements CommitStream {
     public void recordLockWitness(LockWitness witness) {
         lockWitness = witness;
         leader.send(new CommitRequest.RecordLockWitness(witness));
+    }
+
+    @Override
+    public void endOtherSessions(OpenSessions sessions) {
+        sessionEndRequest = Optional.of(new CommitRequest.EndOtherSessions(sessions));
+        sessionEndRequest.ifPresent(leader::send);
     }
 
     @Override
@@ -209,6 +217,7 @@ public final class CommitStreamClient implements CommitStream {
 
     private void resendRequests() {
         leader.send(new CommitRequest.ExpectHistory(logWitness));
+        sessionEndRequest.ifPresent(leader::send);
         if (sessionId != null) {
             sendClaim();
         }

@@ -2,6 +2,7 @@ package dev.wildhearth.cluster.placement;
 
 import dev.wildhearth.cluster.leader.LeaderConnection;
 import dev.wildhearth.cluster.lock.LeaderMessage;
+import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -61,6 +62,12 @@ public final class PlacementClient implements GatewayPlacementView {
     @Override
     public boolean hasSessionEnded(SessionId sessionId) {
         return sessionId.value() <= lastSessionId && !openSessionIds.contains(sessionId.value());
+    }
+
+    @Override
+    public OpenSessions getOpenSessions() {
+        return new OpenSessions(
+                lastSessionId, sessions.stream().map(WorkerSession::sessionId).toList());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.placement;
 
+import dev.wildhearth.cluster.lock.OpenSessions;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.AreaId;
@@ -22,6 +23,10 @@ public interface PlacementView {
 
     /** Returns true only if {@code sessionId} has ended for good. This is committed state, never a guess. */
     boolean hasSessionEnded(SessionId sessionId);
+
+    default OpenSessions getOpenSessions() {
+        return OpenSessions.INITIAL;
+    }
 
     /** Returns a superset of the slots of the areas that the latest change moved. */
     default List<SlotRange> getChangedSlots() {
