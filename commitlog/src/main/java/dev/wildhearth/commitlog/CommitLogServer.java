@@ -183,6 +183,11 @@ public final class CommitLogServer implements Server {
             leaderServices.forEach(service -> service.broadcastMessage(new LeaderMessage.LeadershipLost()));
             metrics.setGauges(0, 0, 0, 0);
         }
+
+        @Override
+        public List<NodeId> listConnectedClients() {
+            return mapService.streamPeers().distinct().toList();
+        }
     }
 
     private final class CommandListener implements LogStateMachine.Listener {

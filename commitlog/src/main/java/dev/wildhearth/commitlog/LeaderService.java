@@ -3,9 +3,11 @@ package dev.wildhearth.commitlog;
 import dev.wildhearth.cluster.log.LeaderMessage;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeId;
 import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The connections of one protocol whose clients connect to every replica and send requests to the leader. */
 abstract class LeaderService<Q> {
@@ -57,6 +59,10 @@ abstract class LeaderService<Q> {
         connection.close();
         connections.remove(connection);
         onDisconnect(connection);
+    }
+
+    final Stream<NodeId> streamPeers() {
+        return connections.stream().map(Connection::getPeer);
     }
 
     final void broadcastEpoch() {

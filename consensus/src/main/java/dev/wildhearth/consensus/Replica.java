@@ -2,6 +2,7 @@ package dev.wildhearth.consensus;
 
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Server;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 
@@ -22,6 +23,11 @@ public interface Replica extends Server {
         void onLeadershipGained();
 
         void onLeadershipLost();
+
+        /** Returns the connected nodes that need the leader. Leadership moves to a replica that reaches most of them. */
+        default Collection<NodeId> listConnectedClients() {
+            return List.of();
+        }
     }
 
     /**

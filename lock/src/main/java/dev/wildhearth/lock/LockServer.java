@@ -111,5 +111,10 @@ public final class LockServer implements Server {
             term.orElseThrow().close();
             term = Optional.empty();
         }
+
+        @Override
+        public List<NodeId> listConnectedClients() {
+            return List.copyOf(placementEndpoint.getConnectedPeers());
+        }
     }
 }

@@ -56,6 +56,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     private long previousTickRound;
     private int silentTickCount;
+    private ClientRank clientRank = ClientRank.LOWEST;
     /** Whether the follower needed a snapshot, and has not reached the commit index since. */
     private boolean isCatchingUp;
 
@@ -73,6 +74,10 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     long getMatchIndex() {
         return matchIndex;
+    }
+
+    ClientRank getClientRank() {
+        return clientRank;
     }
 
     long getAcknowledgedRound() {
@@ -221,6 +226,7 @@ final class FollowerProgress implements RaftCore.RequestSender {
                     CommitGuard.describeLoss("follower=%s followerCommitIndex=%d leaderLastIndex=%d"
                             .formatted(follower, ack.commitIndex(), core.getLastIndex())));
         }
+        clientRank = ack.clientRank();
         orderedRound = ack.round();
         acknowledgedRound = Math.max(acknowledgedRound, orderedRound);
         SentRequest oldest = inFlightRequests.peekFirst();

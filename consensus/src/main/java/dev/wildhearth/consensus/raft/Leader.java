@@ -117,7 +117,7 @@ final class Leader {
         return transfer;
     }
 
-    void handleTick() {
+    void handleTick(ClientRank clientRank) {
         long backlogBytes =
                 Math.max(proposals.getUncommittedBytes(), raft.store().getPendingBytes());
         int timeoutTicks = followers.hasHealthyMajority() ? RaftContext.TICKS_PER_TIMEOUT : REPLAY_TIMEOUT_TICKS;
@@ -135,7 +135,7 @@ final class Leader {
         diskLag.handleTick(durableIndex, core.getCommitIndex());
         sendHeartbeats();
         followers.forEach(FollowerProgress::repeatDelayedHeartbeat);
-        transfer.handleTick();
+        transfer.handleTick(clientRank);
         appendProposals();
         boolean isDiskKeepingUp = !raft.store().isFailing() && !diskLag.isLagging();
         if (raft.store().isFailing()

@@ -1,6 +1,7 @@
 package dev.wildhearth.consensus.raft;
 
 import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -13,11 +14,20 @@ import org.slf4j.LoggerFactory;
 final class LeadershipTransfer {
     private static final Logger LOGGER = LoggerFactory.getLogger(LeadershipTransfer.class);
 
+    /** Longer than the time in which a client that starts or fails connects to, or times out at, all replicas. */
+    private static final Duration RANK_TRANSFER_DELAY = Duration.ofSeconds(2);
+
     private final RaftContext raft;
     private final FollowerSet followers;
     private final Runnable appendProposals;
     /** The voters of which the first to have the whole log is asked. Is cleared once one has been asked. */
     private List<NodeId> candidates = List.of();
+
+    private ClientRank leaderRank = ClientRank.LOWEST;
+
+    // Consecutive ticks in which a voter that keeps up had a higher rank than the leader, or a lower one.
+    private long outrankedTickCount;
+    private long outrankingTickCount;
 
     private int remainingTicks;
     private int ticksSinceAttempt = RaftContext.HEALTH_TIMEOUT_TICKS;
@@ -41,6 +51,10 @@ final class LeadershipTransfer {
 
     /** Returns why {@code target} cannot take over, or else starts an attempt if one is due. */
     Optional<String> startAttemptTo(NodeId target) {
+        if (listWorseVoters().contains(target) && !exceedsRankDelay(outrankingTickCount)) {
+            // A client may still be connecting, and the operator's command repeats its request.
+            return Optional.empty();
+        }
         Optional<String> obstacle = findObstacle(target);
         if (obstacle.isEmpty() && isDue()) {
             startAttempt(List.of(target), "an operator's request");
@@ -55,10 +69,17 @@ final class LeadershipTransfer {
         }
     }
 
-    /** A leader that is judged slow hands over, but only to a voter that would not hand over in turn. */
-    void handleTick() {
+    /** A leader that is outranked or judged slow hands over, but only to a voter that would not hand over in turn. */
+    void handleTick(ClientRank clientRank) {
         remainingTicks = Math.max(0, remainingTicks - 1);
         ticksSinceAttempt = Math.min(RaftContext.HEALTH_TIMEOUT_TICKS, ticksSinceAttempt + 1);
+        leaderRank = clientRank;
+        List<NodeId> betterVoters = listBetterVoters();
+        outrankedTickCount = betterVoters.isEmpty() ? 0 : outrankedTickCount + 1;
+        outrankingTickCount = listWorseVoters().isEmpty() ? 0 : outrankingTickCount + 1;
+        if (isDue() && exceedsRankDelay(outrankedTickCount)) {
+            startAttempt(betterVoters, "a follower reaches more clients");
+        }
         if (isDue() && raft.node().slowNodes().contains(raft.node().nodeId())) {
             startAttempt(listTargets(), "the leader is slow");
         }
@@ -96,6 +117,25 @@ final class LeadershipTransfer {
         chooseSuccessor();
     }
 
+    /** Includes slow voters, which serve their clients late, while this leader serves some of them not at all. */
+    private List<NodeId> listBetterVoters() {
+        return followers
+                .findVoters(follower ->
+                        follower.isKeepingUp() && follower.getClientRank().isHigherThan(leaderRank))
+                .stream()
+                .filter(voter -> raft.readListing().targetNodes().contains(voter))
+                .toList();
+    }
+
+    private List<NodeId> listWorseVoters() {
+        return followers.findVoters(
+                follower -> follower.isKeepingUp() && leaderRank.isHigherThan(follower.getClientRank()));
+    }
+
+    private boolean exceedsRankDelay(long tickCount) {
+        return tickCount > RANK_TRANSFER_DELAY.dividedBy(raft.getTickPeriod());
+    }
+
     private List<NodeId> listTargets() {
         return followers.findVoters(_ -> true).stream()
                 .filter(voter -> findObstacle(voter).isEmpty())
@@ -108,6 +148,10 @@ final class LeadershipTransfer {
         }
         if (!raft.readListing().targetNodes().contains(target)) {
             return Optional.of("the target is retiring or not listed: target=" + target);
+        }
+        if (listWorseVoters().contains(target)) {
+            return Optional.of(
+                    "the target reaches fewer workers, stores or gateways than the leader: target=" + target);
         }
         return raft.node()
                 .slowNodes()

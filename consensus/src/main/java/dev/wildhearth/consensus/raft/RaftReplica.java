@@ -53,6 +53,9 @@ public final class RaftReplica implements Replica {
     private boolean isRejoinDurable;
 
     private boolean isStopping;
+
+    /** The rank at the latest tick. */
+    private ClientRank clientRank = ClientRank.LOWEST;
     /** Whether a leader has contradicted committed entries. The process fails once its commit index is durable. */
     private boolean isHalting;
 
@@ -213,9 +216,10 @@ public final class RaftReplica implements Replica {
     }
 
     private void handleTick() {
+        clientRank = ClientRank.of(listener.listConnectedClients(), context.topology());
         raft.peers().updateConnections(isParticipating() ? retirement.listPeers() : List.of());
         if (leader != null) {
-            leader.handleTick();
+            leader.handleTick(clientRank);
         } else if (isParticipating()) {
             election.handleTick();
             retirement.handleTick();
@@ -342,7 +346,8 @@ public final class RaftReplica implements Replica {
                             heartbeat.round(),
                             core.getCommitIndex(),
                             raft.store().hasPendingWrites(),
-                            rejoin)));
+                            rejoin,
+                            clientRank)));
                 }
                 case RaftRequest.Append append -> {
                     election.followLeader(peer);

@@ -29,7 +29,12 @@ record RaftResponse(int term, VoterStatus status, Body body) {
      * @param rejoin the operation that the sender needs committed, until it has applied it
      */
     @Tag(4)
-    record HeartbeatAck(long round, long commitIndex, boolean hasPendingWrites, Optional<Operation.Rejoin> rejoin)
+    record HeartbeatAck(
+            long round,
+            long commitIndex,
+            boolean hasPendingWrites,
+            Optional<Operation.Rejoin> rejoin,
+            ClientRank clientRank)
             implements Body {}
 
     /** The sender's durable log matches the leader's up to {@code matchIndex}. */

@@ -65,7 +65,8 @@ class BypassTest implements StateMachine, Replica.LeadershipListener {
                         case RaftRequest.PreVote _ -> new RaftResponse.PreVoteGranted();
                         case RaftRequest.Vote _ -> new RaftResponse.VoteGranted();
                         case RaftRequest.Heartbeat heartbeat ->
-                            new RaftResponse.HeartbeatAck(heartbeat.round(), 0, true, Optional.empty());
+                            new RaftResponse.HeartbeatAck(
+                                    heartbeat.round(), 0, true, Optional.empty(), ClientRank.LOWEST);
                         case RaftRequest.Append append -> {
                             orderedConnection = connection;
                             yield new RaftResponse.AppendAccepted(
