@@ -13,11 +13,16 @@ final class AdmissionQueue<T> {
     private final Consumer<T> starter;
 
     private int activeCount;
+
+    /** Falls to 1 when a result does not fit, so that few loads are repeated, and grows with each that does. */
+    private int activeLimit;
+
     private boolean isStarting;
 
-    /** Each request passed to {@code starter} needs one call of {@link #finishRequest}, at once or later. */
+    /** Each request passed to {@code starter} needs one call of {@link #finishRequest} or {@link #deferRequest}, at once or later. */
     AdmissionQueue(int maxActiveCount, BooleanSupplier hasCapacity, Consumer<T> starter) {
         this.maxActiveCount = maxActiveCount;
+        activeLimit = maxActiveCount;
         this.hasCapacity = hasCapacity;
         this.starter = starter;
     }
@@ -34,7 +39,15 @@ final class AdmissionQueue<T> {
         otherRequests.remove(request);
     }
 
+    /** Requeues a started request whose result the connection cannot take. Sizes are unknown until the load ends. */
+    void deferRequest(T request) {
+        urgentRequests.add(request);
+        activeLimit = 1;
+        activeCount--;
+    }
+
     void finishRequest() {
+        activeLimit = Math.min(activeLimit + 1, maxActiveCount);
         activeCount--;
         startRequests();
     }
@@ -53,7 +66,7 @@ final class AdmissionQueue<T> {
 
     private boolean hasStartableRequest() {
         return urgentRequests.isEmpty()
-                ? !otherRequests.isEmpty() && activeCount < maxActiveCount
-                : activeCount < 2 * maxActiveCount;
+                ? !otherRequests.isEmpty() && activeCount < activeLimit
+                : activeCount < 2 * activeLimit;
     }
 }

@@ -8,6 +8,7 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Pacer;
+import dev.wildhearth.runtime.transport.TransportLimits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -83,6 +84,11 @@ final class ViewSender {
 
     boolean canSendSnapshot() {
         return unacknowledgedBytes < ViewProtocol.SNAPSHOT_WINDOW_BYTES;
+    }
+
+    /** Loads that started within the window may end beyond it, up to this limit. */
+    boolean canQueueLoadedSnapshot() {
+        return unacknowledgedBytes < TransportLimits.HIGH_WATERMARK_BYTES;
     }
 
     void acknowledgeSnapshots(long byteCount) {

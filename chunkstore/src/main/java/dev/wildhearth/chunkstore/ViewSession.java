@@ -146,6 +146,9 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
             } else if (entry.id.isChunk() && entry.terrain == null) {
                 loadResource(request);
                 return;
+            } else if (!sender.canQueueLoadedSnapshot()) {
+                admissionQueue.deferRequest(request);
+                return;
             } else {
                 snapshots.increment();
                 ResourceImage image = request.command.isBlocksOnly() && entry.id.isChunk()

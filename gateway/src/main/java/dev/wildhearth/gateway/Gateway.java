@@ -10,6 +10,7 @@ import dev.wildhearth.gateway.region.GatewayDirectory;
 import dev.wildhearth.gateway.region.PlayerMover;
 import dev.wildhearth.gateway.routing.QueryRouter;
 import dev.wildhearth.gateway.routing.RequestRouter;
+import dev.wildhearth.gateway.routing.StoreIsolationDetector;
 import dev.wildhearth.gateway.view.CommitClock;
 import dev.wildhearth.gateway.view.FrameBuilder;
 import dev.wildhearth.gateway.view.ViewService;
@@ -27,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * Connects players to the cluster: it authenticates them, routes their edits to workers, and shows them committed state
@@ -47,6 +49,7 @@ public final class Gateway implements Server {
 
     private final GatewayServices services;
     private final PlacementView placement;
+    private final StoreIsolationDetector storeIsolation;
     private final Set<PlayerSession> sessions = new LinkedHashSet<>();
     private final List<Runnable> stopCallbacks = new ArrayList<>();
     private boolean isStopping;
@@ -73,11 +76,7 @@ public final class Gateway implements Server {
                 directory,
                 new PlayerMover(context, placement, directory, settings.shedLoad()),
                 new RequestRouter(
-                        context,
-                        placement,
-                        settings.routing(),
-                        settings.batchInterval(),
-                        () -> List.copyOf(sessions).forEach(Gateway::disconnectForIsolation)),
+                        context, placement, settings.routing(), settings.batchInterval(), this::releasePlayers),
                 new ViewService(context, settings.views(), world, commitClock, viewSourceFactory),
                 new PresenceService(context, settings.presence()),
                 new MessageService(context),
@@ -85,6 +84,8 @@ public final class Gateway implements Server {
                 new FlushScheduler(loop, settings.readInterval(), flushDelay, commitClock),
                 new FrameBuilder(),
                 new GatewayMetrics(context.metrics()));
+        storeIsolation = new StoreIsolationDetector(
+                loop, services.router(), services.views()::computeReachability, this::releasePlayers);
         loop.scheduleRepeating(
                 PlayerSession.CHECK_PERIOD,
                 () -> Batches.scanItems(loop, sessions, PlayerSession::checkTimeouts, () -> {}));
@@ -103,7 +104,7 @@ public final class Gateway implements Server {
         services.metrics().connections.set(sessions.size());
         if (isStopping) {
             session.disconnect(STOPPING);
-        } else if (services.router().isIsolated()) {
+        } else if (services.router().isIsolated() || storeIsolation.isIsolated()) {
             disconnectForIsolation(session);
         } else {
             session.checkCapacity();
@@ -129,7 +130,8 @@ public final class Gateway implements Server {
 
     @Override
     public List<String> getProblems() {
-        return services.router().findProblem().stream().toList();
+        return Stream.concat(storeIsolation.findProblem().stream(), services.router().findProblem().stream())
+                .toList();
     }
 
     /** Tells the clients to reconnect elsewhere, a few at a time, and waits for their positions to be saved. */
@@ -154,6 +156,10 @@ public final class Gateway implements Server {
     /** A client cannot detect a partition behind its gateway, which still answers pings. */
     private static void disconnectForIsolation(PlayerSession session) {
         session.disconnect(RefusalException.createUnavailable("the gateway is cut off from the cluster"));
+    }
+
+    private void releasePlayers() {
+        List.copyOf(sessions).forEach(Gateway::disconnectForIsolation);
     }
 
     private void removeSession(PlayerSession session) {

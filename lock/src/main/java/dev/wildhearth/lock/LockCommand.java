@@ -57,4 +57,8 @@ sealed interface LockCommand {
     /** If the history lacks {@code witness}, ends all sessions, raises the counters past it and restores its rollout. */
     @Tag(91)
     record RestoreWitness(LockWitness witness) implements LockCommand {}
+
+    /** Tells later leaders how much of the session's term has elapsed. A renewal is answered only once this is 0 again. */
+    @Tag(100)
+    record RecordSilence(SessionId sessionId, long silenceNanos) implements LockCommand {}
 }

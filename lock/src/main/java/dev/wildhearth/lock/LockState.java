@@ -166,6 +166,9 @@ final class LockState implements DecidingStateMachine {
             case LockCommand.ExpireSession expire ->
                 sessions.findSession(expire.sessionId())
                         .ifPresent(session -> endSession(session, SessionEndReason.EXPIRED));
+            case LockCommand.RecordSilence silence ->
+                sessions.findSession(silence.sessionId())
+                        .ifPresent(session -> session.silenceNanos = silence.silenceNanos());
             case LockCommand.DrainSession drain ->
                 sessions.findSession(drain.sessionId()).ifPresent(this::drainSession);
             case LockCommand.ApplyRequests requests ->

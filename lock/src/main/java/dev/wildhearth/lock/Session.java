@@ -31,6 +31,9 @@ final class Session {
     int leaseCount;
     int waitCount;
 
+    /** See {@link LockCommand.RecordSilence}. A snapshot resets it, which only delays an expiry, so it must not affect replicated state. */
+    long silenceNanos;
+
     Session(WorkerSession placement, long processId, int termMillis) {
         this(new Image(placement, processId, termMillis, 0, 0, 0, 0));
     }

@@ -16,13 +16,16 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Decides, within one leadership term, which sessions are renewed and which expire. Nothing here is replicated.
+ * Decides, within one leadership term, which sessions are renewed and which expire.
  *
  * <p>A session expires only after a whole term without a renewal on two clocks. The monotonic clock keeps leases
  * exclusive. The quorum clock advances only while a majority keeps confirming this leader, so time in which the leader
  * was paused or isolated, and no worker could renew, does not count against the workers.
  *
- * <p>The exception is a session whose worker has exited, according to the {@link ExitDetector} of a majority. A firewall can
+ * <p>A long silence is recorded in the log, so that a new leader continues the count. The next renewal is answered only after
+ * the reset of that record has committed.
+ *
+ * <p>The exception to the whole term is a session whose worker has exited, according to the {@link ExitDetector} of a majority. A firewall can
  * forge that evidence. Fencing tokens then still protect the data, and the limit on early expiries protects the cluster.
  */
 final class SessionDeadlines {
@@ -47,9 +50,18 @@ final class SessionDeadlines {
     /** Within one term, one session in this many may expire early, and at least one. */
     private static final int SESSIONS_PER_EARLY_EXPIRY = 4;
 
+    /** Silence is recorded in steps of this fraction of a term, which is two renewal intervals. */
+    private static final int SILENCE_RECORDS_PER_TERM = 4;
+
     private static final class Deadline {
         long monotonicNanos;
         long quorumNanos;
+
+        /** The silence that a later leader may find in the log, or 0 once its reset has committed. */
+        long recordedSilenceNanos;
+
+        /** While the reset is uncommitted, the worker waits for the leader, so the session does not expire. */
+        boolean isResetPending;
 
         /** The token of the oldest lease with an unanswered revocation, or 0. */
         long revokedToken;
@@ -64,12 +76,12 @@ final class SessionDeadlines {
         final Set<NodeId> exitReporters = new HashSet<>();
 
         boolean isExitConfirmed;
+        int unreachablePartitionCount;
     }
 
     private final LockState state;
     private final long revocationTimeoutNanos;
     private final Map<SessionId, Deadline> deadlines = new HashMap<>();
-    private final Set<SessionId> sessionsWithoutStorage = new HashSet<>();
 
     /** The sessions of earlier leadership terms that have not been renewed in this one. */
     private final Set<SessionId> inheritedSessions = new HashSet<>();
@@ -87,7 +99,10 @@ final class SessionDeadlines {
         lastConfirmationNanos = nowNanos;
         for (Session session : state.sessions.getSessions()) {
             startTerm(session, nowNanos);
-
+            Deadline deadline = getDeadline(session);
+            deadline.recordedSilenceNanos = session.silenceNanos;
+            deadline.monotonicNanos -= session.silenceNanos;
+            deadline.quorumNanos -= session.silenceNanos;
             inheritedSessions.add(session.getId());
         }
         remainingReconnectGraceNanos =
@@ -104,6 +119,38 @@ final class SessionDeadlines {
         inheritedSessions.remove(session.getId());
     }
 
+    /** Returns whether the caller must commit a silence of 0, and then call {@link #finishSilenceReset}, before it renews. */
+    boolean startSilenceReset(Session session) {
+        Deadline deadline = getDeadline(session);
+        deadline.isResetPending = deadline.recordedSilenceNanos > 0;
+        return deadline.isResetPending;
+    }
+
+    void finishSilenceReset(Session session, long nowNanos) {
+        Deadline deadline = getDeadline(session);
+        deadline.isResetPending = false;
+        deadline.recordedSilenceNanos = 0;
+        startTerm(session, nowNanos);
+    }
+
+    /** Returns the silences to record. Each leaves a new leader one step in which to receive a renewal. */
+    List<LockCommand.RecordSilence> decideSilenceRecords() {
+        var records = new ArrayList<LockCommand.RecordSilence>();
+        for (Session session : state.sessions.getSessions()) {
+            Deadline deadline = getDeadline(session);
+            long termNanos = TimeUnit.MILLISECONDS.toNanos(session.termMillis);
+            long stepNanos = termNanos / SILENCE_RECORDS_PER_TERM;
+            long silenceNanos = Math.min(quorumNanos + termNanos - deadline.quorumNanos, termNanos - stepNanos);
+            if (!deadline.isExpiryDecided
+                    && !deadline.isResetPending
+                    && silenceNanos >= deadline.recordedSilenceNanos + stepNanos) {
+                deadline.recordedSilenceNanos = silenceNanos;
+                records.add(new LockCommand.RecordSilence(session.getId(), silenceNanos));
+            }
+        }
+        return records;
+    }
+
     /** Returns whether this report completes a majority of {@code members}. */
     boolean recordExit(SessionId sessionId, NodeId reporter, List<NodeId> members) {
         Deadline deadline = deadlines.get(sessionId);
@@ -116,12 +163,13 @@ final class SessionDeadlines {
         return deadline.isExitConfirmed;
     }
 
-    void setStorageReachable(SessionId sessionId, boolean isReachable) {
-        if (isReachable) {
-            sessionsWithoutStorage.remove(sessionId);
-        } else {
-            sessionsWithoutStorage.add(sessionId);
-        }
+    void setUnreachablePartitionCount(Session session, int partitionCount) {
+        getDeadline(session).unreachablePartitionCount = partitionCount;
+    }
+
+    /** Returns whether a new session with this many unreachable partitions would be renewed. */
+    boolean admitsSession(int unreachablePartitionCount) {
+        return !isIsolatedFromStorage(unreachablePartitionCount, deadlines.size() + 1);
     }
 
     boolean isRenewable(Session session) {
@@ -135,7 +183,6 @@ final class SessionDeadlines {
     void removeSession(SessionId sessionId) {
         deadlines.remove(sessionId);
         inheritedSessions.remove(sessionId);
-        sessionsWithoutStorage.remove(sessionId);
     }
 
     /** Advances the quorum clock after a majority has confirmed the leader, and returns the sessions to expire. */
@@ -147,6 +194,7 @@ final class SessionDeadlines {
             Deadline deadline = getDeadline(session);
             trackOldestRevocation(session, deadline);
             if (!deadline.isExpiryDecided
+                    && !deadline.isResetPending
                     && nowNanos >= deadline.monotonicNanos
                     && quorumNanos >= deadline.quorumNanos) {
                 deadline.isExpiryDecided = true;
@@ -201,10 +249,16 @@ final class SessionDeadlines {
         return deadline.revokedToken != 0 && quorumNanos - deadline.revokedAtQuorumNanos > revocationTimeoutNanos;
     }
 
-    /** If most workers reach no storage, the storage itself is down, and expiries would only discard their caches. */
     private boolean isIsolatedFromStorage(Session session) {
-        return sessionsWithoutStorage.contains(session.getId())
-                && 2 * sessionsWithoutStorage.size() <= deadlines.size();
+        return isIsolatedFromStorage(getDeadline(session).unreachablePartitionCount, deadlines.size());
+    }
+
+    /** If most workers lack as many partitions, the storage itself is down, and expiries would only discard their caches. */
+    private boolean isIsolatedFromStorage(int unreachablePartitionCount, int sessionCount) {
+        long betterCount = deadlines.values().stream()
+                .filter(deadline -> deadline.unreachablePartitionCount < unreachablePartitionCount)
+                .count();
+        return 2 * betterCount >= sessionCount;
     }
 
     private static int countEntries(Session session) {

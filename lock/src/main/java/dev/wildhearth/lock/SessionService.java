@@ -1,5 +1,7 @@
 package dev.wildhearth.lock;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionEndReason;
 import dev.wildhearth.cluster.lock.SessionId;
@@ -7,7 +9,11 @@ import dev.wildhearth.cluster.lock.SessionProtocol;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeId;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -22,6 +28,9 @@ final class SessionService implements LockState.Observer {
     private final SessionDeadlines deadlines;
     private final PlacementService placement;
     private final Set<Client> clients = new LinkedHashSet<>();
+
+    /** The renewals that wait for the reset of their session's silence. */
+    private final Map<SessionId, List<Runnable>> deferredRenewals = new HashMap<>();
 
     SessionService(ReplicaContext context, PlacementService placement) {
         this.context = context;
@@ -39,10 +48,12 @@ final class SessionService implements LockState.Observer {
 
     /** Confirms leadership first: an expiry in an isolated leader's log would commit if it won the next election. */
     void expireOverdueSessions() {
-        context.replica()
-                .confirmLeadership(() -> deadlines
-                        .decideExpiries(context.getMonotonicNanos())
-                        .forEach(sessionId -> context.proposeCommand(new LockCommand.ExpireSession(sessionId))));
+        context.replica().confirmLeadership(() -> {
+            deadlines
+                    .decideExpiries(context.getMonotonicNanos())
+                    .forEach(sessionId -> context.proposeCommand(new LockCommand.ExpireSession(sessionId)));
+            deadlines.decideSilenceRecords().forEach(context::proposeCommand);
+        });
     }
 
     /** Handles a report of the {@link ExitDetector} on the replica {@code reporter}. */
@@ -71,6 +82,8 @@ final class SessionService implements LockState.Observer {
             answerOpen(open);
         } else if (command instanceof LockCommand.CloseSession close) {
             sendToProcess(close.worker(), close.processId(), new SessionProtocol.Closed());
+        } else if (command instanceof LockCommand.RecordSilence silence && silence.silenceNanos() == 0) {
+            resumeRenewals(silence.sessionId());
         } else if (command instanceof LockCommand.ActivatePlugins) {
             var response = new SessionProtocol.WitnessChanged(context.state().createWitness());
             clients.forEach(client -> client.connection.send(response));
@@ -84,6 +97,19 @@ final class SessionService implements LockState.Observer {
                 witness.lastSessionId(),
                 witness.lastToken(),
                 context.state().getRollout().version());
+    }
+
+    private void deferRenewal(SessionId sessionId, Runnable renewal) {
+        if (!deferredRenewals.containsKey(sessionId)) {
+            context.proposeCommand(new LockCommand.RecordSilence(sessionId, 0));
+        }
+        deferredRenewals.computeIfAbsent(sessionId, _ -> new ArrayList<>()).add(renewal);
+    }
+
+    private void resumeRenewals(SessionId sessionId) {
+        sessions.findSession(sessionId)
+                .ifPresent(session -> deadlines.finishSilenceReset(session, context.getMonotonicNanos()));
+        requireNonNull(deferredRenewals.remove(sessionId)).forEach(Runnable::run);
     }
 
     private void answerOpen(LockCommand.OpenSession open) {
@@ -130,13 +156,15 @@ final class SessionService implements LockState.Observer {
                     open.formerProcessIds()
                             .forEach(formerId -> context.proposeCommand(
                                     new LockCommand.CloseSession(connection.getPeer(), formerId)));
-                    context.proposeCommand(new LockCommand.OpenSession(
-                            connection.getPeer(),
-                            processId,
-                            open.isFirstSession(),
-                            open.isDraining(),
-                            Math.toIntExact(context.settings().sessionTerm().toMillis()),
-                            placement.getInitialShare()));
+                    if (deadlines.admitsSession(open.unreachablePartitionCount())) {
+                        context.proposeCommand(new LockCommand.OpenSession(
+                                connection.getPeer(),
+                                processId,
+                                open.isFirstSession(),
+                                open.isDraining(),
+                                Math.toIntExact(context.settings().sessionTerm().toMillis()),
+                                placement.getInitialShare()));
+                    }
                 }
                 case SessionProtocol.Renew renew -> renewSession(renew);
                 case SessionProtocol.RestoreWitness restore ->
@@ -167,8 +195,12 @@ final class SessionService implements LockState.Observer {
             if (renew.isDraining() && !session.placement.isDraining()) {
                 context.proposeCommand(new LockCommand.DrainSession(sessionId));
             }
-            deadlines.setStorageReachable(sessionId, renew.isStorageReachable());
-            if (deadlines.isRenewable(session)) {
+            deadlines.setUnreachablePartitionCount(session, renew.unreachablePartitionCount());
+            if (!deadlines.isRenewable(session)) {
+                connection.send(new SessionProtocol.RenewalRefused());
+            } else if (deadlines.startSilenceReset(session)) {
+                deferRenewal(sessionId, () -> renewSession(renew));
+            } else {
                 long receivedAtMillis = context.node().loop().getWallClockMillis();
                 deadlines.startTerm(session, context.getMonotonicNanos());
                 context.replica().confirmLeadership(() -> {
@@ -178,8 +210,6 @@ final class SessionService implements LockState.Observer {
                                 sessionId, renew.sentAtNanos(), context.state().createWitness()));
                     }
                 });
-            } else {
-                connection.send(new SessionProtocol.RenewalRefused());
             }
         }
     }

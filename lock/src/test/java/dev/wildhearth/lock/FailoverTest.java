@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cluster.lock.LeaseJournalEntry;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.simulation.SimulatedNode;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
@@ -168,7 +167,6 @@ class FailoverTest {
     }
 
     @Test
-    @KnownBug(id = "hang-13", failure = "the paused worker's session has expired")
     void expiresPausedWorkerDespiteRepeatedElections() {
         var cluster = new LockCluster(1, 3, 3);
         RecordingWorker worker = cluster.workers.getFirst();
@@ -185,5 +183,23 @@ class FailoverTest {
         assertThat(cluster.placement.hasSessionEnded(worker.sessionIds.getFirst()))
                 .as("the paused worker's session has expired")
                 .isTrue();
+    }
+
+    @Test
+    void newLeaderCountsWholeTermAfterLateRenewal() {
+        var cluster = new LockCluster(1, 3, 3);
+        RecordingWorker worker = cluster.workers.getFirst();
+        cluster.getNode(worker).pause();
+        cluster.runMillis(1200);
+        cluster.getNode(worker).resume();
+        cluster.runMillis(200);
+
+        cluster.getNode(worker).pause();
+        cluster.awaitLeader().crash();
+        cluster.runMillis(1200);
+        cluster.getNode(worker).resume();
+        cluster.runMillis(500);
+
+        assertNoSessionEnded(cluster);
     }
 }

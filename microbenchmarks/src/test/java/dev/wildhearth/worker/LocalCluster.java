@@ -121,7 +121,7 @@ final class LocalCluster implements LockSession, CommitStream, ResourceReader, P
     public void renewIfDue() {}
 
     @Override
-    public void setStorageReachable(boolean isReachable) {}
+    public void setUnreachablePartitionCount(int partitionCount) {}
 
     @Override
     public void reportLoad(LoadReport report) {}

@@ -28,7 +28,7 @@ class BrokenLinkTest {
     @Test
     void workerWithoutNewLogLeaderLosesItsAreas() {
         try (var cluster = new TestCluster()) {
-            ClusterNode oldLeader = findLeader(cluster, Role.COMMITLOG);
+            ClusterNode oldLeader = cluster.findLeader(Role.COMMITLOG);
             cluster.links.blockBothWays(
                     List.of(FIRST_WORKER),
                     cluster.servers.getNodeIds(Role.COMMITLOG).stream()
@@ -49,7 +49,7 @@ class BrokenLinkTest {
     @Test
     void savesEditsWithoutLinkBetweenZonesOfGatewayAndLockLeader() {
         try (var cluster = new TestCluster()) {
-            NodeId leader = findLeader(cluster, Role.LOCK).getId();
+            NodeId leader = cluster.findLeader(Role.LOCK).getId();
             var gateway = new NodeId(Role.GATEWAY, leader.index() == 0 ? 1 : 0);
             assertEditsSavedDuringCut(
                     cluster, gateway.index(), listZoneNodes(cluster, gateway), listZoneNodes(cluster, leader));
@@ -69,16 +69,14 @@ class BrokenLinkTest {
 
     @ParameterizedTest
     @CsvSource({"LOCK", "COMMITLOG"})
-    @KnownBug(id = "hang-3", failure = "edit is saved")
     void savesEditsWhileLeaderReachesNoWorker(Role role) {
         try (var cluster = new TestCluster()) {
             assertEditsSavedDuringCut(
-                    cluster, 0, List.of(findLeader(cluster, role).getId()), cluster.servers.getNodeIds(Role.WORKER));
+                    cluster, 0, List.of(cluster.findLeader(role).getId()), cluster.servers.getNodeIds(Role.WORKER));
         }
     }
 
     @Test
-    @KnownBug(id = "hang-4", failure = "gateway without stores is ready")
     void gatewayWithoutStoresIsNotReady() {
         try (var cluster = new TestCluster()) {
             cluster.logIn(1);
@@ -120,12 +118,11 @@ class BrokenLinkTest {
     }
 
     @Test
-    @KnownBug(id = "hang-13", failure = "area of the paused worker")
     void pausedWorkerExpiresDespiteRepeatedLockElections() {
         try (var cluster = new TestCluster()) {
             cluster.getWorker(0).pauseProcess();
             for (int election = 0; election < 10; election++) {
-                ClusterNode leader = findLeader(cluster, Role.LOCK);
+                ClusterNode leader = cluster.findLeader(Role.LOCK);
                 leader.pauseProcess();
                 cluster.runMillis(700);
                 leader.ensureRunning();
@@ -135,6 +132,60 @@ class BrokenLinkTest {
             assertThat(cluster.findOwnedPosition(FIRST_WORKER))
                     .as("area of the paused worker")
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void savesEditsWhileNewLogLeaderReachesNoStore() {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            ClusterNode oldLeader = cluster.findLeader(Role.COMMITLOG);
+            cluster.links.blockBothWays(
+                    listOtherReplicas(cluster, oldLeader), cluster.servers.getNodeIds(Role.CHUNKSTORE));
+            oldLeader.pauseProcess();
+            cluster.runMillis(1000);
+            oldLeader.ensureRunning();
+
+            assertEditSaved(cluster, player, GRANT);
+        }
+    }
+
+    @Test
+    void slowLeaderKeepsLeadingWhileNoFollowerReachesWorkers() {
+        try (var cluster = new TestCluster()) {
+            ClusterNode leader = cluster.findLeader(Role.COMMITLOG);
+            cluster.links.blockBothWays(listOtherReplicas(cluster, leader), cluster.servers.getNodeIds(Role.WORKER));
+            cluster.runMillis(12_000);
+            cluster.simulation.getNetwork().getUplink(leader.getId()).setDelay(Duration.ofMillis(100));
+
+            boolean hasResigned = cluster.simulation.runUntil(() -> !leader.isLeader(), Duration.ofSeconds(10));
+
+            assertThat(leader.getMachine().getContext().slowNodes().contains(leader.getId()))
+                    .isTrue();
+            assertThat(hasResigned).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true", "false"})
+    void gatewayWithoutCurrentCopyReleasesPlayersAndNamesStores(boolean reachesStaleCopy) {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            ClusterNode gateway = cluster.servers.getNodes(Role.GATEWAY).getFirst();
+            List<NodeId> stores = cluster.listInitialStores(ResourceId.ofPlayer(1));
+            cluster.links.blockBothWays(stores.subList(0, 1), cluster.servers.getNodeIds(Role.COMMITLOG));
+            Fault cut =
+                    cluster.links.blockBothWays(List.of(gateway.getId()), stores.subList(reachesStaleCopy ? 1 : 0, 3));
+            assertEditSaved(cluster, player, GRANT);
+            cluster.runMillis(RECOVERY_MILLIS);
+
+            assertThat(gateway.getProblems())
+                    .singleElement()
+                    .asString()
+                    .contains(stores.getLast().toString());
+            assertThat(countLogins(cluster)).isEqualTo(2);
+            cut.reversal().run();
+            cluster.waitUntil(() -> gateway.getProblems().isEmpty());
         }
     }
 
@@ -160,10 +211,14 @@ class BrokenLinkTest {
         assertThat(result).as("edit is saved").isCompletedWithValueMatching(EditResult::isSaved);
     }
 
-    private static ClusterNode findLeader(TestCluster cluster, Role role) {
-        List<ClusterNode> replicas = cluster.servers.getNodes(role);
-        cluster.waitUntil(() -> replicas.stream().anyMatch(ClusterNode::isLeader));
-        return replicas.stream().filter(ClusterNode::isLeader).findFirst().orElseThrow();
+    private static long countLogins(TestCluster cluster) {
+        return cluster.servers.getTrace().getCounts().getOrDefault("logins", 0L);
+    }
+
+    private static List<NodeId> listOtherReplicas(TestCluster cluster, ClusterNode replica) {
+        return cluster.servers.getNodeIds(replica.getId().role()).stream()
+                .filter(nodeId -> !nodeId.equals(replica.getId()))
+                .toList();
     }
 
     private static List<NodeId> listZoneNodes(TestCluster cluster, NodeId member) {

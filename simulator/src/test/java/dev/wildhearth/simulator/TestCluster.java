@@ -187,6 +187,12 @@ final class TestCluster implements AutoCloseable {
         return clients.getLast();
     }
 
+    ClusterNode findLeader(Role role) {
+        List<ClusterNode> replicas = servers.getNodes(role);
+        waitUntil(() -> replicas.stream().anyMatch(ClusterNode::isLeader));
+        return replicas.stream().filter(ClusterNode::isLeader).findFirst().orElseThrow();
+    }
+
     ClusterNode getWorker(int workerIndex) {
         return servers.getNode(getWorkerId(workerIndex));
     }

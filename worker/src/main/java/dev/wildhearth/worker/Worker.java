@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.lock.LockSession;
 import dev.wildhearth.cluster.lock.LockWitness;
 import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.log.CommitStream;
+import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
@@ -109,7 +110,8 @@ public final class Worker implements Server {
             return rollout.findProblem().stream().toList();
         }
         return session == null
-                ? List.of()
+                ? StoreReachability.of(worker.resourceReader()).findProblem().stream()
+                        .toList()
                 : session.pipeline.findProblem(worker.loop().getMonotonicNanos()).stream()
                         .toList();
     }
@@ -197,11 +199,14 @@ public final class Worker implements Server {
 
     /** A worker that cannot commit, read or run rules must not keep areas and leases from workers that can. */
     private void reportStorageReachability() {
+        StoreReachability stores = StoreReachability.of(worker.resourceReader());
+        boolean canEdit = clock.isSynchronized()
+                && !rollout.lacksRules()
+                && worker.commitStream().isConnected()
+                && worker.resourceReader().isConnected();
         worker.lockSession()
-                .setStorageReachable(clock.isSynchronized()
-                        && !rollout.lacksRules()
-                        && worker.commitStream().isConnected()
-                        && worker.resourceReader().isConnected());
+                .setUnreachablePartitionCount(
+                        canEdit ? stores.unreachablePartitionCount() : LockSession.ALL_PARTITIONS);
     }
 
     private void dropSession() {

@@ -1,8 +1,10 @@
 package dev.wildhearth.worker;
 
+import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
+import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.SessionLeases;
@@ -112,7 +114,12 @@ final class WorkerSession implements SliceListener {
     }
 
     /** A worker that cannot reach the lock leader does not learn that its session has expired. */
-    boolean canCommit(long nowNanos) {
-        return worker.lockSession().isValid() && !pipeline.isStalled(nowNanos);
+    EditProtocol.Replies selectPingAnswer(long nowNanos) {
+        if (!worker.lockSession().isValid() || pipeline.isStalled(nowNanos)) {
+            return EditProtocol.Replies.STALLED;
+        }
+        return StoreReachability.of(worker.resourceReader()).isComplete()
+                ? EditProtocol.Replies.READY
+                : EditProtocol.Replies.PARTLY_READY;
     }
 }

@@ -12,21 +12,28 @@ import java.util.Set;
  */
 public final class EditProtocol {
     public static final Protocol<Requests, Replies> PROTOCOL = new Protocol<>(
-            "edit", 10, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
+            "edit", 11, Set.of(Role.GATEWAY, Role.ADMIN), new RequestsCodec(), Codecs.derive(Replies.class));
 
     /** Requests of many players. */
     public record Requests(List<PlayerRequest> requests) {
-        /** A worker answers this at once, with {@link Replies#READY} or {@link Replies#STALLED}. */
+        /** A worker answers this at once, with one of the constants of {@link Replies}. */
         public static final Requests PING = new Requests(List.of());
     }
 
-    /** Replies to many players. */
-    public record Replies(List<PlayerReply> replies, BatchAdvice advice) {
+    /** Replies to many players. Only the answer to a ping sets {@code lacksPartition}. */
+    public record Replies(List<PlayerReply> replies, BatchAdvice advice, boolean lacksPartition) {
         /** The answer to a ping from a worker that can commit. */
         public static final Replies READY = new Replies(List.of(), BatchAdvice.NONE);
 
+        /** Like {@link #READY}, from a worker that cannot read some partition. */
+        public static final Replies PARTLY_READY = new Replies(List.of(), BatchAdvice.NONE, true);
+
         /** The answer to a ping from a worker that is reachable, but has no session or cannot commit. No request has id 0. */
         public static final Replies STALLED = new Replies(List.of(new PlayerReply.Retry(0)), BatchAdvice.NONE);
+
+        public Replies(List<PlayerReply> replies, BatchAdvice advice) {
+            this(replies, advice, false);
+        }
     }
 
     private EditProtocol() {}

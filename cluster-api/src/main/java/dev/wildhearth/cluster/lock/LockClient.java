@@ -58,7 +58,7 @@ public final class LockClient implements LockSession {
 
     private boolean isSuperseded;
     private boolean isDraining;
-    private boolean isStorageReachable = true;
+    private int unreachablePartitionCount;
     private boolean isClosing;
 
     /** Starts opening a session. */
@@ -113,8 +113,8 @@ public final class LockClient implements LockSession {
     }
 
     @Override
-    public void setStorageReachable(boolean isReachable) {
-        isStorageReachable = isReachable;
+    public void setUnreachablePartitionCount(int partitionCount) {
+        unreachablePartitionCount = partitionCount;
     }
 
     @Override
@@ -195,11 +195,11 @@ public final class LockClient implements LockSession {
             nextRequestNanos = nowNanos + termNanos / RENEWALS_PER_TERM;
             isRenewalUnanswered = true;
             sessionConnection.send(new SessionProtocol.Renew(
-                    processId, stream.get().getSessionId(), nowNanos, isDraining, isStorageReachable));
-        } else if (isStorageReachable) {
+                    processId, stream.get().getSessionId(), nowNanos, isDraining, unreachablePartitionCount));
+        } else if (unreachablePartitionCount < ALL_PARTITIONS) {
             nextRequestNanos = nowNanos + OPEN_RETRY_INTERVAL.toNanos();
-            sessionConnection.send(
-                    new SessionProtocol.Open(processId, List.copyOf(formerProcessIds), isFirstSession, isDraining));
+            sessionConnection.send(new SessionProtocol.Open(
+                    processId, List.copyOf(formerProcessIds), isFirstSession, isDraining, unreachablePartitionCount));
         }
     }
 

@@ -9,6 +9,8 @@ import dev.wildhearth.world.ResourceId;
  * a call.
  */
 public interface LockSession {
+    int ALL_PARTITIONS = Integer.MAX_VALUE;
+
     /** Receives session and lease events. */
     interface Listener {
         /** Precedes each {@link #onSessionOpened}, with a state that has the new session, and each renewal. */
@@ -49,10 +51,10 @@ public interface LockSession {
     void renewIfDue();
 
     /**
-     * States whether this worker reaches the commit log and a chunk store; initially true. While it does not, it opens no
-     * session, and its session is renewed only if most other workers do not reach them either.
+     * Reports how many partitions this worker cannot edit. It gets or keeps a session only if most workers lack at least
+     * as many, and opens none with {@link #ALL_PARTITIONS}.
      */
-    void setStorageReachable(boolean isReachable);
+    void setUnreachablePartitionCount(int partitionCount);
 
     /** Returns whether a session is open and its local deadline has not passed. */
     boolean isValid();

@@ -12,7 +12,7 @@ import java.util.List;
  */
 public final class SessionProtocol {
     public static final Protocol<Request, LeaderMessage<Response>> PROTOCOL =
-            LeaderMessage.createProtocol("lock-session", 3, Request.class, Response.class, Role.WORKER);
+            LeaderMessage.createProtocol("lock-session", 4, Request.class, Response.class, Role.WORKER);
 
     private SessionProtocol() {}
 
@@ -25,13 +25,18 @@ public final class SessionProtocol {
      * @param formerProcessIds earlier ids of the same process, whose sessions end first
      */
     @Tag(1)
-    public record Open(long processId, List<Long> formerProcessIds, boolean isFirstSession, boolean isDraining)
+    public record Open(
+            long processId,
+            List<Long> formerProcessIds,
+            boolean isFirstSession,
+            boolean isDraining,
+            int unreachablePartitionCount)
             implements Request {}
 
     /** {@code sentAtNanos} is a reading of the worker's clock, which the leader only echoes. */
     @Tag(2)
     public record Renew(
-            long processId, SessionId sessionId, long sentAtNanos, boolean isDraining, boolean isStorageReachable)
+            long processId, SessionId sessionId, long sentAtNanos, boolean isDraining, int unreachablePartitionCount)
             implements Request, Idempotent {}
 
     /** Ends the process's session, if it has one. */

@@ -15,6 +15,11 @@ public interface PartitionView {
         return PartitionHistory.INITIAL;
     }
 
+    /** Returns the highest position that a leader has announced. */
+    default long getLogPosition() {
+        return 0;
+    }
+
     /** Registers {@code listener} to run after each change. */
     void addListener(Runnable listener);
 }

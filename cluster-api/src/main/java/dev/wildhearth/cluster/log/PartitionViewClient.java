@@ -41,6 +41,11 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     @Override
+    public long getLogPosition() {
+        return witness.position();
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }

@@ -83,6 +83,24 @@ final class StoreLinks<Q, R, S> {
         return links.values().stream().anyMatch(link -> link.state != null);
     }
 
+    /** A partition is reachable if most of its copies are connected, or one that matches {@code isSufficient}. */
+    StoreReachability computeReachability(Predicate<S> isSufficient) {
+        int reachableCount = 0;
+        for (int partition = 0; partition < linksByPartition.size(); partition++) {
+            List<Link> copies = linksByPartition.get(partition);
+            long connectedCount =
+                    copies.stream().filter(link -> link.state != null).count();
+            reachableCount += 2 * connectedCount > copies.size() || findStore(partition, isSufficient) != null ? 1 : 0;
+        }
+        return new StoreReachability(
+                reachableCount,
+                linksByPartition.size() - reachableCount,
+                links.entrySet().stream()
+                        .filter(entry -> entry.getValue().state == null)
+                        .map(Map.Entry::getKey)
+                        .toList());
+    }
+
     void forEachStore(Consumer<S> action) {
         for (Link link : links.values()) {
             if (link.state != null) {

@@ -55,6 +55,7 @@ public final class StoreViewClient implements ViewSource {
     private final LongArrayList recentPositions = new LongArrayList(new long[ViewLink.FAILURE_CHECK_COUNT]);
 
     private long highestPosition;
+    private long offeredPosition;
     private long checkCount;
 
     /** Subscriptions moved since the last check. */
@@ -108,6 +109,7 @@ public final class StoreViewClient implements ViewSource {
 
     @Override
     public void offerEdit(List<CommittedDelta> deltas, long position) {
+        offeredPosition = Math.max(offeredPosition, position);
         for (CommittedDelta committed : deltas) {
             if (getRoute(committed.delta().resourceId()).mustWaitForStore(committed)) {
                 refusedOffers.increment();
@@ -135,6 +137,11 @@ public final class StoreViewClient implements ViewSource {
     @Override
     public PartitionHistory getHistory(ResourceId resourceId) {
         return partitionView.getHistory(world.getPartition(resourceId));
+    }
+
+    @Override
+    public StoreReachability computeReachability() {
+        return links.computeReachability(ViewLink::isFollowingLog);
     }
 
     public void close() {
@@ -170,7 +177,8 @@ public final class StoreViewClient implements ViewSource {
     private void checkStores() {
         long expectedPosition = recentPositions.removeLong(0);
         recentPositions.add(highestPosition);
-        links.forEachStore(link -> link.checkHealth(expectedPosition, slowNodes));
+        long logPosition = Math.max(offeredPosition, partitionView.getLogPosition());
+        links.forEachStore(link -> link.checkHealth(expectedPosition, logPosition, slowNodes));
         boolean isFailbackDue = ++checkCount % FAILBACK_INTERVAL_CHECKS == 0;
         routesToMove.clear();
         movedCount = 0;

@@ -27,6 +27,14 @@ final class ViewLink {
     private int healthyCheckCount = RELIABLE_CHECK_COUNT;
     private int unhealthyCheckCount;
 
+    /** Consecutive checks in which the store was behind the log and did not advance. */
+    private int stalledCheckCount;
+
+    /** Whether an earlier check has seen part of the next update, so that {@code minPosition} is outdated. */
+    private boolean hasPartialUpdate;
+
+    private boolean isCurrent = true;
+
     ViewLink(Connection<ViewProtocol.Commands> connection) {
         this.connection = connection;
     }
@@ -56,14 +64,25 @@ final class ViewLink {
 
     void recordUpdate(ViewProtocol.Update update) {
         silentCheckCount = 0;
+        hasPartialUpdate = false;
+        if (update.minPosition() != minPosition) {
+            stalledCheckCount = 0;
+        }
         minPosition = update.minPosition();
     }
 
-    void checkHealth(long expectedPosition, SlowNodes slowNodes) {
+    void checkHealth(long expectedPosition, long logPosition, SlowNodes slowNodes) {
+        if (!hasPartialUpdate) {
+            isCurrent = minPosition >= expectedPosition;
+            stalledCheckCount = minPosition < logPosition ? Math.min(stalledCheckCount + 1, RELIABLE_CHECK_COUNT) : 0;
+        }
+        if (connection.pollPartialMessage()) {
+            silentCheckCount = 0;
+            hasPartialUpdate = true;
+        }
         silentCheckCount++;
-        boolean isHealthy = silentCheckCount < FAILURE_CHECK_COUNT
-                && minPosition >= expectedPosition
-                && !slowNodes.contains(connection.getPeer());
+        boolean isHealthy =
+                silentCheckCount < FAILURE_CHECK_COUNT && isCurrent && !slowNodes.contains(connection.getPeer());
         healthyCheckCount = isHealthy ? Math.min(healthyCheckCount + 1, STABLE_CHECK_COUNT) : 0;
         unhealthyCheckCount = isHealthy ? 0 : Math.min(unhealthyCheckCount + 1, RELIABLE_CHECK_COUNT);
     }
@@ -77,6 +96,10 @@ final class ViewLink {
 
     void resetStability() {
         healthyCheckCount = Math.min(healthyCheckCount, 1);
+    }
+
+    boolean isFollowingLog() {
+        return stalledCheckCount < RELIABLE_CHECK_COUNT;
     }
 
     boolean isHealthy() {

@@ -66,6 +66,10 @@ public interface ViewSource {
     /** Returns the position up to which all changes have been delivered, for a resource that has had its snapshot. */
     long getWatermark(ResourceId resourceId);
 
+    default StoreReachability computeReachability() {
+        return StoreReachability.COMPLETE;
+    }
+
     /** Returns the latest known history of the resource's partition. */
     default PartitionHistory getHistory(ResourceId resourceId) {
         return PartitionHistory.INITIAL;

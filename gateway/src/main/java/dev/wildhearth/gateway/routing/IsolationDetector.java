@@ -2,6 +2,8 @@ package dev.wildhearth.gateway.routing;
 
 import dev.wildhearth.cluster.placement.PlacementView;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.Topology;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -22,6 +24,7 @@ final class IsolationDetector {
     private static final int TIMEOUT_CHECKS = 8;
 
     private final PlacementView placement;
+    private final Topology topology;
     private final Consumer<NodeId> pingSender;
     private final Runnable onIsolated;
     private final Set<NodeId> answeringWorkers = new TreeSet<>();
@@ -29,8 +32,12 @@ final class IsolationDetector {
     /** Consecutive checks without evidence that the gateway is connected. */
     private int silentCheckCount;
 
-    IsolationDetector(PlacementView placement, Consumer<NodeId> pingSender, Runnable onIsolated) {
+    /** Until then, logins wait for a cluster that may be starting. */
+    private boolean hasHadWorkers;
+
+    IsolationDetector(PlacementView placement, Topology topology, Consumer<NodeId> pingSender, Runnable onIsolated) {
         this.placement = placement;
+        this.topology = topology;
         this.pingSender = pingSender;
         this.onIsolated = onIsolated;
     }
@@ -42,8 +49,7 @@ final class IsolationDetector {
     void recordWorkerMessage(NodeId workerId) {
         if (silentCheckCount > 0) {
             answeringWorkers.add(workerId);
-            if (placement.isConnected()
-                    || 2 * answeringWorkers.size() > placement.getLiveWorkers().size()) {
+            if (placement.isConnected() || haveMostWorkersAnswered()) {
                 resetSilence();
             }
         }
@@ -58,7 +64,9 @@ final class IsolationDetector {
     /** Is called on each of the router's checks. */
     void checkSilence(boolean hasWaitingRequests) {
         List<NodeId> workers = placement.getLiveWorkers();
-        if (workers.isEmpty() || (!hasWaitingRequests && silentCheckCount < PING_DELAY_CHECKS)) {
+        hasHadWorkers |= !workers.isEmpty();
+        boolean isEveryWorkerDown = workers.isEmpty() && (placement.isConnected() || !hasHadWorkers);
+        if (isEveryWorkerDown || (!hasWaitingRequests && silentCheckCount < PING_DELAY_CHECKS)) {
             resetSilence();
         } else if (!isIsolated() && ++silentCheckCount == TIMEOUT_CHECKS) {
             LOG.warn(
@@ -70,5 +78,11 @@ final class IsolationDetector {
         if (silentCheckCount >= PING_DELAY_CHECKS) {
             workers.forEach(pingSender);
         }
+    }
+
+    /** A stale placement may have only a few of the workers, so the listed ones count too. */
+    private boolean haveMostWorkersAnswered() {
+        return 2 * answeringWorkers.size() > placement.getLiveWorkers().size()
+                && 2 * answeringWorkers.size() >= topology.getNodes(Role.WORKER).size();
     }
 }

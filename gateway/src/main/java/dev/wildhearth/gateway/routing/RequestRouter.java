@@ -56,6 +56,7 @@ public final class RequestRouter {
     private long lastRequestKey;
 
     private boolean hasSuspendedWorker;
+    private boolean hasPingedSinceCheck;
 
     /** {@code onIsolated} runs when {@link #isIsolated} becomes true. */
     public RequestRouter(
@@ -64,8 +65,8 @@ public final class RequestRouter {
             RoutingMode mode,
             Duration batchInterval,
             Runnable onIsolated) {
-        isolation =
-                new IsolationDetector(placement, workerId -> getLink(workerId).sendPing(), onIsolated);
+        isolation = new IsolationDetector(
+                placement, context.topology(), workerId -> getLink(workerId).sendPing(), onIsolated);
         this.mode = mode;
         this.context = context;
         this.placement = placement;
@@ -94,6 +95,17 @@ public final class RequestRouter {
     /** Describes an outage in which requests wait and none is saved. */
     public Optional<String> findProblem() {
         return outage.findProblem(requestsByKey.size());
+    }
+
+    /** Like unanswered requests, unanswered pings show that this gateway is cut off. */
+    void pingWorkers() {
+        hasPingedSinceCheck = true;
+        links.values().forEach(WorkerLink::sendPing);
+    }
+
+    /** Requires recent calls of {@link #pingWorkers}. */
+    boolean hasWorkerWithAllPartitions() {
+        return links.values().stream().anyMatch(WorkerLink::reachesAllPartitions);
     }
 
     IsolationDetector getIsolationDetector() {
@@ -228,7 +240,8 @@ public final class RequestRouter {
     }
 
     private void checkProgress() {
-        isolation.checkSilence(!requestsByKey.isEmpty());
+        isolation.checkSilence(!requestsByKey.isEmpty() || hasPingedSinceCheck);
+        hasPingedSinceCheck = false;
         outage.checkProgress(!requestsByKey.isEmpty());
         queues.forEach(RequestQueue::checkProgress);
         links.values().forEach(WorkerLink::checkProgress);

@@ -39,6 +39,8 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     /** Remaining checks for which the worker counts as able to commit. */
     private int readyCheckCount;
 
+    private boolean lacksPartition;
+
     private final RequestRouter router;
     private final NodeId workerId;
     private final SlotTimer slotTimer;
@@ -84,6 +86,10 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     /** Returns whether the worker has recently answered a ping with {@link EditProtocol.Replies#READY}. */
     boolean isReady() {
         return readyCheckCount > 0;
+    }
+
+    boolean reachesAllPartitions() {
+        return isReady() && !lacksPartition;
     }
 
     void sendPing() {
@@ -145,6 +151,11 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
     }
 
     void checkProgress() {
+        if (connection != null && connection.pollPartialMessage()) {
+            router.getIsolationDetector().recordWorkerMessage(workerId);
+            silentCheckCount = 0;
+            hasCompletedSinceCheck = true;
+        }
         if (connection != null && !connection.isWritable()) {
             dropResentRequests();
         }
@@ -196,6 +207,7 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         }
         if (message.replies().isEmpty()) {
             readyCheckCount = RECENT_CHECKS;
+            lacksPartition = message.lacksPartition();
         }
         hasAnswered = true;
         advice = message.advice();

@@ -3,6 +3,7 @@ package dev.wildhearth.gateway.view;
 import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.cluster.store.DeltaValidator;
+import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.runtime.NodeContext;
@@ -91,6 +92,10 @@ public final class ViewService {
     /** The caller must close the result. */
     public NearbyBlocks createNearbyBlocks(ViewAllowance allowance) {
         return new NearbyBlocks(this, allowance);
+    }
+
+    public StoreReachability computeReachability() {
+        return source.computeReachability();
     }
 
     public PartitionHistory getHistory(ResourceId resourceId) {

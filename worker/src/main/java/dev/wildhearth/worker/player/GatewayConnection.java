@@ -40,8 +40,12 @@ public final class GatewayConnection {
         }
     }
 
-    public void answerPing(boolean isStalled) {
-        connection.send(isStalled ? EditProtocol.Replies.STALLED : EditProtocol.Replies.READY);
+    public void answerPing(EditProtocol.Replies answer) {
+        connection.send(answer);
+    }
+
+    public boolean pollPartialMessage() {
+        return connection.pollPartialMessage();
     }
 
     public boolean isClosed() {

@@ -1,0 +1,64 @@
+package dev.wildhearth.chunkstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** Large resources on slow links from the stores to their clients. */
+class SlowLinkTest {
+    private static final int VALUE_BYTES = 1 << 20;
+
+    private final StoreCluster cluster = new StoreCluster(1);
+
+    @Test
+    void viewerStaysAtStoreWhileSnapshotArrives() {
+        ResourceId id = storeLargeRecords(1, 1).getFirst();
+        limitBandwidth(VALUE_BYTES / 4);
+
+        cluster.viewer.subscribe(id, 0);
+        for (int editCount = 0; editCount < 100; editCount++) {
+            cluster.log.commitEdit(ResourceId.ofChunk(0, 0), new Mutation.SetBlock(0, editCount));
+            cluster.simulation.runFor(Duration.ofMillis(100));
+        }
+
+        assertThat(cluster.viewer.snapshotCount).isEqualTo(1);
+    }
+
+    @Test
+    void queuesFewSnapshotsAheadOfSlowViewer() {
+        List<ResourceId> ids = storeLargeRecords(20, 1);
+        cluster.clientView.setStores(0);
+        limitBandwidth(VALUE_BYTES);
+
+        ids.forEach(id -> cluster.viewer.subscribe(id, 0));
+        cluster.simulation.runFor(Duration.ofMillis(900));
+
+        assertThat(cluster.stores.getFirst().getMetric("store_snapshots_total")).isBetween(1L, 3L);
+        cluster.waitUntil(cluster.viewer::areAllCurrent);
+    }
+
+    /** Returns player records that no store has cached. */
+    private List<ResourceId> storeLargeRecords(int recordCount, int valueCount) {
+        List<ResourceId> ids = LongStream.rangeClosed(1, recordCount)
+                .mapToObj(ResourceId::ofPlayer)
+                .toList();
+        var value = new byte[VALUE_BYTES];
+        for (ResourceId id : ids) {
+            for (int index = 0; index < valueCount; index++) {
+                cluster.log.commitEdit(id, new Mutation.SetCustomData("value-" + index, value));
+            }
+            cluster.flushAndTruncateLog();
+        }
+        return ids;
+    }
+
+    private void limitBandwidth(long bytesPerSecond) {
+        cluster.stores.forEach(store ->
+                cluster.simulation.getNetwork().getUplink(store.node.getId()).setBandwidth(bytesPerSecond));
+    }
+}
