@@ -22,10 +22,13 @@ record BlockDataAccess(WorkingSet workingSet, Chunk chunk, int blockIndex) imple
         CustomDataAccess.requireValidUnicode(key);
         CustomDataAccess.rejectUndoKey(key);
         var change = new SetBlockData(blockIndex, key, value.clone());
-        if (Arrays.equals(change.value(), getValue(key))) {
+        boolean isChanged = !Arrays.equals(change.value(), getValue(key));
+        // An undo must see a player's write of an equal value. A machine step or block update without effect stays
+        // idle.
+        if (!isChanged && !workingSet.isPlayerEdit()) {
             return;
         }
-        if (change.isPublic()) {
+        if (isChanged && change.isPublic()) {
             workingSet.getResource(chunk.getId(), true);
             workingSet.applyMutation(chunk, new SetBlock(blockIndex, chunk.getBlock(blockIndex)));
         }

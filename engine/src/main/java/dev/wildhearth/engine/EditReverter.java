@@ -125,8 +125,8 @@ final class EditReverter {
                 .collect(Collectors.toSet())
                 .containsAll(unpaidLocations);
         return withheldLocations.addAll(locationChanges.stream()
-                .filter(change ->
-                        change.values().stream().anyMatch(value -> value.newValue() instanceof Mutation.SetBlockData))
+                .filter(change -> change.values().stream()
+                        .anyMatch(value -> value.newValue() instanceof Mutation.SetBlockData && !value.isMachineStop()))
                 .map(LocationChange::location)
                 .filter(location -> !areAllRemoved || unpaidLocations.contains(location))
                 .toList());

@@ -15,6 +15,7 @@ import dev.wildhearth.world.undo.EditEffect.ValueChange;
 import dev.wildhearth.world.undo.Location;
 import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -89,6 +90,7 @@ final class LocationReverter {
         Resource resource = getResource(change);
         return !change.isOverwritten()
                 && change.values().stream()
+                        .filter(value -> !value.isMachineStop())
                         // A machine that an undo with a journal of format 1 has restored lacks its charge.
                         .filter(value -> change.location().dataKey().isPresent()
                                 || !(value.newValue() instanceof Mutation.SetCustomData))
@@ -110,7 +112,10 @@ final class LocationReverter {
         if (resource instanceof NamedResource record) {
             restoredRecords.add(record);
         }
-        change.values().forEach(value -> restoreValue(resource, change.location(), value.oldValue()));
+        // Stops are last, because restoring a machine's charge clears them.
+        change.values().stream()
+                .sorted(Comparator.comparing(ValueChange::isMachineStop))
+                .forEach(value -> restoreValue(resource, change.location(), value.oldValue()));
         return true;
     }
 
@@ -134,6 +139,7 @@ final class LocationReverter {
                 // The steps that were reverted so far belong to the replaced installation.
                 new MachineStops(workingSet).clearStops((Chunk) resource, location.blockIndex());
             }
+            case Mutation.SetBlockData set when UndoKeys.isMachineStop(set) -> {}
             default -> dataCount++;
         }
         workingSet.applyMutation(resource, oldValue);

@@ -177,6 +177,10 @@ final class WorkingSet {
         return undoLog;
     }
 
+    boolean isPlayerEdit() {
+        return resources.getOwnResourceId().isPlayer();
+    }
+
     boolean hasChanges() {
         return !changes.isEmpty();
     }

@@ -14,11 +14,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.engine.Quotas;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.undo.UndoProgress;
 import dev.wildhearth.undo.UndoReport;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.worker.context.WorkerLimits;
+import dev.wildhearth.world.BlockDataTable;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.Machine;
@@ -156,18 +156,25 @@ class UndoMachinesTest {
                 .isEqualTo(250);
     }
 
-    @Test
-    @KnownBug(id = "undo-23", failure = "gold in the victim's chest")
-    void keepsStopOfRestoredMachine() {
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keepsStopOfRestoredMachine(boolean isRemoved) {
         world.withdrawItems(OWNER_ID, chest, GOLD, 250);
         world.saveEdit(THIEF_ID, transaction -> transaction.setMachine(PUMP, createPump(chest, otherChest)));
         world.startSelection();
         world.depositItems(OWNER_ID, chest, GOLD, 8);
         world.cluster.runMillis(2000);
         world.revertThief();
-        world.saveEdit(THIEF_ID, transaction -> transaction.removeMachine(PUMP));
+        world.saveEdit(THIEF_ID, transaction -> {
+            if (isRemoved) {
+                transaction.removeMachine(PUMP);
+            } else {
+                transaction.setMachine(PUMP, createPump(chest, otherChest));
+            }
+        });
+        world.cluster.runMillis(1000);
 
-        world.revertThief();
+        assertThat(world.revertThief().conflicts()).isEmpty();
 
         world.cluster.runMillis(2000);
         assertThat(world.countItems(chest, GOLD))
@@ -175,18 +182,18 @@ class UndoMachinesTest {
                 .isEqualTo(8);
     }
 
-    @Test
-    @KnownBug(id = "undo-24", failure = "block data of the kept edit")
-    void keepsBlockDataAfterEqualWrite() {
+    @ParameterizedTest
+    @ValueSource(strings = {"locked", BlockDataTable.PUBLIC_PREFIX + "locked"})
+    void keepsBlockDataAfterEqualWrite(String key) {
         Consumer<ActionTransaction> write =
-                transaction -> transaction.getBlockData(chest).setValue("locked", new byte[1]);
+                transaction -> transaction.getBlockData(chest).setValue(key, new byte[1]);
         world.saveEdit(THIEF_ID, write);
         world.saveEdit(OWNER_ID, write);
 
         world.revertThief();
 
         byte[] value =
-                world.runQuery(transaction -> transaction.getBlockData(chest).getValue("locked"));
+                world.runQuery(transaction -> transaction.getBlockData(chest).getValue(key));
         assertThat(value).as("block data of the kept edit").hasSize(1);
     }
 

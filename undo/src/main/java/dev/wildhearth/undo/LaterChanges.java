@@ -6,6 +6,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.EditId;
 import dev.wildhearth.world.undo.Location;
+import dev.wildhearth.world.undo.UndoKeys;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,7 +90,8 @@ final class LaterChanges {
                 selection.findStoppedMachine(edit),
                 false);
         for (ResourceDelta delta : edit.deltas().values()) {
-            DeltaEffects effects = DeltaEffects.computeEffects(delta, selection::revertsMutation);
+            DeltaEffects effects = DeltaEffects.computeEffects(
+                    delta, mutation -> selection.revertsMutation(mutation) || UndoKeys.isMachineStop(mutation));
             effects.locations()
                     .forEach((location, values) -> effect.locations()
                             .add(new EditEffect.LocationChange(

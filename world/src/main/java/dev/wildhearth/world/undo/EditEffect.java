@@ -36,6 +36,11 @@ public record EditEffect(
     public record ValueChange(Mutation.Reversible oldValue, Mutation.Reversible newValue) {
         private static final Codec<Mutation> CODEC = Codecs.derive(Mutation.class);
 
+        /** Returns whether this is the stop of a machine, which is restored with that machine and is no rule's data. */
+        public boolean isMachineStop() {
+            return UndoKeys.isMachineStop(newValue);
+        }
+
         /** Compares by content, which {@code equals} does not for the arrays in a mutation. */
         public boolean hasNewValue(Mutation.Reversible value) {
             return newValue.equals(value) || Arrays.equals(CODEC.encode(newValue), CODEC.encode(value));

@@ -1,8 +1,10 @@
 package dev.wildhearth.world.undo;
 
+import dev.wildhearth.world.Mutation;
+
 /** The reserved keys of custom data and block data that an undo uses. */
 public final class UndoKeys {
-    /** Rules can neither list nor change the keys with this prefix, and no undo restores them. */
+    /** Rules can neither list nor change the keys with this prefix. An undo restores only machines' stops. */
     public static final String PREFIX = "wildhearth/undo/";
 
     /** The block data that each step of a player's machine removes at the machine's position. */
@@ -15,4 +17,8 @@ public final class UndoKeys {
     public static final String MACHINE_CHARGE_PREFIX = "wildhearth/quota/machine/";
 
     private UndoKeys() {}
+
+    public static boolean isMachineStop(Mutation mutation) {
+        return mutation instanceof Mutation.SetBlockData set && set.key().startsWith(MACHINE_STOP_PREFIX);
+    }
 }
