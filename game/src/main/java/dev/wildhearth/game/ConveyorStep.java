@@ -6,20 +6,33 @@ import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.ResourceDeclaration;
 import dev.wildhearth.world.ItemStack;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The moves of one step of a conveyor. Link {@code i} leads from container {@code i} to the next.
- *
- * @param containers null where a container is missing or inaccessible
- */
-record ConveyorStep(List<@Nullable Inventory> containers, boolean isRing, long tick) {
+/** The moves of one step of a conveyor. Link {@code i} leads from container {@code i} to the next. */
+final class ConveyorStep {
     private static final int NO_SLOT = -1;
 
-    /** The last link runs first, which makes room for the others and keeps an item from travelling the whole chain. */
+    private final List<@Nullable Inventory> containers;
+    private final boolean isRing;
+    private final long tick;
+
+    /** The item that each container has received in this step, which crosses no further link. */
+    private final ItemStack[] receivedItems;
+
+    /** {@code containers} has null where a container is missing or inaccessible. */
+    ConveyorStep(List<@Nullable Inventory> containers, boolean isRing, long tick) {
+        this.containers = containers;
+        this.isRing = isRing;
+        this.tick = tick;
+        receivedItems = new ItemStack[containers.size()];
+        Arrays.fill(receivedItems, ItemStack.EMPTY);
+    }
+
+    /** The last link runs first, which makes room for the others. */
     void moveItems() {
         int lastIndex = containers.size() - 1;
         boolean isRingBlocked = isRing && !tryMoveItem(lastIndex);
@@ -42,19 +55,22 @@ record ConveyorStep(List<@Nullable Inventory> containers, boolean isRing, long t
             return true;
         }
         int slotIndex = findSlot(linkIndex, _ -> true);
-        if (slotIndex == NO_SLOT || tryMoveFromSlot(source, slotIndex, target)) {
+        if (slotIndex == NO_SLOT || tryMoveFromSlot(linkIndex, slotIndex)) {
             return true;
         }
         var space = new FreeSpace(target);
         slotIndex = findSlot(linkIndex, item -> space.canAdd(item, ItemStack.EMPTY));
-        return slotIndex != NO_SLOT && tryMoveFromSlot(source, slotIndex, target);
+        return slotIndex != NO_SLOT && tryMoveFromSlot(linkIndex, slotIndex);
     }
 
-    private static boolean tryMoveFromSlot(Inventory source, int slotIndex, Inventory target) {
+    private boolean tryMoveFromSlot(int linkIndex, int slotIndex) {
+        Inventory source = getContainer(linkIndex);
+        int targetIndex = (linkIndex + 1) % containers.size();
         ItemStack stack = source.getSlot(slotIndex);
-        boolean isMoved = target.tryAddItems(stack.withCount(1));
+        boolean isMoved = getContainer(targetIndex).tryAddItems(stack.withCount(1));
         if (isMoved) {
             source.setSlot(slotIndex, stack.withCount(stack.count() - 1));
+            receivedItems[targetIndex] = stack.withCount(1);
         }
         return isMoved;
     }
@@ -100,11 +116,15 @@ record ConveyorStep(List<@Nullable Inventory> containers, boolean isRing, long t
         for (int attempt = 0; attempt < usedSlotCount; attempt++) {
             int slotIndex = Math.floorMod((hash >>> 1) + attempt, usedSlotCount);
             ItemStack stack = source.getSlot(slotIndex);
-            if (!stack.isEmpty() && itemFilter.test(stack.withCount(1))) {
+            if (!stack.isEmpty() && isMovable(linkIndex, stack.withCount(1)) && itemFilter.test(stack.withCount(1))) {
                 return slotIndex;
             }
         }
         return NO_SLOT;
+    }
+
+    private boolean isMovable(int linkIndex, ItemStack item) {
+        return !item.equals(receivedItems[linkIndex]) || getContainer(linkIndex).countItems(item) > 1;
     }
 
     private Inventory getContainer(int index) {

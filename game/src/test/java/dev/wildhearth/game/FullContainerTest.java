@@ -14,9 +14,12 @@ import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.Outcome;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A change whose result fits is made, even if a part of it alone would not fit. */
 class FullContainerTest extends RuleFixture {
@@ -97,6 +100,25 @@ class FullContainerTest extends RuleFixture {
 
         assertThat(world.countPlayerItems(1, LOG)).isEqualTo(6);
         assertThat(world.countContainerItems(toBlock(30), STONE)).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3})
+    void movesItemAcrossOneLinkOfRingPerStep(int containerCount) {
+        int[] containerXs = Arrays.copyOf(new int[] {28, 30, 34}, containerCount);
+        for (int x : containerXs) {
+            createContainer(x, 1, 64, x == 28 ? List.of(ItemStack.of(STONE, 1)) : List.of());
+        }
+        placeBlock(FIRST_PLAYER, 32, Materials.CONVEYOR);
+        assertThat(linkMachine(FIRST_PLAYER, 32, true, containerXs)).isEqualTo(SAVED);
+
+        for (int stepCount = 1; stepCount <= 6; stepCount++) {
+            world.advanceTicks(8);
+
+            assertThat(world.countContainerItems(toBlock(containerXs[stepCount % containerCount]), STONE))
+                    .as("stepCount=%d", stepCount)
+                    .isEqualTo(1);
+        }
     }
 
     private Outcome craftItems(String recipe, int count) {
