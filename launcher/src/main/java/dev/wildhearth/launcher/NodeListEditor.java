@@ -10,6 +10,7 @@ import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -17,6 +18,11 @@ import java.util.stream.IntStream;
 public record NodeListEditor(ClusterDirectory directory) {
     /** Lists a new node on {@code host}, which may be new too, and issues its keys. */
     public NodeId addNode(Role role, HostConfig host) {
+        return addNode(role, host, (_, _) -> {});
+    }
+
+    /** {@code localNodeCheck} gets the new configuration and each node of this machine. If it throws, nothing changes. */
+    public NodeId addNode(Role role, HostConfig host, BiConsumer<ClusterConfig, NodeId> localNodeCheck) {
         try (var _ = CommandLock.acquire(directory)) {
             ClusterConfig config = directory.loadConfig();
             // A removed node's credential file remains, so its id, and with it its old data, is never used again.
@@ -36,6 +42,10 @@ public record NodeListEditor(ClusterDirectory directory) {
                 throw new ConfigurationException("a group has 3 or 5 replicas; remove one first: role=%s count=%d"
                         .formatted(role, config.getTargetNodes(role).size()));
             }
+            var locator = new NodeLocator(directory);
+            newConfig.getAllNodes().stream()
+                    .filter(other -> locator.isLocal(newConfig.getNode(other)))
+                    .forEach(other -> localNodeCheck.accept(newConfig, other));
             new ClusterKeys(directory).issueCredentials(newConfig.getNode(nodeId));
             directory.saveConfig(newConfig);
             return nodeId;

@@ -3,6 +3,7 @@ package dev.wildhearth.cli.cluster;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cli.DirectoryOption;
+import dev.wildhearth.cli.node.HeapCheck;
 import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.NodeCounts;
 import dev.wildhearth.launcher.NodeListEditor;
@@ -95,7 +96,12 @@ final class AddCommand implements Runnable {
             HostConfig host = newHost == null
                     ? cluster.getConfig().getHost(name)
                     : new HostConfig(name, newHost.address, "", "", newHost.zone, List.of());
-            return new NodeListEditor(cluster.getDirectory()).addNode(requireNonNull(role), host);
+            return new NodeListEditor(cluster.getDirectory())
+                    .addNode(
+                            requireNonNull(role),
+                            host,
+                            (config, nodeId) ->
+                                    new HeapCheck(config, nodeId).requireFitAfterRestart(cluster.getDirectory()));
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException("cannot add the node: " + e.getMessage(), e);
         }

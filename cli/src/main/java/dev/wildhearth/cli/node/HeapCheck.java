@@ -5,12 +5,31 @@ import dev.wildhearth.launcher.NodeHeap;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
+import dev.wildhearth.runtime.config.ConfigurationException;
+import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.config.HeapBudget;
+import dev.wildhearth.runtime.config.ReloadingValue;
 import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 
 /** Refuses the settings of {@code config} that do not fit the heap of {@code nodeId}. */
 public record HeapCheck(ClusterConfig config, NodeId nodeId) {
+    /**
+     * Warns of a changed cluster file with which {@code nodeId} could not start. The running node still uses that file,
+     * since it may list new nodes. {@link ServerFactory} checks the initial version against the actual heap.
+     */
+    static void addWarningSource(ClusterDirectory directory, FileMonitor monitor, NodeId nodeId) {
+        var isInitialLoad = new AtomicBoolean(true);
+        ReloadingValue<List<String>> warnings = monitor.watchFiles(
+                List.of(directory.getConfigFile()),
+                () -> isInitialLoad.getAndSet(false)
+                        ? List.of()
+                        : new HeapCheck(directory.loadConfig(), nodeId).listRestartProblems(directory));
+        monitor.addWarningSource(warnings::getLoadedValue);
+    }
+
     /** Uses the heap that the node would get at its next start, since {@code config} may change that too. */
     public void requireFitAfterRestart(ClusterDirectory directory) {
         if (!config.getAllNodes().contains(nodeId)) {
@@ -28,6 +47,15 @@ public record HeapCheck(ClusterConfig config, NodeId nodeId) {
                 () -> Long.parseLong(ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
                         .getVMOption("MaxHeapSize")
                         .getValue()));
+    }
+
+    private List<String> listRestartProblems(ClusterDirectory directory) {
+        try {
+            requireFitAfterRestart(directory);
+            return List.of();
+        } catch (ConfigurationException e) {
+            return List.of("the node cannot start again with the changed cluster file: " + e.getMessage());
+        }
     }
 
     /** The retained records count twice, since the last snapshot may hold as many truncated ones. */

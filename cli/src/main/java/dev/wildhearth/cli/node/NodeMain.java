@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -66,19 +65,13 @@ public final class NodeMain {
         var replacement = new ProcessReplacement(flags);
         Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
         Thread.setDefaultUncaughtExceptionHandler((_, failure) -> failureHandler.accept(failure));
-        var isInitialLoad = new AtomicBoolean(true);
         var runtime = new NodeRuntime(
                 directory,
                 node.id(),
                 node.id().role() == Role.GATEWAY ? settings.gateway().readInterval() : Duration.ZERO,
-                newConfig -> {
-                    ClusterSettings.validateConfig(directory, newConfig);
-                    // ServerFactory checks the initial version against the actual heap.
-                    if (!isInitialLoad.getAndSet(false)) {
-                        new HeapCheck(newConfig, nodeId).requireFitAfterRestart(directory);
-                    }
-                },
+                newConfig -> ClusterSettings.validateConfig(directory, newConfig),
                 failureHandler);
+        HeapCheck.addWarningSource(directory, runtime.getFileMonitor(), nodeId);
         runtime.getFileMonitor()
                 .startSyncing(() ->
                         directory.listCopiedFiles(node.id(), settings.tokens().getKeySetFiles()));

@@ -5,11 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.launcher.NodeHeap;
+import dev.wildhearth.launcher.NodeListEditor;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +45,39 @@ class HeapSettingsIT {
             directory.saveConfig(largeCache.withField("jvm.options.chunkstore", "[-Xmx2g]"));
             cluster.waitForJson("cluster status", status -> !status.toString().contains("memory_limit_bytes"));
             cluster.runCommand("cluster restart --id chunkstore-0").assertSuccess();
+        }
+    }
+
+    @Test
+    void refusesNodeThatWouldShrinkHeapBelowCache(@TempDir Path root) {
+        CommandResult.runCommand(root, "cluster init " + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+        var directory = new ClusterDirectory(root);
+        long heapBytes = NodeHeap.computeHeapBytes(directory, directory.loadConfig(), STORE_ID);
+        directory.saveConfig(
+                directory.loadConfig().withField("chunkstore.cache_bytes", Long.toString(heapBytes / 100 * 70)));
+
+        CommandResult.runCommand(root, "cluster add --role worker --host local-1")
+                .assertFailure("chunkstore.cache_bytes");
+
+        assertThat(directory.loadConfig().getNodes(Role.WORKER)).hasSize(1);
+    }
+
+    /** The administrator's machine cannot check the heaps of another host. */
+    @Test
+    void usesAddedWorkerAlthoughCacheExceedsNextHeap(@TempDir Path root) throws IOException {
+        CommandResult.runCommand(root, "cluster init " + TestClusters.LAYOUT_OPTIONS)
+                .assertSuccess();
+        try (var cluster = new RunningCluster(root)) {
+            ClusterDirectory directory = cluster.getCluster().getDirectory();
+            directory.saveConfig(directory.loadConfig().withField("gateway.views.cache_bytes", "1420MiB"));
+            NodeId workerId = new NodeListEditor(directory)
+                    .addNode(Role.WORKER, directory.loadConfig().getHost("local-1"));
+
+            cluster.getCluster().startNodes(List.of(workerId));
+            cluster.runCommand("cluster down --id worker-0 --force").assertSuccess();
+
+            RunningCluster.saveEdit(cluster.connectPlayer(cluster.issueToken(1)), Actions.cancelTrade(2, 1));
         }
     }
 }
