@@ -93,16 +93,21 @@ export class EditWindow {
   }
 
   /** Returns the fields of a hello that say where the player continues, depending on which edits have outcomes. */
-  selectLoginPositions(current?: Position): {
+  selectLoginPositions(
+    teleportNumber: bigint,
+    current?: Position,
+  ): {
     position?: Position;
     positionSequenceNumber?: bigint;
     sentSequenceNumber?: bigint;
     nextPosition?: Position;
   } {
     const [oldest] = this.pendingEdits;
-    const position = oldest ? oldest.origin?.position : current;
+    // A move to an origin from before the last teleport would undo it.
+    const edits = this.pendingEdits.filter(({ origin }) => !origin || origin.teleportNumber === teleportNumber);
+    const position = edits[0] ? edits[0].origin?.position : current;
     if (oldest?.sequenceNumber === undefined) return { position };
-    const next = this.pendingEdits.find((edit) => edit.sequenceNumber === undefined);
+    const next = edits.find((edit) => edit.sequenceNumber === undefined);
     return {
       position,
       positionSequenceNumber: oldest.sequenceNumber,

@@ -285,7 +285,7 @@ export class PlayerClient {
     const gatewayAddress = (this.options.connectTo && this.connection?.address) ?? "";
     this.sendFrame({
       hello: {
-        ...this.createHello(token, this.edits.selectLoginPositions(this.position)),
+        ...this.createHello(token, this.edits.selectLoginPositions(this.path.teleportNumber, this.position)),
         gatewayAddress,
         acceptsLoginRedirect: gatewayAddress !== "" && !resume && !this.wasLoginRedirected,
       },

@@ -43,6 +43,7 @@ export class PlayerPath {
     const [nearest] = [...this.history].sort(
       (first, second) =>
         computeDistance(first.position, position) - computeDistance(second.position, position) ||
+        Number(first.index > requestedIndex) - Number(second.index > requestedIndex) ||
         Math.abs(first.index - requestedIndex) - Math.abs(second.index - requestedIndex),
     );
     this.reachedIndex = nearest?.index ?? this.index;
@@ -64,10 +65,11 @@ export class PlayerPath {
   }
 
   selectNextWaypoint(gatewayPosition: Position, destination: Waypoint): Waypoint {
-    const route = this.history.filter(
-      ({ index, position }) =>
-        (index - this.reachedIndex) * (destination.index - index) > 0 && !isSamePosition(position, gatewayPosition),
-    );
-    return route.at(this.reachedIndex <= destination.index ? 0 : -1) ?? destination;
+    const route = this.history.filter(({ index }) => (index - this.reachedIndex) * (destination.index - index) > 0);
+    if (this.reachedIndex > destination.index) route.reverse();
+    // A loop is skipped, because edits that were sent since may have blocked it.
+    const loopEnd = route.map(({ position }) => isSamePosition(position, gatewayPosition)).lastIndexOf(true);
+    this.reachedIndex = route[loopEnd]?.index ?? this.reachedIndex;
+    return route[loopEnd + 1] ?? destination;
   }
 }

@@ -59,3 +59,32 @@ test("states where to resume if only the replies were lost", async (context) => 
     [1, 5n, 6n, 30],
   );
 });
+
+test("does not resume at an origin from before a teleport", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n, 1);
+  void gateway.submitEdits(2);
+  gateway.sendFrame({ correctedPosition: { x: 900 }, isTeleport: true, correctionNumber: 1n, teleportNumber: 8n });
+
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+
+  const hello = gateway.frames[0]?.hello;
+  assert.deepEqual([hello?.position?.x, hello?.nextPosition?.x], [900, 900]);
+});
+
+test("does not replay a loop of moves after the edit that followed it", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n);
+  gateway.sendFrame({ content: { hasMovementCheck: true } });
+  gateway.handler?.onClose();
+  void gateway.submitEdits(1);
+  gateway.client.moveTo({ x: 3, y: 2, z: 3 });
+  gateway.client.moveTo({ x: 1, y: 2, z: 3 });
+  void gateway.submitEdits(1);
+  await gateway.acceptLogin(0n);
+
+  gateway.client.moveTo({ x: 0, y: 2, z: 3 });
+
+  assert.deepEqual(listMoves(gateway), [[0, 3]]);
+});

@@ -9,8 +9,10 @@ import dev.wildhearth.protocol.Welcome;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -92,16 +94,16 @@ final class EditWindow {
         currentDeadlineUnixMillis = deadlineUnixMillis;
     }
 
-    /** Returns where the oldest unresolved edit was made, or {@code current} if there is no such edit. */
+    /** Returns where the oldest unresolved edit since the last teleport was made, or else {@code current}. */
     PlayerPath.@Nullable Waypoint selectLoginPosition(PlayerPath.@Nullable Waypoint current) {
-        PendingEdit oldest = getOutstandingCount() > 0 ? getOldestOutstanding() : queuedEdits.peekFirst();
-        return oldest == null ? current : oldest.origin;
+        return selectFirstOrigin(
+                Stream.of(inFlightEdits, unsentEdits, queuedEdits).flatMap(ArrayDeque::stream), current);
     }
 
     /** States where the player continues if the outstanding edits have outcomes whose replies were lost. */
     void addNextPosition(Hello.Builder hello, PlayerPath.@Nullable Waypoint current) {
         if (getOutstandingCount() > 0) {
-            PlayerPath.Waypoint next = queuedEdits.isEmpty() ? current : queuedEdits.getFirst().origin;
+            PlayerPath.Waypoint next = selectFirstOrigin(queuedEdits.stream(), current);
             hello.setPositionSequenceNumber(getOldestOutstanding().sequenceNumber)
                     .setSentSequenceNumber(nextSequenceNumber - 1)
                     .setNextPosition(requireNonNull(next).position());
@@ -211,6 +213,16 @@ final class EditWindow {
         if (callback != null) {
             listener.invokeCallback(callback, result);
         }
+    }
+
+    /** Skips origins from before the last teleport, since a move there would undo it. */
+    private static PlayerPath.@Nullable Waypoint selectFirstOrigin(
+            Stream<PendingEdit> edits, PlayerPath.@Nullable Waypoint current) {
+        Optional<PendingEdit> first = edits.filter(pending -> current == null
+                        || pending.origin == null
+                        || pending.origin.teleportNumber() == current.teleportNumber())
+                .findFirst();
+        return first.isPresent() ? first.get().origin : current;
     }
 
     private boolean hasSpace() {

@@ -146,14 +146,19 @@ final class PlayerPath {
             recordCurrentWaypoint();
         }
         unacknowledgedCorrectionNumber = 0;
-        long requestedIndex = Objects.requireNonNullElse(requested, login).index();
-        reachedIndex = history.values().stream()
-                .min(Comparator.comparingDouble(
-                                (Waypoint waypoint) -> computeDistance(waypoint.position(), login.position()))
-                        .thenComparingLong(waypoint -> Math.abs(waypoint.index() - requestedIndex)))
-                .orElse(login)
-                .index();
         return login;
+    }
+
+    /** Finds where a new connection starts on the path. Of equal positions, it takes the last up to {@code nextOrigin}. */
+    void locateGateway(@Nullable Waypoint nextOrigin) {
+        Position position = requireNonNull(gatewayPosition);
+        Waypoint next = Objects.requireNonNullElse(nextOrigin, requireNonNull(current));
+        reachedIndex = history.values().stream()
+                .min(Comparator.comparingDouble((Waypoint waypoint) -> computeDistance(waypoint.position(), position))
+                        .thenComparing(waypoint -> waypoint.index() > next.index())
+                        .thenComparingLong(waypoint -> Math.abs(waypoint.index() - next.index())))
+                .orElse(next)
+                .index();
     }
 
     /** Requires that {@code frame} has a corrected position, and returns its waypoint. */
@@ -230,7 +235,17 @@ final class PlayerPath {
         Map<Long, Waypoint> route = reachedIndex <= destination.index()
                 ? history.subMap(reachedIndex, false, destination.index(), false)
                 : history.descendingMap().subMap(reachedIndex, false, destination.index(), false);
-        return route.isEmpty() ? destination : route.values().iterator().next();
+        // A loop is skipped, because edits that were sent since may have blocked it.
+        Waypoint next = null;
+        for (Waypoint waypoint : route.values()) {
+            if (isGatewayAt(waypoint)) {
+                reachedIndex = waypoint.index();
+                next = null;
+            } else if (next == null) {
+                next = waypoint;
+            }
+        }
+        return Objects.requireNonNullElse(next, destination);
     }
 
     private void recordCurrentWaypoint() {

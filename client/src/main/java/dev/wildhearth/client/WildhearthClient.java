@@ -286,6 +286,7 @@ public final class WildhearthClient {
         playerId = welcome.getPlayerId();
         PlayerPath.Waypoint login = path.startConnection(welcome, loginPosition);
         window.startConnection(welcome, frame.hasCorrectedPosition() ? path.applyCorrection(frame) : login);
+        path.locateGateway(window.findNextOrigin());
         containers.startConnection();
         sender.startConnection(welcome);
         viewRadius.startConnection(welcome);

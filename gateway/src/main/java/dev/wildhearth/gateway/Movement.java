@@ -44,6 +44,9 @@ final class Movement {
     /** Null while moves are not checked against blocks. */
     private @Nullable NearbyBlocks nearbyBlocks;
 
+    /** The total length of the moves that passed the movement check. */
+    private double checkedPathBlocks;
+
     private long teleportNumber;
     private long completedTeleportNumber;
     private long teleportDeadlineNanos;
@@ -107,6 +110,10 @@ final class Movement {
 
     Actor getActor() {
         return actor;
+    }
+
+    double getCheckedPathBlocks() {
+        return checkedPathBlocks;
     }
 
     void addSpeedLimit(Welcome.Builder welcome) {
@@ -218,6 +225,9 @@ final class Movement {
         BlockPosition reached = actor.hasPermission(Actor.TELEPORT_PERMISSION)
                 ? target
                 : avoidSolidBlocks(limitMove(actor.position(), target, arrivalNanos));
+        if (isCheckedAgainstBlocks()) {
+            checkedPathBlocks += computeDistance(actor.position(), reached);
+        }
         actor = new Actor(actor.playerId(), reached, actor.permissions());
         requestNearbyBlocks();
     }
@@ -242,10 +252,12 @@ final class Movement {
         return services.router().getContent().getDefinitions();
     }
 
+    private boolean isCheckedAgainstBlocks() {
+        return getContent().hasMovementCheck() && !actor.hasPermission(Actor.TELEPORT_PERMISSION);
+    }
+
     private void requestNearbyBlocks() {
-        if (nearbyBlocks != null
-                && getContent().hasMovementCheck()
-                && !actor.hasPermission(Actor.TELEPORT_PERMISSION)) {
+        if (nearbyBlocks != null && isCheckedAgainstBlocks()) {
             nearbyBlocks.followPlayer(actor.position());
         }
     }

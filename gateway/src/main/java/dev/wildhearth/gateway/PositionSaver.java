@@ -19,8 +19,11 @@ final class PositionSaver {
     /** The last position that was sent to a worker. */
     private BlockPosition savedPosition;
 
-    /** The last edit was a resend, which saves the position of its first arrival instead of the current one. */
+    /** A save is due at any distance. For example, a resent edit saves the position of its first arrival. */
     private boolean isSavedPositionOld;
+
+    /** {@link Movement#getCheckedPathBlocks} at the last save. */
+    private double savedPathBlocks;
 
     private boolean isSavePending;
 
@@ -35,6 +38,7 @@ final class PositionSaver {
     /** Notes that an edit will save {@code position}. */
     void recordEdit(BlockPosition position) {
         savedPosition = position;
+        savedPathBlocks = movement.getCheckedPathBlocks();
         isSavedPositionOld = !position.equals(movement.getActor().position());
         saveIfDistant();
     }
@@ -42,6 +46,11 @@ final class PositionSaver {
     void saveIfDistant() {
         long squaredDistance =
                 savedPosition.computeSquaredDistance(movement.getActor().position());
+        // With the movement check, a resuming client replays its path from the saved position. It keeps only the recent
+        // part of that path, and none from before a correction.
+        double unsavedPathBlocks = movement.getCheckedPathBlocks() - savedPathBlocks;
+        isSavedPositionOld |=
+                unsavedPathBlocks >= MAX_UNSAVED_BLOCKS || (unsavedPathBlocks > 0 && movement.awaitsAcknowledgement());
         if (!isSavePending && (isSavedPositionOld || squaredDistance >= MAX_UNSAVED_BLOCKS * MAX_UNSAVED_BLOCKS)) {
             isSavePending = true;
             savePosition(() -> {
@@ -57,6 +66,7 @@ final class PositionSaver {
         SetTravelOrigin origin = movement.createTravelOrigin();
         long teleportNumber = movement.getCompletedTeleportNumber();
         savedPosition = origin.position();
+        savedPathBlocks = movement.getCheckedPathBlocks();
         isSavedPositionOld = false;
         requests.addRequest(new PendingRequest(savedPosition.getChunkId()) {
             @Override

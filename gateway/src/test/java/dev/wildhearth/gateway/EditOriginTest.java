@@ -7,6 +7,7 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.EditResult.Status;
+import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Position;
@@ -156,6 +157,26 @@ class EditOriginTest {
                                 .isEqualTo(origins.get(index));
                     }
                 });
+    }
+
+    @Test
+    void keepsTeleportThroughTwoReconnectionsWithOlderEdit() {
+        fixture.runMillis(22_000);
+        player.uplink.stall(Duration.ofSeconds(2));
+        submitEdit();
+        fixture.runMillis(100);
+        teleportPlayer(40);
+        fixture.runMillis(1000);
+        player.lastBlockedConnection = player.connectionCount + 1;
+        fixture.workers.forEach(worker -> worker.interceptor = edit -> new PlayerReply.Retry(edit.requestId()));
+        player.client.reconnect();
+        fixture.waitUntil(() -> fixture.log.getPlayer(1).findPendingTeleport() == null);
+        player.frames.clear();
+
+        player.client.reconnect();
+        fixture.waitUntil(() -> !player.frames.isEmpty());
+
+        assertThat(player.frames.getFirst().getWelcome().getPosition()).isEqualTo(toPosition(40));
     }
 
     private void assertPlayerIsAt(int offsetX) {

@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An honest player in front of a wall at x=103, on a whole cluster. All durations are simulated. */
 class MovementCheckTest {
@@ -103,6 +105,60 @@ class MovementCheckTest {
         cluster.runMillis(3000);
 
         assertThat(results).map(EditResult::reason).containsExactly(Teleport.STALE_POSITION.reason());
+    }
+
+    @Test
+    void doesNotReplayLoopThroughDoorThatWasClosedSince() {
+        WildhearthClient player = logInBeforeWall();
+        setDoor(0);
+        player.moveTo(createPosition(104, 220, 40));
+        player.moveTo(createPosition(102, 220, 40));
+        setDoor(1);
+
+        player.moveTo(createPosition(101, 220, 40));
+        cluster.runMillis(2000);
+
+        assertThat(player.getPosition()).contains(createPosition(101, 220, 40));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void staysBehindWallAfterCrashWithIncompleteHistory(boolean isCorrected) {
+        WildhearthClient player = logInBeforeWall();
+        walkTo(player, 102, 45);
+        submitEdit(player);
+        walkTo(player, 102, 56);
+        walkTo(player, 104, 56);
+        walkTo(player, 104, 45);
+        if (isCorrected) {
+            walkTo(player, 103, 45);
+        } else {
+            for (int moveCount = 1; moveCount <= 2100; moveCount++) {
+                player.moveTo(createPosition(104 + moveCount % 2, 220, 45));
+                cluster.runMillis(55);
+            }
+        }
+
+        cluster.restartAfterPowerLoss();
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 2);
+
+        assertThat(player.getPosition()).contains(createPosition(104, 220, 45));
+        assertThat(results).allMatch(EditResult::isSaved);
+    }
+
+    private void walkTo(WildhearthClient player, int x, int z) {
+        player.moveTo(createPosition(x, 220, z));
+        cluster.runMillis(2000);
+    }
+
+    private void setDoor(int blockType) {
+        actionBody = transaction -> {
+            transaction.setBlock(new BlockPosition(103, 220, 40), blockType);
+            transaction.setBlock(new BlockPosition(103, 221, 40), blockType);
+        };
+        cluster.saveEdit(administrator, PluginAssembly.createAction(ACTION_ID, 0));
+        cluster.runMillis(500);
     }
 
     private void submitEdit(WildhearthClient player) {
