@@ -3,9 +3,13 @@ package dev.wildhearth.chunkstore;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.GenerationPlan;
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.cluster.store.ReadDigest;
 import dev.wildhearth.cluster.store.ReadProtocol;
+import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.Mutation;
@@ -15,7 +19,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Answers one worker's calls. */
@@ -30,6 +36,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         final ReadProtocol.Call call;
         final Partition partition;
         Partition.@Nullable Waiter waiter;
+        EventLoop.Timer recheckTimer = () -> {};
 
         PendingCall(ReadProtocol.Call call, Partition partition) {
             this.call = call;
@@ -68,6 +75,8 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         switch (message) {
             case ReadProtocol.Calls(List<ReadProtocol.Call> calls) -> calls.forEach(this::acceptCall);
             case ReadProtocol.WatchAreas() -> service.addWatcher(connection);
+            case ReadProtocol.ReportMismatch(int partition) ->
+                context.partitions().reportMismatch(partition);
         }
         if (pendingCalls.size() > MAX_PENDING_CALLS) {
             connection.close();
@@ -85,6 +94,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         service.removeWatcher(connection);
         for (PendingCall pending : pendingCalls) {
             pending.partition.cancelWaiter(requireNonNull(pending.waiter));
+            pending.recheckTimer.cancel();
             admissionQueue.removeRequest(pending);
         }
         pendingCalls.clear();
@@ -93,14 +103,30 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     private void acceptCall(ReadProtocol.Call call) {
         reads.increment();
         Partition partition = context.partitions().findServed(call.query().getPartition(context.world()));
-        if (partition == null) {
+        if (partition == null || !partition.isCounted()) {
             queueReply(call, new ReadProtocol.Unavailable());
             return;
         }
         var pending = new PendingCall(call, partition);
         pendingCalls.add(pending);
-        pending.waiter = partition.awaitPosition(
-                call.minPosition(), () -> admissionQueue.addRequest(pending, !includesTerrain(call.query())));
+        long targetPosition =
+                call.recheck().map(ReadProtocol.Recheck::targetPosition).orElse(0L);
+        if (targetPosition > Math.max(call.minPosition(), partition.getPosition())) {
+            pending.recheckTimer = context.getLoop()
+                    .schedule(Duration.ofNanos(call.recheck().orElseThrow().maxWaitNanos()), () -> {
+                        partition.cancelWaiter(requireNonNull(pending.waiter));
+                        awaitPosition(pending, call.minPosition());
+                    });
+        }
+        awaitPosition(pending, Math.max(call.minPosition(), targetPosition));
+    }
+
+    private void awaitPosition(PendingCall pending, long position) {
+        pending.waiter = pending.partition.awaitPosition(position, () -> {
+            pending.recheckTimer.cancel();
+            admissionQueue.addRequest(
+                    pending, pending.call.recheck().isPresent() || !includesTerrain(pending.call.query()));
+        });
     }
 
     private void startCall(PendingCall pending) {
@@ -110,18 +136,19 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
             return;
         }
         switch (pending.call.query()) {
-            case ReadProtocol.ListMachines query ->
-                finishCall(
-                        pending,
-                        new ReadProtocol.Machines(
-                                partition.machines.listMachines(query.areaId(), query.knownChunks())));
+            case ReadProtocol.ListMachines query -> {
+                MachineIndex.Listing listing = partition.machines.listMachines(query.areaId(), query.knownChunks());
+                ReadDigest digest = ReadHasher.hashListing(listing, partition.getPosition());
+                finishCall(pending, createVote(pending.call, digest, () -> new ReadProtocol.Machines(listing)));
+            }
             case ReadProtocol.ReadResource read ->
                 loader.loadForWorker(
                         partition,
                         read.resourceId(),
                         includesTerrain(read),
                         read.needsCustomData(),
-                        (entry, padding) -> finishCall(pending, encodeResult(entry, read, padding)));
+                        (entry, padding) ->
+                                finishLoad(pending, () -> readResource(pending.call, read, entry, padding)));
         }
     }
 
@@ -131,31 +158,56 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                 && read.resourceId().isChunk();
     }
 
-    private static ReadProtocol.Result encodeResult(CacheEntry entry, ReadProtocol.ReadResource read, byte[] padding) {
-        if (!entry.partition.isServed()) {
-            return new ReadProtocol.Unavailable();
+    private void finishLoad(PendingCall pending, Supplier<ReadProtocol.Vote> voteSupplier) {
+        ReadProtocol.Result result = new ReadProtocol.Unavailable();
+        try {
+            if (pending.partition.isServed()) {
+                result = voteSupplier.get();
+            }
+        } catch (DecodingException e) {
+            // The feed may be applying a record of this partition.
+            context.getLoop().execute(() -> context.partitions().reportUndecodableRow(pending.partition, e));
         }
-        long position = entry.partition.getPosition();
-        boolean includesTerrain = includesTerrain(read) && entry.terrain != null;
-        int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.id);
+        finishCall(pending, result);
+    }
+
+    private static ReadProtocol.Vote createVote(
+            ReadProtocol.Call call, ReadDigest digest, Supplier<ReadProtocol.Content> contentSupplier) {
+        return new ReadProtocol.Vote(
+                digest, call.needsContent() ? Optional.of(contentSupplier.get()) : Optional.empty());
+    }
+
+    private static ReadProtocol.Vote readResource(
+            ReadProtocol.Call call, ReadProtocol.ReadResource read, CacheEntry entry, byte[] padding) {
         int customDataBytes = entry.getResource().getCustomDataBytes();
-        if (!read.needsCustomData()
-                && entry.id.isChunk()
-                && (paddedChunkBytes > 0 || customDataBytes > CustomDataDemand.MAX_SMALL_BYTES)) {
-            return new ReadProtocol.Image(
-                    entry.encodeImage(includesTerrain, false), customDataBytes + paddedChunkBytes, position);
+        boolean mayOmitCustomData = !read.needsCustomData() && entry.id.isChunk();
+        boolean omitsCustomData = mayOmitCustomData && customDataBytes > CustomDataDemand.MAX_SMALL_BYTES;
+        ResourceImage image = entry.encodeImage(includesTerrain(read) && entry.terrain != null, !omitsCustomData);
+        ReadDigest digest = ReadHasher.hashImage(
+                entry, image, customDataBytes, call.recheck().isPresent());
+        int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.id);
+        return createVote(
+                call,
+                digest,
+                () -> omitsCustomData || (mayOmitCustomData && paddedChunkBytes > 0)
+                        ? new ReadProtocol.Image(
+                                new ResourceImage(entry.id, image.state(), image.terrain(), new byte[0]),
+                                customDataBytes + paddedChunkBytes,
+                                digest.position())
+                        : new ReadProtocol.Image(addPadding(entry, image, padding), 0, digest.position()));
+    }
+
+    /** Padding is added to the reply only. It is no part of the replicated state, nor of the digest. */
+    private static ResourceImage addPadding(CacheEntry entry, ResourceImage image, byte[] padding) {
+        if (padding.length == 0) {
+            return image;
         }
-        ResourceImage image = entry.encodeImage(includesTerrain, true);
-        if (padding.length > 0) {
-            // Padding is added to the reply only. It is no part of the replicated state.
-            Resource padded = Resource.createInitial(entry.id);
-            padded.apply(new Mutation.SetCustomData(GenerationPlan.PADDING_KEY, padding));
-            entry.getResource()
-                    .getCustomData()
-                    .forEach((key, value) -> padded.apply(new Mutation.SetCustomData(key, value)));
-            image = new ResourceImage(entry.id, image.state(), image.terrain(), ResourceImage.encodeCustomData(padded));
-        }
-        return new ReadProtocol.Image(image, 0, position);
+        Resource padded = Resource.createInitial(entry.id);
+        padded.apply(new Mutation.SetCustomData(GenerationPlan.PADDING_KEY, padding));
+        entry.getResource()
+                .getCustomData()
+                .forEach((key, value) -> padded.apply(new Mutation.SetCustomData(key, value)));
+        return new ResourceImage(entry.id, image.state(), image.terrain(), ResourceImage.encodeCustomData(padded));
     }
 
     private void finishCall(PendingCall pending, ReadProtocol.Result result) {
@@ -166,7 +218,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     private void queueReply(ReadProtocol.Call call, ReadProtocol.Result result) {
         unsentReplies.add(new ReadProtocol.Reply(call.callId(), result));
-        unsentBytes += result instanceof ReadProtocol.Image read ? read.image().getByteCount() : 0;
+        unsentBytes += result instanceof ReadProtocol.Vote vote ? vote.countImageBytes() : 0;
         if (unsentBytes >= MAX_MESSAGE_BYTES) {
             sendReplies();
         } else {

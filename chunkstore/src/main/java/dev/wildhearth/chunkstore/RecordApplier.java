@@ -60,6 +60,8 @@ final class RecordApplier {
     }
 
     void applyRecord(Partition partition, AuditRecord record, List<Step> steps) {
+        // Copies that wait for one position must all answer before the next record.
+        advancePosition(partition, record.position() - 1);
         int offset = 0;
         for (Step step : steps) {
             if (acceptDelta(partition, record.position(), step)) {

@@ -38,7 +38,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 
 /** Damages rows so that their checksums stay valid. */
 class ComparisonTest {
-    private static final ResourceId CHUNK_ID = ResourceId.ofChunk(90, 90);
+    static final ResourceId CHUNK_ID = ResourceId.ofChunk(90, 90);
     private static final int PARTITION = StoreCluster.WORLD.getPartition(CHUNK_ID);
     private static final int PARTITION_COUNT = StoreCluster.WORLD.partitionCount();
     private static final byte[] ABSENT = new byte[0];
@@ -64,6 +64,10 @@ class ComparisonTest {
 
     @BeforeEach
     void writeWorld() {
+        writeResources(cluster);
+    }
+
+    static void writeResources(StoreCluster cluster) {
         cluster.commitRandomEdits(200);
         cluster.log.commitEdit(
                 CHUNK_ID,
@@ -234,6 +238,7 @@ class ComparisonTest {
         writeWrongRow(store, WrongRow.MISSING_STATE);
         cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 1));
         cluster.simulation.runFor(Duration.ofSeconds(10));
+        cluster.clientView.setStores(1);
 
         assertThat(cluster.awaitResult(cluster.readLatest(CHUNK_ID)).readVersion())
                 .isEqualTo(3);
@@ -364,7 +369,7 @@ class ComparisonTest {
         return progress;
     }
 
-    private static void writeWrongRow(Store target, WrongRow kind) throws IOException {
+    static void writeWrongRow(Store target, WrongRow kind) throws IOException {
         writeWrongRow(target, kind, true);
     }
 

@@ -34,18 +34,19 @@ class ReadTest {
         assertThat(image.terrain()).isEqualTo(StoreCluster.generateTerrain(CHUNK_ID));
         assertThat(cluster.stores)
                 .map(store -> store.getMetric("store_reads_total"))
-                .containsExactly(1L, 0L, 0L, 0L);
+                .startsWith(1L)
+                .containsExactlyInAnyOrder(1L, 1L, 0L, 0L);
     }
 
     @Test
-    void waitsUntilSomeCopyReachesMinPosition() {
+    void waitsUntilMajorityReachesMinPosition() {
         cluster.stores.forEach(store -> store.feed.isStalled = true);
         cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
         CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
         assertThat(cluster.simulation.runUntil(read::isDone, Duration.ofSeconds(3)))
                 .isFalse();
 
-        cluster.stores.get(2).feed.isStalled = false;
+        cluster.stores.subList(1, 3).forEach(store -> store.feed.isStalled = false);
 
         assertThat(((Chunk) cluster.awaitResult(read).toResource()).getBlock(1)).isEqualTo(2);
     }

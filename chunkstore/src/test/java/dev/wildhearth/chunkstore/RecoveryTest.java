@@ -28,6 +28,7 @@ class RecoveryTest {
         cluster.commitRandomEdits(1000);
         cluster.stores.forEach(other -> other.node.crash());
         store.restartOn(store.rows);
+        cluster.clientView.setStores(store.node.getId().index());
         var readPosition = new CompletableFuture<Long>();
         for (int index = 0; index < 30_000; index++) {
             cluster.log.commitEdit(ResourceId.ofPlayer(1), new Mutation.SetConnection(index, 1));

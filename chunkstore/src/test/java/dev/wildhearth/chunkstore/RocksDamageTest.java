@@ -165,6 +165,7 @@ class RocksDamageTest {
                             getFiles(stores.indexOf(store)).directory().resolve("rocksdb-corrupt")))
                     .isNotEmpty();
         }
+        cluster.clientView.setStores(2);
         for (ResourceId chunkId : listChunks(1)) {
             assertThat(cluster.awaitResult(cluster.readLatest(chunkId)).readVersion())
                     .isEqualTo(cluster.log.copyResource(chunkId).getVersion());

@@ -62,6 +62,7 @@ class RocksRecoveryTest {
 
     @Test
     void restartsFromOwnDiskWithoutPeers() throws IOException {
+        cluster.clientView.setStores(store.node.getId().index());
         cluster.stores.forEach(other -> other.node.crash());
         startStore();
 

@@ -129,6 +129,7 @@ class WriteCostTest {
     private void restartAndCheck() {
         restartStore();
         cluster.assertMatchesLog(store);
+        cluster.clientView.setStores(0);
         cluster.stores.subList(1, 3).forEach(peer -> peer.node.crash());
         assertThat(StoreCluster.describeContents(
                         cluster.awaitResult(cluster.readLatest(CHUNK_ID)).toResource()))

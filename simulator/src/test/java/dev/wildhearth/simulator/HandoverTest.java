@@ -97,9 +97,13 @@ class HandoverTest {
         var refusedEdit = startEdit(recipient, 1, GRANT);
         var offer = startEdit(sender, 0, OFFER);
         Fault historyDelay = blockHistoryUpdates();
+        // A worker that sees the partition stopped may expire the waiting offer.
+        Fault stopDelay =
+                cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.COMMITLOG), List.of(getWorkerId(0)));
         chooseRecipientBranch();
         cluster.servers.waitUntilReplicated();
 
+        stopDelay.reversal().run();
         delay.reversal().run();
 
         List.of(refusedEdit, offer).forEach(cluster::waitUntilSaved);

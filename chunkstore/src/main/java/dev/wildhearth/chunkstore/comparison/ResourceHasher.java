@@ -93,7 +93,8 @@ public final class ResourceHasher {
         }
     }
 
-    private static byte[] encodeBlockTypes(Terrain terrain, int[] changes) {
+    /** Returns the type of every block, in an encoding that does not depend on compaction. */
+    public static byte[] encodeBlockTypes(Terrain terrain, int[] changes) {
         var blockTypes = ByteBuffer.allocate(BLOCK_COUNT * Character.BYTES);
         for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
             blockTypes.putChar((char) terrain.getBlock(blockIndex));

@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Reads and machine listings, from a worker to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 4, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 5, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -29,8 +29,19 @@ public final class ReadProtocol {
     @Tag(2)
     public record WatchAreas() implements Request {}
 
-    /** A query that waits until the store has applied {@code minPosition}. */
-    public record Call(long callId, long minPosition, Query query) {}
+    /** Requests a comparison, because answers of the partition's copies contradict each other. */
+    @Tag(3)
+    public record ReportMismatch(int partition) implements Request {}
+
+    /**
+     * A query that waits until the store has applied {@code minPosition}.
+     *
+     * @param needsContent if false, the store returns only a digest
+     */
+    public record Call(long callId, long minPosition, Query query, boolean needsContent, Optional<Recheck> recheck) {}
+
+    /** Requests an exact hash, at {@code targetPosition} if the store reaches that within {@code maxWaitNanos}. */
+    public record Recheck(long targetPosition, long maxWaitNanos) {}
 
     /** What a call reads. */
     public sealed interface Query {
@@ -82,13 +93,28 @@ public final class ReadProtocol {
     /** The result of a query. */
     public sealed interface Result {}
 
+    /** One copy's answer. */
+    @Tag(1)
+    public record Vote(ReadDigest digest, Optional<Content> content) implements Result {
+        public long countImageBytes() {
+            return content.orElse(null) instanceof Image read ? read.image().getByteCount() : 0;
+        }
+    }
+
+    /** The store has no copy of the partition that it serves and that counts. */
+    @Tag(2)
+    public record Unavailable() implements Result {}
+
+    /** What a query has read. */
+    public sealed interface Content {}
+
     /**
      * A resource that reflects exactly the log up to {@code position}.
      *
      * @param omittedBytes the size of the custom data if {@code image} lacks it, and otherwise 0
      */
     @Tag(1)
-    public record Image(ResourceImage image, int omittedBytes, long position) implements Result {
+    public record Image(ResourceImage image, int omittedBytes, long position) implements Content {
         /** Returns why the image lacks the terrain that {@code query} asked for, if it does. Another read would fail too. */
         public Optional<String> findTerrainFailure(ReadResource query) {
             return query.includesTerrain() && query.resourceId().isChunk() && image.terrain().length == 0
@@ -107,9 +133,5 @@ public final class ReadProtocol {
 
     /** An area's machines. */
     @Tag(2)
-    public record Machines(MachineIndex.Listing listing) implements Result {}
-
-    /** The store does not serve the partition at present. */
-    @Tag(3)
-    public record Unavailable() implements Result {}
+    public record Machines(MachineIndex.Listing listing) implements Content {}
 }

@@ -4,7 +4,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.util.function.Consumer;
 
-/** Reads committed resources from any chunk store that is recent enough, with retries and hedging. */
+/** Reads committed resources as a majority of their copies has them, with retries and hedging. */
 public interface ResourceReader {
     /** Receives a copy that reflects exactly the log up to {@code position}. */
     interface Callback {

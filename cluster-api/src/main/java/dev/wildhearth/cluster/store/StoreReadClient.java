@@ -4,28 +4,35 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.cluster.store.ReadProtocol.Call;
-import dev.wildhearth.cluster.store.ReadProtocol.Result;
+import dev.wildhearth.cluster.store.ReadProtocol.Content;
+import dev.wildhearth.cluster.store.ReadProtocol.Vote;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.Metrics;
 import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Pacer;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.WorldSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.time.Duration;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads from chunk stores in batches. A call goes to one copy, and to the next as soon as that copy refuses it,
- * disconnects or is slow. The first result wins, and a store that lost is avoided for a while.
+ * Reads from chunk stores in batches, and returns only what a majority of a partition's copies agrees on. A call asks one
+ * copy for the content and another for a digest. It goes to the next as soon as one refuses it, disconnects or is slow,
+ * and a store that lost is avoided for a while. If the digests differ, all copies are asked again.
  */
 public final class StoreReadClient implements ResourceReader, MachineIndex {
     private static final Duration SEND_INTERVAL = Duration.ofNanos(500_000);
@@ -50,18 +57,30 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     /** Limit for each partition, so that one whose copies are all down delays no other. */
     private static final int MAX_ACTIVE_CALLS = 64;
 
+    /** Limit on the contents that wait for a second copy's digest. Others are read again. */
+    private static final long MAX_CANDIDATE_BYTES = 16 << 20;
+
+    /** A comparison reads the whole partition, and does not repair generated terrain. */
+    private static final long MISMATCH_REPORT_INTERVAL_NANOS =
+            Duration.ofSeconds(10).toNanos();
+
     private final EventLoop loop;
+    private final PartitionView partitionView;
     private final WorldSettings world;
     private final StoreLinks<ReadProtocol.Request, ReadProtocol.Response, Store> links;
     private final Pacer sendPacer;
     private final Pacer hedgePacer;
     private final Metrics.Counter hedgedCalls;
+    private final Metrics.Counter repeatedCalls;
+    private final Metrics.Counter mismatches;
     private final Long2ObjectLinkedOpenHashMap<PendingCall> activeCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final int[] activeCallCounts;
-    private final List<ArrayDeque<PendingCall>> queuedCalls;
+    private final List<LinkedHashSet<PendingCall>> queuedCalls;
+    private final long[] nextReportNanos;
 
     private @Nullable AreaWatch areaWatch;
     private long lastCallId;
+    private long candidateBytes;
     private long smoothedLatencyNanos;
 
     /**
@@ -72,21 +91,31 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     public StoreReadClient(NodeContext context, WorldSettings world, PartitionView partitionView) {
         this.world = world;
+        this.partitionView = partitionView;
         loop = context.loop();
+        nextReportNanos = new long[world.partitionCount()];
+        Arrays.fill(nextReportNanos, loop.getMonotonicNanos());
         activeCallCounts = new int[world.partitionCount()];
-        queuedCalls = Stream.generate(ArrayDeque<PendingCall>::new)
+        queuedCalls = Stream.generate(LinkedHashSet<PendingCall>::new)
                 .limit(world.partitionCount())
                 .toList();
         sendPacer = new Pacer(loop, SEND_INTERVAL, this::sendCalls).withName("store_read");
         hedgePacer = new Pacer(loop, HEDGE_CHECK_INTERVAL, this::hedgeSlowCalls);
         hedgedCalls = context.metrics().getCounter("store_client_hedged_reads_total", "Reads sent to a further copy");
+        repeatedCalls = context.metrics()
+                .getCounter("store_client_repeated_reads_total", "Repetitions of reads whose answers differed");
+        mismatches = context.metrics()
+                .getCounter("store_client_mismatches_total", "Reads in which a copy contradicted another");
         links = new StoreLinks<>(
                 context, ReadProtocol.PROTOCOL, world.partitionCount(), partitionView, new LinkListener());
     }
 
     @Override
     public void readImage(ReadProtocol.ReadResource query, long minPosition, Consumer<ReadProtocol.Image> callback) {
-        submitCall(query, minPosition, result -> callback.accept((ReadProtocol.Image) result));
+        submitCall(query, minPosition, (content, position) -> {
+            var image = (ReadProtocol.Image) content;
+            callback.accept(new ReadProtocol.Image(image.image(), image.omittedBytes(), position));
+        });
     }
 
     @Override
@@ -95,7 +124,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         submitCall(
                 new ReadProtocol.ListMachines(areaId, knownChunks),
                 minPosition,
-                result -> callback.accept(((ReadProtocol.Machines) result).listing()));
+                (content, _) -> callback.accept(((ReadProtocol.Machines) content).listing()));
     }
 
     @Override
@@ -115,8 +144,11 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         activeCalls.clear();
     }
 
-    private void submitCall(ReadProtocol.Query query, long minPosition, Consumer<Result> callback) {
-        var pending = new PendingCall(new Call(++lastCallId, minPosition, query), query.getPartition(world), callback);
+    private void submitCall(ReadProtocol.Query query, long minPosition, ObjLongConsumer<Content> callback) {
+        enqueueCall(new PendingCall(++lastCallId, minPosition, query, query.getPartition(world), callback));
+    }
+
+    private void enqueueCall(PendingCall pending) {
         if (activeCallCounts[pending.partition] < MAX_ACTIVE_CALLS) {
             activateCall(pending);
         } else {
@@ -126,13 +158,34 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     private void activateCall(PendingCall pending) {
         activeCallCounts[pending.partition]++;
-        activeCalls.put(pending.call.callId(), pending);
+        activeCalls.put(pending.callId, pending);
         pending.startNanos = loop.getMonotonicNanos();
-        sendToNextStore(pending, pending.startNanos);
+        sendMissingRequests(pending, pending.startNanos);
         hedgePacer.requestRun();
     }
 
-    private void sendToNextStore(PendingCall pending, long nowNanos) {
+    private void deactivateCall(PendingCall pending) {
+        setCandidate(pending, null);
+        activeCalls.remove(pending.callId);
+        activeCallCounts[pending.partition]--;
+        if (!queuedCalls.get(pending.partition).isEmpty()) {
+            activateCall(queuedCalls.get(pending.partition).removeFirst());
+        }
+    }
+
+    private int countCopies(PendingCall pending) {
+        return partitionView.getServingStores(pending.partition).size();
+    }
+
+    private void sendMissingRequests(PendingCall pending, long nowNanos) {
+        int copyCount = countCopies(pending);
+        int voterCount = pending.votes.getRoundNumber() == 0 ? ReadQuorum.computeMajority(copyCount) : copyCount;
+        for (int count = pending.votes.countRoundVoters() + pending.requests.size(); count < voterCount; count++) {
+            sendToNextStore(pending, nowNanos, false);
+        }
+    }
+
+    private void sendToNextStore(PendingCall pending, long nowNanos, boolean isHedge) {
         long latestOpenNanos =
                 nowNanos - SLOW_START_DELAY_NANOS - SLOW_START_NANOS * pending.partition / world.partitionCount();
         Predicate<Store> isEligible = copy -> copy.suspectedUntilNanos <= nowNanos && pending.canSendTo(copy);
@@ -147,13 +200,17 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         if (store == null) {
             return;
         }
-        if (!pending.awaitedStores.isEmpty()) {
+        if (isHedge) {
             hedgedCalls.increment();
             hedgeBudget--;
         }
-        pending.awaitedStores.add(store);
+        boolean needsContent = pending.votes.getRoundNumber() > 0
+                || (pending.candidate == null
+                        && (isHedge || pending.requests.stream().noneMatch(SentRequest::needsContent)));
+        pending.requests.add(new SentRequest(store, pending.votes.getRoundNumber(), needsContent, isHedge));
         pending.lastSendNanos = nowNanos;
-        store.unsentCalls.add(pending.call);
+        store.unsentCalls.add(
+                new Call(pending.callId, pending.minPosition, pending.query, needsContent, pending.votes.getRecheck()));
         sendPacer.requestRun();
     }
 
@@ -169,16 +226,20 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void hedgeSlowCalls() {
         long nowNanos = loop.getMonotonicNanos();
         addHedgeBudget(1);
-        for (PendingCall pending : activeCalls.values()) {
+        for (PendingCall pending : List.copyOf(activeCalls.values())) {
+            if (!activeCalls.containsKey(pending.callId)) {
+                continue;
+            }
             long waitNanos = nowNanos - pending.lastSendNanos;
             long ageNanos = nowNanos - pending.startNanos;
             if (waitNanos >= Math.clamp(ageNanos / 2, MIN_REFUSAL_BACKOFF_NANOS, MAX_REFUSAL_BACKOFF_NANOS)) {
                 pending.refusingStores.clear();
             }
-            if (pending.awaitedStores.isEmpty()
-                    || (hedgeBudget > 0
-                            && waitNanos >= computeHedgeDelayNanos(pending.awaitedStores.getLast(), nowNanos))) {
-                sendToNextStore(pending, nowNanos);
+            if (!advanceCall(pending, nowNanos)
+                    && hedgeBudget > 0
+                    && pending.requests.stream()
+                            .anyMatch(request -> waitNanos >= computeHedgeDelayNanos(request.store(), nowNanos))) {
+                sendToNextStore(pending, nowNanos, true);
             }
         }
         if (!activeCalls.isEmpty()) {
@@ -201,29 +262,122 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void handleReply(Store store, ReadProtocol.Reply reply, long nowNanos) {
         PendingCall pending = activeCalls.get(reply.callId());
         if (pending == null) {
+            AgreedRead agreed = store.agreedReads.remove(reply.callId());
+            if (agreed != null
+                    && reply.result() instanceof Vote vote
+                    && vote.digest().contradictsDigest(agreed.digest())) {
+                reportMismatch(agreed.partition());
+            }
             return;
         }
-        if (reply.result() instanceof ReadProtocol.Unavailable) {
+        SentRequest request = requireNonNull(pending.removeRequest(store));
+        if (reply.result() instanceof Vote vote) {
+            pending.hasAnsweredHedge |= request.isHedge();
+            addVote(pending, store.connection.getPeer(), vote, request.roundNumber());
+        } else {
             store.suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
-            pending.awaitedStores.remove(store);
             pending.refusingStores.add(store);
             addHedgeBudget(1);
-            sendToNextStore(pending, nowNanos);
-            return;
         }
-        for (Store slowerStore : pending.awaitedStores.subList(0, pending.awaitedStores.indexOf(store))) {
-            slowerStore.suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
-            addHedgeBudget(2);
+        if (!advanceCall(pending, nowNanos) && candidateBytes > MAX_CANDIDATE_BYTES) {
+            setCandidate(pending, null);
+        }
+    }
+
+    private void addVote(PendingCall pending, NodeId store, Vote vote, int roundNumber) {
+        pending.votes.addDigest(store, vote.digest(), roundNumber);
+        if (vote.content().isPresent()) {
+            setCandidate(pending, vote);
+        }
+        // A comparison of only two copies that differ would stop the partition.
+        if (roundNumber > 0
+                && pending.votes.countContradictions(vote.digest()) >= Math.max(1, countCopies(pending) - 1)) {
+            reportMismatch(pending.partition);
+        }
+    }
+
+    private void setCandidate(PendingCall pending, @Nullable Vote vote) {
+        candidateBytes -= pending.candidate == null ? 0 : pending.candidate.countImageBytes();
+        candidateBytes += vote == null ? 0 : vote.countImageBytes();
+        pending.candidate = vote;
+    }
+
+    /** Finishes the call if enough copies agree, and otherwise sends the requests that it lacks. Returns whether it finished. */
+    private boolean advanceCall(PendingCall pending, long nowNanos) {
+        int copyCount = countCopies(pending);
+        int quorum = ReadQuorum.computeMajority(copyCount);
+        if (tryFinishCall(pending, quorum, nowNanos)) {
+            return true;
+        }
+        if (pending.votes.countRoundVoters() < quorum) {
+            sendMissingRequests(pending, nowNanos);
+            boolean usesSingleCopy = ReadQuorum.allowsFallback(copyCount)
+                    && (pending.requests.isEmpty() || nowNanos - pending.startNanos >= MAX_HEDGE_DELAY_NANOS)
+                    && pending.votes.countRoundVoters() == 1
+                    && pending.votes.hasSingleVoter();
+            if (!usesSingleCopy) {
+                return false;
+            }
+            if (tryFinishCall(pending, 1, nowNanos)) {
+                return true;
+            }
+        }
+        repeatCall(pending, nowNanos);
+        return false;
+    }
+
+    private void repeatCall(PendingCall pending, long nowNanos) {
+        repeatedCalls.increment();
+        pending.votes.startRound(nowNanos);
+        if (pending.requests.isEmpty() && nowNanos - pending.startNanos >= MAX_REFUSAL_BACKOFF_NANOS) {
+            // Calls that find no majority must not block the partition's other resources.
+            deactivateCall(pending);
+            enqueueCall(pending);
+        } else {
+            sendMissingRequests(pending, nowNanos);
+        }
+    }
+
+    private boolean tryFinishCall(PendingCall pending, int quorum, long nowNanos) {
+        Vote candidate = pending.candidate;
+        if (candidate == null) {
+            return false;
+        }
+        OptionalLong position = pending.votes.findAgreedPosition(candidate.digest(), quorum);
+        if (position.isEmpty()) {
+            return false;
+        }
+        if (pending.votes.getRoundNumber() == 0) {
+            recordLatency(pending, nowNanos);
+        } else if (pending.votes.countContradictions(candidate.digest()) > 0) {
+            reportMismatch(pending.partition);
+        } else {
+            var agreed = new AgreedRead(pending.partition, candidate.digest());
+            pending.requests.forEach(request -> request.store().agreedReads.put(pending.callId, agreed));
+        }
+        deactivateCall(pending);
+        pending.callback.accept(candidate.content().orElseThrow(), position.getAsLong());
+        return true;
+    }
+
+    private void recordLatency(PendingCall pending, long nowNanos) {
+        if (pending.hasAnsweredHedge) {
+            for (SentRequest slowerRequest : pending.requests) {
+                slowerRequest.store().suspectedUntilNanos = nowNanos + SUSPICION_NANOS;
+                addHedgeBudget(2);
+            }
         }
         long latencyNanos = Math.min(nowNanos - pending.lastSendNanos, MAX_HEDGE_DELAY_NANOS);
         smoothedLatencyNanos += (latencyNanos - smoothedLatencyNanos) / LATENCY_SMOOTHING_DIVISOR;
-        activeCalls.remove(reply.callId());
-        activeCallCounts[pending.partition]--;
-        PendingCall nextCall = queuedCalls.get(pending.partition).poll();
-        if (nextCall != null) {
-            activateCall(nextCall);
+    }
+
+    private void reportMismatch(int partition) {
+        mismatches.increment();
+        long nowNanos = loop.getMonotonicNanos();
+        if (nowNanos >= nextReportNanos[partition]) {
+            nextReportNanos[partition] = nowNanos + MISMATCH_REPORT_INTERVAL_NANOS;
+            links.forEachStore(store -> store.connection.send(new ReadProtocol.ReportMismatch(partition)));
         }
-        pending.callback.accept(reply.result());
     }
 
     private void handleAreaChange(Store store, ReadProtocol.AreasChanged change) {
@@ -238,12 +392,19 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         store.watchedPartitions.set(partition);
     }
 
+    private record SentRequest(Store store, int roundNumber, boolean needsContent, boolean isHedge) {}
+
+    private record AgreedRead(int partition, ReadDigest digest) {}
+
     private static final class Store {
         final Connection<ReadProtocol.Request> connection;
         final List<Call> unsentCalls = new ArrayList<>();
 
         /** The partitions whose changed areas this connection reports. */
         final BitSet watchedPartitions = new BitSet();
+
+        /** By call id: the repeated calls that finished before this store's reply, which may still contradict them. */
+        final Long2ObjectOpenHashMap<AgreedRead> agreedReads = new Long2ObjectOpenHashMap<>();
 
         final long openNanos;
         long lastReplyNanos;
@@ -256,25 +417,59 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     private static final class PendingCall {
-        final Call call;
+        final long callId;
+        final long minPosition;
+        final ReadProtocol.Query query;
         final int partition;
-        final Consumer<Result> callback;
+        final ObjLongConsumer<Content> callback;
+        final ReadVotes votes = new ReadVotes();
 
-        /** The stores that have the call and have not replied, in send order. */
-        final List<Store> awaitedStores = new ArrayList<>(1);
+        /** The requests without a reply, at most one for each store. */
+        final List<SentRequest> requests = new ArrayList<>(2);
 
         final List<Store> refusingStores = new ArrayList<>();
+
+        /** The latest vote with content. */
+        @Nullable
+        Vote candidate;
+
+        boolean hasAnsweredHedge;
         long startNanos;
         long lastSendNanos;
 
-        PendingCall(Call call, int partition, Consumer<Result> callback) {
-            this.call = call;
+        PendingCall(
+                long callId,
+                long minPosition,
+                ReadProtocol.Query query,
+                int partition,
+                ObjLongConsumer<Content> callback) {
+            this.callId = callId;
+            this.minPosition = minPosition;
+            this.query = query;
             this.partition = partition;
             this.callback = callback;
         }
 
         boolean canSendTo(Store store) {
-            return !awaitedStores.contains(store) && !refusingStores.contains(store);
+            return findRequest(store) == null
+                    && !refusingStores.contains(store)
+                    && !votes.hasVotedInRound(store.connection.getPeer());
+        }
+
+        @Nullable
+        SentRequest removeRequest(Store store) {
+            SentRequest request = findRequest(store);
+            requests.remove(request);
+            return request;
+        }
+
+        private @Nullable SentRequest findRequest(Store store) {
+            for (SentRequest request : requests) {
+                if (request.store().equals(store)) {
+                    return request;
+                }
+            }
+            return null;
         }
     }
 
@@ -304,8 +499,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         public void onClose(Store store) {
             long nowNanos = loop.getMonotonicNanos();
             for (PendingCall pending : activeCalls.values()) {
-                if (pending.awaitedStores.remove(store)) {
-                    sendToNextStore(pending, nowNanos);
+                if (pending.removeRequest(store) != null) {
+                    sendMissingRequests(pending, nowNanos);
                 }
             }
         }

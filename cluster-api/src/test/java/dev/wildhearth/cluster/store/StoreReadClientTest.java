@@ -14,6 +14,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +41,11 @@ class StoreReadClientTest {
         submitCalls();
         runMillis(150);
 
+        if (pausedCount == 2) {
+            assertThat(resultCount).isZero();
+            stores.get(1).node.resume();
+            runMillis(150);
+        }
         assertThat(resultCount).isEqualTo(CALL_COUNT);
     }
 
@@ -50,7 +56,7 @@ class StoreReadClientTest {
         submitCalls();
         runMillis(1050);
         assertThat(resultCount).isEqualTo(CALL_COUNT);
-        assertThat(countReceivedCalls()).isLessThan(CALL_COUNT + 400);
+        assertThat(countReceivedCalls()).isLessThan(2 * CALL_COUNT + 400);
 
         stores.subList(1, 3).forEach(store -> store.delayMillis = 1);
         submitCalls();
@@ -81,7 +87,7 @@ class StoreReadClientTest {
         runMillis(5000);
         assertThat(countReceivedCalls()).isLessThan(20 * stores.size() * CALL_COUNT);
 
-        stores.getLast().maxRefusedCallId = 0;
+        stores.subList(1, 3).forEach(store -> store.maxRefusedCallId = 0);
         runMillis(550);
 
         assertThat(resultCount).isEqualTo(CALL_COUNT);
@@ -118,7 +124,11 @@ class StoreReadClientTest {
                     call.callId(),
                     call.callId() <= maxRefusedCallId
                             ? new ReadProtocol.Unavailable()
-                            : new ReadProtocol.Machines(new MachineIndex.Listing(List.of(), true)));
+                            : new ReadProtocol.Vote(
+                                    ReadDigest.ofExactHash(0, 0, 0),
+                                    Optional.<ReadProtocol.Content>of(new ReadProtocol.Machines(
+                                                    new MachineIndex.Listing(List.of(), true)))
+                                            .filter(_ -> call.needsContent())));
         }
 
         private ConnectionHandler<ReadProtocol.Request> acceptConnection(Connection<ReadProtocol.Response> connection) {

@@ -1,0 +1,66 @@
+package dev.wildhearth.chunkstore;
+
+import dev.wildhearth.chunkstore.comparison.ResourceHasher;
+import dev.wildhearth.chunkstore.storage.RowChecksums;
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.cluster.store.ReadDigest;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ResourceImage;
+import dev.wildhearth.world.Terrain;
+import it.unimi.dsi.fastutil.HashCommon;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+
+/** Computes the digests by which a client compares the answers of several copies. */
+final class ReadHasher {
+    private ReadHasher() {}
+
+    /**
+     * Hashes {@code image}, a result of {@link CacheEntry#encodeImage}. Block changes count only together with the terrain
+     * that they refer to. If {@code isExact}, a malformed terrain throws {@code DecodingException}.
+     */
+    static ReadDigest hashImage(CacheEntry entry, ResourceImage image, int omittedBytes, boolean isExact) {
+        byte[] state =
+                entry.resource instanceof Chunk chunk ? ResourceImage.encodeStateWithoutBlocks(chunk) : image.state();
+        return addBlocks(entry, image, addBytes(addBytes(omittedBytes, state), image.customData()), isExact);
+    }
+
+    /** A listing has no version, so only two at one position can contradict each other. */
+    static ReadDigest hashListing(MachineIndex.Listing listing, long position) {
+        long hash = listing.isComplete() ? 1 : 0;
+        for (MachineIndex.ChunkListing chunk : listing.changedChunks()) {
+            hash = addValue(addValue(hash, chunk.chunkId().value()), chunk.digest());
+        }
+        return ReadDigest.ofExactHash(position, position, hash);
+    }
+
+    private static ReadDigest addBlocks(CacheEntry entry, ResourceImage image, long hash, boolean isExact) {
+        long position = entry.partition.getPosition();
+        long version = entry.getResource().getVersion();
+        if (image.terrain().length == 0) {
+            return ReadDigest.ofExactHash(position, version, hash);
+        }
+        int[] changes = ((Chunk) entry.getResource()).getBlockChanges();
+        // A sum, because the order of the changes differs between copies.
+        long changeSum = 0;
+        for (int change : changes) {
+            changeSum += addValue(0, change);
+        }
+        Optional<Long> exactHash = isExact
+                ? Optional.of(addBytes(hash, ResourceHasher.encodeBlockTypes(Terrain.wrap(image.terrain()), changes)))
+                : Optional.empty();
+        return new ReadDigest(position, version, addBytes(addValue(hash, changeSum), image.terrain()), exactHash);
+    }
+
+    private static long addBytes(long hash, byte[] bytes) {
+        long result = addValue(hash, bytes.length);
+        for (var checksum = ByteBuffer.wrap(RowChecksums.computeChecksum(bytes)); checksum.hasRemaining(); ) {
+            result = addValue(result, checksum.getInt());
+        }
+        return result;
+    }
+
+    private static long addValue(long hash, long value) {
+        return HashCommon.murmurHash3(HashCommon.murmurHash3(hash + 1) + value);
+    }
+}

@@ -1,0 +1,178 @@
+package dev.wildhearth.chunkstore;
+
+import static dev.wildhearth.chunkstore.ComparisonTest.CHUNK_ID;
+import static dev.wildhearth.chunkstore.ComparisonTest.writeWrongRow;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.chunkstore.ComparisonTest.WrongRow;
+import dev.wildhearth.chunkstore.StoreCluster.Store;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The store that the clients prefer has a wrong row with valid checksums. */
+class MajorityReadTest {
+    private final StoreCluster cluster = new StoreCluster(1);
+    private final Store preferredStore = cluster.stores.getFirst();
+    private final Store thirdStore = cluster.stores.get(2);
+
+    @BeforeEach
+    void writeWorld() {
+        ComparisonTest.writeResources(cluster);
+    }
+
+    @ParameterizedTest
+    @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "MISSING_MACHINE_INDEX")
+    void readWaitsForSecondIntactCopyAndStartsRepair(WrongRow kind) throws IOException {
+        leaveOneIntactCopy(kind);
+
+        CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
+        runMillis(5000);
+
+        assertThat(read).isNotDone();
+        thirdStore.restartOn(thirdStore.rows);
+        assertMatchesLog(read);
+        assertRepairEnds();
+    }
+
+    @Test
+    void listsMachinesThatOneIndexLacks() throws IOException {
+        leaveOneIntactCopy(WrongRow.MISSING_MACHINE_INDEX);
+        var listing = new CompletableFuture<MachineIndex.Listing>();
+
+        cluster.reader.listMachines(AreaId.ofChunk(CHUNK_ID), List.of(), 0, listing::complete);
+        runMillis(1000);
+
+        assertThat(listing).isNotDone();
+        thirdStore.restartOn(thirdStore.rows);
+        assertThat(cluster.awaitResult(listing).changedChunks())
+                .anyMatch(chunk -> chunk.chunkId().equals(CHUNK_ID));
+        assertRepairEnds();
+    }
+
+    @Test
+    void disputedResourceDelaysNoOtherOfItsPartitionForLong() throws IOException {
+        leaveOneIntactCopy(WrongRow.WRONG_SLOT);
+        List<CompletableFuture<ResourceImage>> disputedReads = IntStream.range(0, 70)
+                .mapToObj(_ -> cluster.readLatest(CHUNK_ID))
+                .toList();
+
+        CompletableFuture<ResourceImage> otherRead = cluster.readLatest(ResourceId.ofChunk(90, 91));
+        runMillis(2000);
+
+        assertThat(otherRead).isDone();
+        assertThat(disputedReads).noneMatch(CompletableFuture::isDone);
+        assertThat(cluster.log.stopReasons).isEmpty();
+    }
+
+    @Test
+    void reportsPositionOfLaggingCopyThatMatchesOldRow() throws IOException {
+        ResourceId playerId = ResourceId.ofPlayer(5000);
+        cluster.stores.get(1).feed.isStalled = true;
+        cluster.log.commitEdit(playerId, new Mutation.SetCustomData("key", new byte[1]));
+        cluster.waitUntil(() -> preferredStore.getFlushedPosition() == cluster.log.getPosition());
+        thirdStore.node.crash();
+        preferredStore.rows.writeChanges(List.of(new RowChange.Put(
+                Table.STATE, StoreCluster.WORLD.getPartition(playerId), playerId.value(), new byte[0])));
+        preferredStore.restartOn(preferredStore.rows);
+        runMillis(45_000);
+        var position = new CompletableFuture<Long>();
+
+        cluster.reader.readResource(playerId, 0, false, (_, readPosition) -> position.complete(readPosition));
+
+        assertThat(cluster.log.getVersionAt(playerId, cluster.awaitResult(position)))
+                .isZero();
+    }
+
+    @Test
+    void readsResourceThatChangesFasterThanStoresAnswer() {
+        thirdStore.node.crash();
+        cluster.simulation.getNetwork().setDelay(Duration.ofMillis(20), Duration.ofMillis(80));
+
+        CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
+        for (int index = 0; index < 1500 && !read.isDone(); index++) {
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, index));
+            runMillis(1);
+        }
+
+        assertThat(read).isDone();
+        assertThat(preferredStore.getMetric("store_comparisons_total")).isZero();
+    }
+
+    @Test
+    void copiesThatCompactDifferentlyAgreeWithoutComparison() {
+        thirdStore.node.crash();
+        preferredStore.settings = ChunkStoreSettings.createDefaults(64 << 20, 1L << 30, 2);
+        preferredStore.restartOn(preferredStore.rows);
+        IntStream.range(0, 20).forEach(index -> cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 11)));
+        runMillis(1000);
+
+        assertMatchesLog(cluster.readLatest(CHUNK_ID));
+        runMillis(2000);
+
+        assertThat(preferredStore.getMetric("store_comparisons_total")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void readsOneOfTwoCopiesWhileTheOtherDoesNotAnswer(boolean isPaused) {
+        cluster.clientView.setStores(0, 1);
+        if (isPaused) {
+            preferredStore.node.pause();
+        } else {
+            preferredStore.node.crash();
+        }
+
+        CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
+        runMillis(300);
+
+        assertThat(read).isDone();
+        assertMatchesLog(read);
+    }
+
+    @Test
+    void readsNeitherOfTwoCopiesThatDiffer() throws IOException {
+        cluster.clientView.setStores(0, 1);
+        leaveOneIntactCopy(WrongRow.WRONG_SLOT);
+
+        CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
+        runMillis(10_000);
+
+        assertThat(read).isNotDone();
+    }
+
+    private void leaveOneIntactCopy(WrongRow kind) throws IOException {
+        thirdStore.node.crash();
+        writeWrongRow(preferredStore, kind);
+        runMillis(1000);
+    }
+
+    private void assertMatchesLog(CompletableFuture<ResourceImage> read) {
+        assertThat(StoreCluster.describeContents(cluster.awaitResult(read).toResource()))
+                .isEqualTo(StoreCluster.describeContents(cluster.log.copyResource(CHUNK_ID)));
+    }
+
+    private void assertRepairEnds() {
+        cluster.waitUntil(() -> preferredStore.getMetric("store_damaged_copies_total") > 0);
+        cluster.assertMatchesLog(preferredStore);
+        assertThat(cluster.log.stopReasons).isEmpty();
+    }
+
+    private void runMillis(long millis) {
+        cluster.simulation.runFor(Duration.ofMillis(millis));
+    }
+}

@@ -1,0 +1,114 @@
+package dev.wildhearth.cluster.store;
+
+import dev.wildhearth.runtime.NodeId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * The digests that copies have returned for one call. Each copy answers at its own position, so digests of a changing
+ * resource differ. The call is then repeated in rounds, which ask all copies to answer at one position.
+ */
+final class ReadVotes {
+    private record Entry(NodeId store, ReadDigest digest) {}
+
+    /** A slow copy's digest can match one of several rounds ago. */
+    private static final int MAX_ENTRY_COUNT = 16;
+
+    private static final long MIN_WAIT_NANOS = Duration.ofMillis(10).toNanos();
+    private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
+
+    /** A round's target position is expected after this multiple of the previous round's duration. */
+    private static final int ROUND_GROWTH_FACTOR = 2;
+
+    private final List<Entry> entries = new ArrayList<>(2);
+    private final List<NodeId> roundVoters = new ArrayList<>(2);
+    private int roundNumber;
+    private long roundStartNanos;
+    private long roundStartPosition;
+    private long maxPosition;
+    private Optional<ReadProtocol.Recheck> recheck = Optional.empty();
+
+    int getRoundNumber() {
+        return roundNumber;
+    }
+
+    /** Returns the parameters of the current round, unless it is the first. */
+    Optional<ReadProtocol.Recheck> getRecheck() {
+        return recheck;
+    }
+
+    int countRoundVoters() {
+        return roundVoters.size();
+    }
+
+    boolean hasVotedInRound(NodeId store) {
+        return roundVoters.contains(store);
+    }
+
+    boolean hasSingleVoter() {
+        return entries.stream().map(Entry::store).distinct().count() == 1;
+    }
+
+    void addDigest(NodeId store, ReadDigest digest, int requestRoundNumber) {
+        if (entries.size() == MAX_ENTRY_COUNT) {
+            entries.removeFirst();
+        }
+        entries.add(new Entry(store, digest));
+        maxPosition = Math.max(maxPosition, digest.position());
+        if (requestRoundNumber == roundNumber) {
+            roundVoters.add(store);
+        }
+    }
+
+    /**
+     * Returns the highest position up to which {@code quorum} copies have returned {@code digest}. A higher one is
+     * unconfirmed, because a copy with an old row matches a copy that lags.
+     */
+    OptionalLong findAgreedPosition(ReadDigest digest, int quorum) {
+        var voters = new ArrayList<NodeId>(quorum);
+        long position = Long.MAX_VALUE;
+        for (Entry entry : entries.reversed()) {
+            if (entry.digest().matchesDigest(digest) && !voters.contains(entry.store())) {
+                voters.add(entry.store());
+                position = Math.min(position, entry.digest().position());
+                if (voters.size() == quorum) {
+                    return OptionalLong.of(position);
+                }
+            }
+        }
+        return OptionalLong.empty();
+    }
+
+    /** Returns the number of copies that have contradicted {@code digest}. */
+    long countContradictions(ReadDigest digest) {
+        return entries.stream()
+                .filter(entry -> entry.digest().contradictsDigest(digest))
+                .map(Entry::store)
+                .distinct()
+                .count();
+    }
+
+    /**
+     * The first repetition lets the copies that lag catch up. Later ones name a position that no copy has reached yet, so
+     * that they end however often the resource changes. The wait for it also paces a call that finds no majority.
+     */
+    void startRound(long nowNanos) {
+        if (roundNumber == 0) {
+            recheck = Optional.of(new ReadProtocol.Recheck(maxPosition, MAX_WAIT_NANOS));
+        } else {
+            long roundNanos = Math.max(1, nowNanos - roundStartNanos);
+            long leadNanos = Math.min(ROUND_GROWTH_FACTOR * roundNanos, MAX_WAIT_NANOS * 3 / 4);
+            long leadPositions = (long) ((double) (maxPosition - roundStartPosition) * leadNanos / roundNanos);
+            recheck = Optional.of(new ReadProtocol.Recheck(
+                    maxPosition + Math.max(1, leadPositions),
+                    Math.clamp(2 * leadNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS)));
+        }
+        roundNumber++;
+        roundStartNanos = nowNanos;
+        roundStartPosition = maxPosition;
+        roundVoters.clear();
+    }
+}
