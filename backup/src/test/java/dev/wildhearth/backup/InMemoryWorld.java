@@ -176,6 +176,7 @@ final class InMemoryWorld implements ChangeSource {
                         .mapToObj(position -> createRecord(position, partition -> partition == request.partition()))
                         .filter(record -> record.deltas().length > 0)
                         .toList(),
+                endPosition,
                 trimmedPosition,
                 Optional.of(AuditQuery.ofPositions(endPosition, request.endPosition()))
                         .filter(_ -> endPosition < request.endPosition()));

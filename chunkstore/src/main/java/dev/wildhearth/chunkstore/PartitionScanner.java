@@ -85,6 +85,7 @@ record PartitionScanner(RowReader rows, int partition) {
                 page.records().stream()
                         .flatMap(record -> query.filterRecord(record).stream())
                         .toList(),
+                Math.min(page.endPosition(), query.endPosition()),
                 missingPosition,
                 Optional.of(query.withPositions(page.endPosition(), query.endPosition()))
                         .filter(_ -> page.endPosition() < query.endPosition()

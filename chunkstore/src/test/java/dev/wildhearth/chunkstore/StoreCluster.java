@@ -49,6 +49,7 @@ final class StoreCluster {
     final ModelLog log = new ModelLog(WORLD);
     final List<Store> stores = new ArrayList<>();
     final MutablePartitionView clientView = new MutablePartitionView(0, 1, 2);
+    final MutablePartitionView adminView = new MutablePartitionView(0, 1, 2);
     final StoreReadClient reader;
     final CheckedViewer viewer;
     final StoreAdminClient admin;
@@ -109,7 +110,7 @@ final class StoreCluster {
         reader = new StoreReadClient(client, WORLD, clientView);
         viewer = new CheckedViewer(client, clientView, log);
         admin = new StoreAdminClient(
-                simulation.addNode(new NodeId(Role.ADMIN, 0)).start(), WORLD, new MutablePartitionView(0, 1, 2));
+                simulation.addNode(new NodeId(Role.ADMIN, 0)).start(), WORLD, adminView);
         stores.forEach(Store::waitUntilServing);
         simulation.runFor(Duration.ofMillis(200));
     }

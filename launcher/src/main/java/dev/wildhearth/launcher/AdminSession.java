@@ -14,6 +14,7 @@ import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.GenerationPlan;
 import dev.wildhearth.cluster.store.GenerationProgress;
 import dev.wildhearth.cluster.store.ItemCounter;
+import dev.wildhearth.cluster.store.MajorityQueries;
 import dev.wildhearth.cluster.store.ResourceReader;
 import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
@@ -27,36 +28,26 @@ import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
- * Blocking queries of a running cluster, for any number of threads. A query of a partition fails over between its copies. Failures
+ * Blocking queries of a running cluster, for any number of threads. A query of a partition needs a majority of its copies. Failures
  * throw {@link ClusterException}. The connections close with the {@link Cluster}.
  */
 public final class AdminSession {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration MARKER_RENEWAL_INTERVAL = Duration.ofSeconds(10);
     private static final int LOADED_PARTITIONS_PER_STORE = 3;
-
-    /** Derives a result from the answers of at least {@code quorum} copies, if that many agree. It runs after each answer. */
-    public interface Voter<T> {
-        Optional<T> findAgreement(List<T> answers, int quorum);
-    }
 
     private final EventLoop loop;
     private final WorldSettings world;
@@ -65,11 +56,6 @@ public final class AdminSession {
     private final PartitionView partitionView;
     private final StoreAdminClient stores;
     private final ResourceReader reader;
-
-    /** The stores whose last request failed, least recent failure first. They are asked last. */
-    private final List<NodeId> failedStores = new CopyOnWriteArrayList<>();
-
-    private volatile String lastFailure = "no serving store is known";
 
     private AdminSession(NodeContext context, WorldSettings world) {
         this.world = world;
@@ -183,30 +169,17 @@ public final class AdminSession {
         return image.toResource();
     }
 
-    /** Reads one copy, and does not compare it with another. */
-    public ExportPage exportPage(int partition, long markerPosition, long startKey) {
-        return queryAnyCopy(partition, 0, store -> stores.exportPage(store, partition, markerPosition, startKey));
+    public ExportPage exportPage(
+            int partition, long markerPosition, long startKey, MajorityQueries.Voter<ExportPage> voter) {
+        return joinQuery(stores.exportPage(partition, markerPosition, startKey, voter));
     }
 
-    public ExportPage exportPage(int partition, long markerPosition, long startKey, Voter<ExportPage> voter) {
-        return queryMajority(partition, store -> stores.exportPage(store, partition, markerPosition, startKey), voter);
-    }
-
-    /** Returns the items on which a majority of the copies agrees. */
     public ItemCounter.Subtotal countItems(int partition, long markerPosition) {
-        Voter<ItemCounter> voter = (counters, quorum) -> {
-            List<Census> censuses = counters.stream()
-                    .map(counter -> counter.toCensus(markerPosition))
-                    .toList();
-            return Optional.of(counters.getLast())
-                    .filter(_ -> Collections.frequency(censuses, censuses.getLast()) >= quorum);
-        };
-        return queryMajority(partition, store -> stores.countPartition(store, partition, markerPosition), voter)
-                .toSubtotal();
+        return joinQuery(stores.countPartition(partition, markerPosition)).toSubtotal();
     }
 
     public AuditPage readAuditPage(int partition, AuditQuery query) {
-        return queryAnyCopy(partition, 0, store -> stores.readAuditPage(store, partition, query));
+        return joinQuery(stores.readAuditPage(partition, query));
     }
 
     /** Reads the matching records in order, and returns the position up to which retention has deleted any, or 0. */
@@ -228,102 +201,37 @@ public final class AdminSession {
         return trimmedPosition;
     }
 
-    /** Returns a page that lacks changes only if every copy lacks some. */
     public AuditPage readChanges(StoreAdminProtocol.ReadChanges request) {
-        AuditPage page = queryAnyCopy(request.partition(), 0, store -> stores.readChanges(store, request));
-        if (page.trimmedPosition() <= request.afterPosition()) {
-            return page;
-        }
-        boolean haveAllAnswered = true;
-        for (NodeId store : listCopies(request.partition(), 1)) {
-            var result = new CompletableFuture<AuditPage>();
-            if (!tryQuery(store, _ -> stores.readChanges(store, request), result)) {
-                haveAllAnswered = false;
-            } else if (result.join().trimmedPosition() <= request.afterPosition()) {
-                return result.join();
+        return joinQuery(stores.readChanges(request));
+    }
+
+    private static <T> T joinQuery(CompletableFuture<T> result) {
+        try {
+            return result.join();
+        } catch (CompletionException e) {
+            if (e.getCause() instanceof IOException cause) {
+                throw new ClusterException(String.valueOf(cause.getMessage()));
             }
+            throw e;
         }
-        if (!haveAllAnswered) {
-            throw new ClusterException("only an unavailable copy may have the changes: partition=%d last_failure=%s"
-                    .formatted(request.partition(), lastFailure));
-        }
-        return page;
-    }
-
-    private <T> T queryAnyCopy(int partition, int copyOffset, Function<NodeId, CompletableFuture<T>> query) {
-        var result = new CompletableFuture<T>();
-        Polling.waitUntil(
-                () -> listCopies(partition, copyOffset).stream().anyMatch(store -> tryQuery(store, query, result)),
-                FAILOVER_TIMEOUT,
-                () -> "no copy answered: partition=%d last_failure=%s".formatted(partition, lastFailure));
-        return result.join();
-    }
-
-    private <T> T queryMajority(int partition, Function<NodeId, CompletableFuture<T>> query, Voter<T> voter) {
-        var answersByStore = new LinkedHashMap<NodeId, T>();
-        return Polling.waitForValue(
-                () -> {
-                    List<NodeId> copies = listCopies(partition, 0);
-                    int quorum = computeQuorum(copies);
-                    for (NodeId store : copies) {
-                        var answer = new CompletableFuture<T>();
-                        if (!answersByStore.containsKey(store) && tryQuery(store, query, answer)) {
-                            answersByStore.put(store, answer.join());
-                            Optional<T> agreement = answersByStore.size() < quorum
-                                    ? Optional.empty()
-                                    : voter.findAgreement(List.copyOf(answersByStore.values()), quorum);
-                            if (agreement.isPresent()) {
-                                return agreement;
-                            }
-                        }
-                    }
-                    return Optional.empty();
-                },
-                FAILOVER_TIMEOUT,
-                () ->
-                        "no majority of copies agrees; check `cluster status` and `world compare`: partition=%d answering_stores=%s last_failure=%s"
-                                .formatted(partition, answersByStore.keySet(), lastFailure));
-    }
-
-    private static int computeQuorum(List<NodeId> copies) {
-        return copies.size() / 2 + 1;
     }
 
     private boolean hasMarkerOnMajority(int partition, long position) {
-        List<NodeId> copies = listCopies(partition, 0);
-        int quorum = computeQuorum(copies);
-        return copies.stream()
-                        .filter(store -> tryQuery(
-                                store,
-                                _ -> stores.exportPage(store, partition, position, Long.MAX_VALUE),
-                                new CompletableFuture<>()))
-                        .limit(quorum)
-                        .count()
-                == quorum;
-    }
-
-    private <T> boolean tryQuery(
-            NodeId store, Function<NodeId, CompletableFuture<T>> query, CompletableFuture<T> result) {
-        try {
-            result.complete(query.apply(store).join());
-            failedStores.removeIf(store::equals);
-            return true;
-        } catch (CompletionException e) {
-            failedStores.removeIf(store::equals);
-            failedStores.add(store);
-            lastFailure = String.valueOf(e.getCause());
-            return false;
-        }
-    }
-
-    private List<NodeId> listCopies(int partition, int copyOffset) {
         List<NodeId> copies = awaitResponse(
-                "the event loop",
-                response -> response.complete(new ArrayList<>(partitionView.getServingStores(partition))));
-        Collections.sort(copies);
-        Collections.rotate(copies, -(partition + copyOffset));
-        copies.sort(Comparator.comparingInt(List.copyOf(failedStores)::indexOf));
-        return copies;
+                "the event loop", response -> response.complete(partitionView.getServingStores(partition)));
+        int quorum = copies.size() / 2 + 1;
+        var hasMajority = new CompletableFuture<Boolean>();
+        var answerCount = new AtomicInteger();
+        CompletableFuture<?>[] requests = copies.stream()
+                .map(store -> stores.exportPage(store, partition, position, Long.MAX_VALUE)
+                        .thenRun(() -> {
+                            if (answerCount.incrementAndGet() == quorum) {
+                                hasMajority.complete(true);
+                            }
+                        }))
+                .toArray(CompletableFuture<?>[]::new);
+        var _ = CompletableFuture.allOf(requests).whenComplete((_, _) -> hasMajority.complete(false));
+        return hasMajority.join();
     }
 
     private <T> T awaitResponse(String service, Consumer<CompletableFuture<T>> request) {

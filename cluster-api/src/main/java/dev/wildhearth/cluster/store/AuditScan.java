@@ -1,25 +1,14 @@
 package dev.wildhearth.cluster.store;
 
-import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.runtime.EventLoop;
-import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.world.WorldSettings;
-import java.io.IOException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** One search of the audit trail. It reads several partitions at once, and each page from any copy that answers. */
+/** One search of the audit trail. It reads several partitions at once, and each page from a majority of the copies. */
 public final class AuditScan {
     private static final int MAX_CONCURRENT_PARTITIONS = 32;
-    private static final int MIN_ATTEMPT_COUNT = 4;
-    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
-    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** Runs on the event loop. An exception ends the scan. */
     public interface Listener {
@@ -40,33 +29,20 @@ public final class AuditScan {
 
     private final EventLoop loop;
     private final StoreAdminClient stores;
-    private final PartitionView partitionView;
     private final AuditQuery query;
     private final Listener listener;
     private final WorldSettings world;
     private final int[] partitions;
     private final CompletableFuture<Coverage> result = new CompletableFuture<>();
 
-    /** The stores whose last request failed, least recent failure first. They are asked last. */
-    private final List<NodeId> failedStores;
-
     private int startedCount;
     private int completedCount;
     private long trimmedPosition;
     private int trimmedPartition;
 
-    AuditScan(
-            EventLoop loop,
-            StoreAdminClient stores,
-            PartitionView partitionView,
-            List<NodeId> failedStores,
-            WorldSettings world,
-            AuditQuery query,
-            Listener listener) {
+    AuditScan(EventLoop loop, StoreAdminClient stores, WorldSettings world, AuditQuery query, Listener listener) {
         this.loop = loop;
         this.stores = stores;
-        this.partitionView = partitionView;
-        this.failedStores = failedStores;
         this.world = world;
         this.query = query;
         this.listener = listener;
@@ -147,57 +123,16 @@ public final class AuditScan {
     }
 
     private void readPage(int partition, AuditQuery pageQuery, Consumer<StoreAdminProtocol.AuditPage> callback) {
-        new PageRequest(partition, pageQuery, callback).sendRequest();
-    }
-
-    private final class PageRequest {
-        private final int partition;
-        private final AuditQuery pageQuery;
-        private final Consumer<StoreAdminProtocol.AuditPage> callback;
-        private final long deadlineNanos = loop.getMonotonicNanos() + FAILOVER_TIMEOUT.toNanos();
-        private int attemptCount;
-
-        PageRequest(int partition, AuditQuery pageQuery, Consumer<StoreAdminProtocol.AuditPage> callback) {
-            this.partition = partition;
-            this.pageQuery = pageQuery;
-            this.callback = callback;
-        }
-
-        void sendRequest() {
-            var copies = new ArrayList<>(partitionView.getServingStores(partition));
-            if (copies.isEmpty()) {
-                retryRequest("no serving store is known");
-                return;
-            }
-            Collections.sort(copies);
-            Collections.rotate(copies, -partition);
-            NodeId store = Collections.min(copies, Comparator.comparingInt(failedStores::indexOf));
-            var _ = stores.readAuditPage(store, partition, pageQuery).whenComplete((page, failure) -> {
-                failedStores.remove(store);
-                if (failure != null) {
-                    failedStores.add(store);
-                    retryRequest(failure.toString());
-                } else if (!result.isDone()) {
-                    deliverPage(page);
-                }
-            });
-        }
-
-        private void deliverPage(StoreAdminProtocol.AuditPage page) {
+        var _ = stores.readAuditPage(partition, pageQuery).whenComplete((page, failure) -> {
             try {
-                callback.accept(page);
+                if (failure != null) {
+                    result.completeExceptionally(failure);
+                } else if (!result.isDone()) {
+                    callback.accept(page);
+                }
             } catch (RuntimeException e) {
                 result.completeExceptionally(e);
             }
-        }
-
-        private void retryRequest(String failure) {
-            if (++attemptCount >= MIN_ATTEMPT_COUNT && loop.getMonotonicNanos() > deadlineNanos) {
-                result.completeExceptionally(new IOException(
-                        "no copy answered: partition=%d last_failure=%s".formatted(partition, failure)));
-            } else if (!result.isDone()) {
-                loop.schedule(RETRY_DELAY, this::sendRequest);
-            }
-        }
+        });
     }
 }

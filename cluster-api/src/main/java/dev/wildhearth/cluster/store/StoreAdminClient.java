@@ -13,9 +13,10 @@ import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -29,33 +30,33 @@ import java.util.stream.Stream;
 
 /**
  * Census, export, audit trail and world generation. Any thread may call its methods. Consumers run on the event loop,
- * and a future fails with an {@link IOException} as its cause if the stores cannot answer.
+ * and a future fails with an {@link IOException} as its cause if the stores cannot answer. A read that names no store
+ * returns what a majority of the partition's copies agrees on.
  */
 public final class StoreAdminClient {
     private static final Duration RESPONSE_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
-    private static final int MAX_CENSUS_ATTEMPTS = 24;
+    private static final Duration CENSUS_FAILOVER_TIMEOUT = Duration.ofSeconds(6);
+    private static final Duration FAILOVER_TIMEOUT = Duration.ofSeconds(30);
     private static final int MAX_GENERATION_ATTEMPTS = 240;
 
     private final NodeContext context;
     private final WorldSettings world;
     private final PartitionView partitionView;
     private final Map<NodeId, StoreCaller<Request, Response>> callers = new TreeMap<>();
-    private final List<NodeId> failedScanStores = new ArrayList<>();
+    private final MajorityQueries majorityQueries;
 
     public StoreAdminClient(NodeContext context, WorldSettings world, PartitionView partitionView) {
         this.context = context;
         this.world = world;
         this.partitionView = partitionView;
+        majorityQueries = new MajorityQueries(context.loop(), partitionView);
     }
 
-    /** Counts every item at a marker, using any copy of each partition that has the marker. */
+    /** Counts every item at a marker. */
     public CompletableFuture<Census> takeCensus(long markerPosition) {
         List<CompletableFuture<ItemCounter>> counters = IntStream.range(0, world.partitionCount())
-                .mapToObj(partition -> retryOperation(
-                        MAX_CENSUS_ATTEMPTS,
-                        attempt -> countItems(
-                                selectStore(partition, attempt), partition, markerPosition, 0, new ItemCounter())))
+                .mapToObj(partition -> countAgreedItems(partition, markerPosition, CENSUS_FAILOVER_TIMEOUT))
                 .toList();
         return joinAll(counters).thenApply(partitionCounters -> {
             var total = new ItemCounter();
@@ -115,7 +116,7 @@ public final class StoreAdminClient {
 
     /** Searches every partition that can have a match. Cancelling the result ends the scan. */
     public CompletableFuture<AuditScan.Coverage> scanAuditTrail(AuditQuery query, AuditScan.Listener listener) {
-        return new AuditScan(context.loop(), this, partitionView, failedScanStores, world, query, listener).startScan();
+        return new AuditScan(context.loop(), this, world, query, listener).startScan();
     }
 
     /**
@@ -150,13 +151,32 @@ public final class StoreAdminClient {
                 store, new StoreAdminProtocol.ExportResources(partition, markerPosition, startKey), ExportPage.class);
     }
 
-    /** Reads one page of {@link #readAuditTrail}. The next page may come from another copy. */
-    public CompletableFuture<AuditPage> readAuditPage(NodeId store, int partition, AuditQuery query) {
+    /** {@code voter} runs on the event loop. */
+    public CompletableFuture<ExportPage> exportPage(
+            int partition, long markerPosition, long startKey, MajorityQueries.Voter<ExportPage> voter) {
+        return majorityQueries.queryCopies(
+                partition, FAILOVER_TIMEOUT, store -> exportPage(store, partition, markerPosition, startKey), voter);
+    }
+
+    public CompletableFuture<AuditPage> readAuditPage(int partition, AuditQuery query) {
+        return majorityQueries.queryCopies(
+                partition,
+                FAILOVER_TIMEOUT,
+                store -> readAuditPage(store, partition, query),
+                new AuditPageVoter(query, false));
+    }
+
+    private CompletableFuture<AuditPage> readAuditPage(NodeId store, int partition, AuditQuery query) {
         return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class);
     }
 
-    public CompletableFuture<AuditPage> readChanges(NodeId store, StoreAdminProtocol.ReadChanges request) {
-        return sendRequest(store, request, AuditPage.class);
+    /** Returns a page that lacks changes only if every copy has answered, and no majority has them. */
+    public CompletableFuture<AuditPage> readChanges(StoreAdminProtocol.ReadChanges request) {
+        return majorityQueries.queryCopies(
+                request.partition(),
+                FAILOVER_TIMEOUT,
+                store -> sendRequest(store, request, AuditPage.class),
+                new AuditPageVoter(AuditQuery.ofPositions(request.afterPosition(), request.endPosition()), true));
     }
 
     /** Starts the comparison of the copies of {@code partitions} on {@code store} if necessary, and returns its progress. */
@@ -177,9 +197,9 @@ public final class StoreAdminClient {
                 StoreAdminProtocol.DigestPage.class);
     }
 
-    /** Counts the items of one copy at a marker. */
-    public CompletableFuture<ItemCounter> countPartition(NodeId store, int partition, long markerPosition) {
-        return countItems(store, partition, markerPosition, 0, new ItemCounter());
+    /** Counts the items of one partition at a marker. */
+    public CompletableFuture<ItemCounter> countPartition(int partition, long markerPosition) {
+        return countAgreedItems(partition, markerPosition, FAILOVER_TIMEOUT);
     }
 
     /** Restarts a marker's idle timeout on every reachable copy. */
@@ -212,9 +232,18 @@ public final class StoreAdminClient {
                 .flatMap(List::stream);
     }
 
-    private NodeId selectStore(int partition, int attempt) {
-        List<NodeId> stores = getStores(partition).stream().sorted().toList();
-        return stores.get((partition + attempt) % stores.size());
+    private CompletableFuture<ItemCounter> countAgreedItems(int partition, long markerPosition, Duration timeout) {
+        return majorityQueries.queryCopies(
+                partition,
+                timeout,
+                store -> countItems(store, partition, markerPosition, 0, new ItemCounter()),
+                (counters, quorum) -> {
+                    List<Census> censuses = counters.stream()
+                            .map(counter -> counter.toCensus(markerPosition))
+                            .toList();
+                    return Optional.of(counters.getLast())
+                            .filter(_ -> Collections.frequency(censuses, censuses.getLast()) >= quorum);
+                });
     }
 
     private List<NodeId> getStores(int partition) {

@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Administration of a chunk store. Each request gets one response, in order. Scans return one page per request. */
 public final class StoreAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-admin", 3, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("store-admin", 4, Request.class, Response.class, Role.ADMIN);
 
     private StoreAdminProtocol() {}
 
@@ -76,10 +76,12 @@ public final class StoreAdminProtocol {
     /**
      * A page of the audit trail; {@code nextQuery} is absent on the last.
      *
+     * @param endPosition the position up to which the page has searched
      * @param trimmedPosition matching records up to this position may be missing, through retention or damage
      */
     @Tag(3)
-    public record AuditPage(List<AuditRecord> records, long trimmedPosition, Optional<AuditQuery> nextQuery)
+    public record AuditPage(
+            List<AuditRecord> records, long endPosition, long trimmedPosition, Optional<AuditQuery> nextQuery)
             implements Response {}
 
     /** The progress of the store's assigned partitions. Generation is suspended while {@code isDiskFull}. */

@@ -1,0 +1,188 @@
+package dev.wildhearth.chunkstore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.wildhearth.chunkstore.StoreCluster.Store;
+import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.storage.Row;
+import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.Table;
+import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.AuditScan;
+import dev.wildhearth.cluster.store.Census;
+import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.world.Mutation;
+import dev.wildhearth.world.ResourceId;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Scans of the audit trail, change records and censuses while one copy is wrong. */
+class MajorityAuditTest {
+    private static final ResourceId CHUNK_ID = ResourceId.ofChunk(3, 4);
+    private static final int PARTITION = StoreCluster.WORLD.getPartition(CHUNK_ID);
+
+    /** A change to the first block of the trail. */
+    enum WrongBlock {
+        ALTERED_DELTA,
+        ALTERED_TIME,
+        MISSING_RECORD,
+        MISSING_BLOCK
+    }
+
+    private final StoreCluster cluster = new StoreCluster(1);
+
+    static Stream<Arguments> listWrongBlocks() {
+        return Stream.of(WrongBlock.values())
+                .flatMap(kind -> IntStream.range(0, 3).mapToObj(index -> Arguments.of(kind, index)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("listWrongBlocks")
+    void readsRecordsAsMajorityHasThem(WrongBlock kind, int storeIndex) throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+
+        writeWrongBlock(cluster.stores.get(storeIndex), kind);
+
+        assertThat(scanRecords()).hasSize(10).isEqualTo(expectedRecords);
+        StoreAdminProtocol.AuditPage changes = readChanges();
+        assertThat(changes.records()).map(MajorityAuditTest::encodeRecord).isEqualTo(expectedRecords);
+        assertThat(changes.trimmedPosition()).isZero();
+    }
+
+    @Test
+    void failsWhileOnlyTwoCopiesThatDifferAnswer() throws IOException {
+        commitEdits();
+        cluster.stores.get(2).node.crash();
+        assertThat(scanRecords()).hasSize(10);
+
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+
+        assertThatThrownBy(this::scanRecords).hasMessageContaining("no majority of copies agrees");
+        assertThatThrownBy(this::readChanges).hasMessageContaining("no majority of copies agrees");
+    }
+
+    @Test
+    void reportsGapInChangesOnlyOnceEveryCopyHasAnswered() throws IOException {
+        commitEdits();
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.MISSING_BLOCK);
+        cluster.stores.get(2).node.crash();
+
+        assertThatThrownBy(this::readChanges).hasMessageContaining("only an unavailable copy");
+
+        writeWrongBlock(cluster.stores.get(2), WrongBlock.MISSING_BLOCK);
+        assertThat(readChanges().trimmedPosition()).isEqualTo(10);
+    }
+
+    @Test
+    void readsOneOfTwoCopiesWhileTheOtherIsDown() {
+        commitEdits();
+        cluster.adminView.setStores(0, 1);
+
+        cluster.stores.getFirst().node.crash();
+
+        assertThat(scanRecords()).hasSize(10);
+        assertThat(readChanges().records()).hasSize(10);
+    }
+
+    @Test
+    void mergesPagesThatEndAtDifferentPositions() {
+        for (int index = 0; index < 3; index++) {
+            Store store = cluster.stores.get(index);
+            store.settings = new ChunkStoreSettings(
+                    64 << 20,
+                    32 << 20,
+                    Duration.ofMillis(100 + 170 * index),
+                    8,
+                    1 << 30,
+                    Duration.ofHours(1),
+                    1 << 20,
+                    2);
+            store.restartOn(store.rows);
+        }
+        for (int index = 0; index < 400; index++) {
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetCustomData("key", new byte[8192]));
+            cluster.simulation.runFor(Duration.ofMillis(30));
+        }
+        var positions = new ArrayList<Long>();
+
+        cluster.awaitResult(
+                cluster.admin.scanAuditTrail(AuditQuery.ALL, (_, record) -> positions.add(record.position())));
+
+        assertThat(positions).isEqualTo(LongStream.rangeClosed(1, 400).boxed().toList());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void countsItemsAsMajorityHasThem(int storeIndex) throws IOException {
+        ComparisonTest.writeResources(cluster);
+        Census expected = cluster.awaitResult(cluster.admin.takeCensus(cluster.log.appendMarker()));
+
+        ComparisonTest.writeWrongRow(cluster.stores.get(storeIndex), ComparisonTest.WrongRow.WRONG_SLOT);
+        cluster.stores.get(storeIndex).waitUntilServing();
+
+        assertThat(cluster.awaitResult(cluster.admin.takeCensus(cluster.log.appendMarker()))
+                        .totalsByType())
+                .isEqualTo(expected.totalsByType());
+    }
+
+    private void commitEdits() {
+        IntStream.range(0, 10).forEach(index -> cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 2)));
+        cluster.flushAndTruncateLog();
+    }
+
+    private List<ByteBuffer> scanRecords() {
+        var records = new ArrayList<ByteBuffer>();
+        AuditScan.Coverage coverage = cluster.awaitResult(
+                cluster.admin.scanAuditTrail(AuditQuery.ALL, (_, record) -> records.add(encodeRecord(record))));
+        assertThat(coverage.trimmedPosition()).isZero();
+        return records;
+    }
+
+    private StoreAdminProtocol.AuditPage readChanges() {
+        return cluster.awaitResult(cluster.admin.readChanges(
+                new StoreAdminProtocol.ReadChanges(PARTITION, 0, cluster.log.getPosition(), 0)));
+    }
+
+    private static ByteBuffer encodeRecord(AuditRecord record) {
+        return ByteBuffer.wrap(AuditRecord.CODEC.encode(record));
+    }
+
+    private static void writeWrongBlock(Store store, WrongBlock kind) throws IOException {
+        store.node.crash();
+        Row row = store.rows.scanRows(Table.MACHINE_AUDIT, PARTITION, 0, 1).getFirst();
+        AuditBlock block = AuditBlock.decode(row.value());
+        var records = new ArrayList<>(block.records());
+        AuditRecord record = records.get(1);
+        switch (kind) {
+            case ALTERED_DELTA ->
+                records.set(
+                        1,
+                        new AuditRecord(
+                                record.position(),
+                                record.wallClockMillis(),
+                                records.getFirst().deltas()));
+            case ALTERED_TIME ->
+                records.set(1, new AuditRecord(record.position(), record.wallClockMillis() + 1, record.deltas()));
+            case MISSING_RECORD -> records.remove(1);
+            case MISSING_BLOCK -> records.clear();
+        }
+        byte[] value = records.isEmpty() ? new byte[0] : new AuditBlock(block.previousPosition(), records).encode();
+        store.rows.writeChanges(List.of(new RowChange.Put(Table.MACHINE_AUDIT, PARTITION, row.key(), value)));
+        store.restartOn(store.rows);
+        store.waitUntilServing();
+    }
+}
