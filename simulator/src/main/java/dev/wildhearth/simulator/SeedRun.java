@@ -36,6 +36,8 @@ public final class SeedRun {
             "raft_corrupt_disks_total",
             "raft_write_failures_total",
             "store_write_failures_total",
+            "store_client_repeated_reads_total",
+            "store_client_mismatches_total",
             "store_comparisons_total",
             "store_delta_conflicts_total",
             "store_outvoted_copies_total",

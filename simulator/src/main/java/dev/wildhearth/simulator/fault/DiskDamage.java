@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskDamage {
     private static final String REPLICA_FILE_PREFIX = "raft-";
+    private static final int MAX_COMPARISON_DELAY_MILLIS = 3000;
 
     private record Backup(SortedMap<String, byte[]> replicaFiles, MemoryRowStore rows) {}
 
@@ -84,23 +85,28 @@ public final class DiskDamage {
 
     /** Loses and alters some rows of every copy on {@code store}, as a release without comparisons could. */
     void createSilentGap(ClusterNode store) {
-        RowDamage damage = startRowDamage(store);
-        MemoryRowStore olderRows =
-                backups.getOrDefault(store.getId(), createEmptyBackup()).rows();
+        RowDamage damage = startRowDamage(store, MAX_COMPARISON_DELAY_MILLIS);
         for (int partition : damage.listPartitions()) {
             damage.markMigrated(partition);
-            damage.forgeContainers(partition, () -> choices.drawEvent(0.05));
-            double lossProbability = choices.drawElement(List.of(0.0, 0.2, 1.0));
-            damage.revertRows(partition, olderRows, () -> choices.drawEvent(lossProbability));
+            damageResources(store, partition, 0.05);
         }
     }
 
-    /** No player reads the row, because a store cannot know that it is wrong before the next comparison. */
+    /** Alters, reverts and deletes rows that players read and edit. The operator's comparison may come only after the run. */
     void insertWrongRow(ClusterNode store) {
-        RowDamage damage = startRowDamage(store);
-        if (!damage.listPartitions().isEmpty()) {
-            damage.forgePlayer(choices.drawElement(damage.listPartitions()));
+        RowDamage damage = startRowDamage(store, 10 * MAX_COMPARISON_DELAY_MILLIS);
+        for (int partition : damage.listPartitions()) {
+            damageResources(store, partition, choices.drawElement(List.of(0.0, 0.2, 1.0)));
+            damage.forgePlayer(partition);
         }
+    }
+
+    private void damageResources(ClusterNode store, int partition, double forgeryProbability) {
+        var damage = new RowDamage(store, cluster.getSettings().world());
+        MemoryRowStore olderRows = backups.getOrDefault(store.getId(), createEmptyBackup()).rows();
+        damage.forgeContainers(partition, () -> choices.drawEvent(forgeryProbability));
+        double lossProbability = choices.drawElement(List.of(0.0, 0.2, 1.0));
+        damage.revertRows(partition, olderRows, () -> choices.drawEvent(lossProbability));
     }
 
     boolean hasDamagedRows() {
@@ -129,24 +135,24 @@ public final class DiskDamage {
         return otherCount < (role == Role.CHUNKSTORE ? 1 : maxDamagedReplicaCount);
     }
 
-    private RowDamage startRowDamage(ClusterNode store) {
+    private RowDamage startRowDamage(ClusterNode store, int maxDelayMillis) {
         store.losePower();
         hasUnrepairedRows = true;
         if (operator == null) {
             operator = new ComparisonOperator(cluster);
         }
-        compareUntilMatched(operator);
+        compareUntilMatched(operator, maxDelayMillis);
         return new RowDamage(store, cluster.getSettings().world());
     }
 
-    private void compareUntilMatched(ComparisonOperator comparer) {
-        cluster.getSimulation().schedule(choices.drawDuration(100, 3000), () -> {
+    private void compareUntilMatched(ComparisonOperator comparer, int maxDelayMillis) {
+        cluster.getSimulation().schedule(choices.drawDuration(100, maxDelayMillis), () -> {
             var _ = comparer.compareCopies().thenAccept(progress -> {
                 hasUnrepairedRows = progress.countPartitions(ComparisonProgress.Result.MATCHED)
                                 < progress.partitions().size()
                         || hasForgedPlayer();
                 if (hasUnrepairedRows) {
-                    compareUntilMatched(comparer);
+                    compareUntilMatched(comparer, MAX_COMPARISON_DELAY_MILLIS);
                 }
             });
         });

@@ -33,7 +33,7 @@ enum FaultKind {
     DISK_ROLLBACK,
     /** A chunk store has lost or altered rows with valid checksums, and starts as it does after an upgrade. */
     SILENT_GAP,
-    /** A chunk store that counts as intact has a wrong row, until an operator's comparison finds it. */
+    /** A chunk store that counts as intact has altered, old or missing rows with valid checksums. */
     WRONG_ROW,
     /** The clock's rate stays within the bound that leases assume. */
     CLOCK_DRIFT,
