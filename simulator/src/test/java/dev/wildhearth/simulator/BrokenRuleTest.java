@@ -11,6 +11,7 @@ import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
+import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -44,7 +45,7 @@ class BrokenRuleTest {
 
     @Test
     void detectsMissingFenceCheck() {
-        assertForkedHistory(SHORT_IDLE_TIMEOUT, BrokenAssemblies::breakFenceCheck, cluster -> {
+        assertForkedHistory(SHORT_IDLE_TIMEOUT, (node, _) -> node, BrokenAssemblies::breakFenceCheck, cluster -> {
             PlayerClient first = cluster.logIn(1);
             PlayerClient second = cluster.logIn(2);
             cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
@@ -61,23 +62,28 @@ class BrokenRuleTest {
 
     @Test
     void detectsReadBeforeFence() {
-        assertForkedHistory(SHORT_IDLE_TIMEOUT, BrokenAssemblies::breakFenceBeforeRead, cluster -> {
-            PlayerClient first = cluster.logIn(1);
-            PlayerClient second = cluster.logIn(2);
-            cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
-            cluster.runMillis(200);
-            // The second worker reads from the second store, which is in its zone.
-            Fault lag = cluster.links.blockOneWay(
-                    cluster.servers.getNodeIds(Role.COMMITLOG), List.of(new NodeId(Role.CHUNKSTORE, 1)));
-            cluster.saveEdit(first, cluster.routeToWorker(0, WITHDRAWAL));
-            // While the log has the chunk's entry, its version check also refuses a write from an old copy.
-            cluster.servers.waitUntil(
-                    () -> cluster.servers.sumMetric("log_fence_entries") > 0, () -> "no fence entry is reported");
-            cluster.servers.waitUntil(
-                    () -> cluster.servers.sumMetric("log_fence_entries") == 0, () -> "fence entries are not evicted");
-            cluster.waitForResult(cluster.startEdit(second, cluster.routeToWorker(1, WITHDRAWAL)));
-            lag.reversal().run();
-        });
+        assertForkedHistory(
+                SHORT_IDLE_TIMEOUT,
+                (node, _) -> SingleCopyAssembly.restrictWorkerToStore(node, new NodeId(Role.CHUNKSTORE, 1)),
+                BrokenAssemblies::breakFenceBeforeRead,
+                cluster -> {
+                    PlayerClient first = cluster.logIn(1);
+                    PlayerClient second = cluster.logIn(2);
+                    cluster.saveEdit(first, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
+                    cluster.runMillis(200);
+                    Fault lag = cluster.links.blockOneWay(
+                            cluster.servers.getNodeIds(Role.COMMITLOG), List.of(new NodeId(Role.CHUNKSTORE, 1)));
+                    cluster.saveEdit(first, cluster.routeToWorker(0, WITHDRAWAL));
+                    // While the log has the chunk's entry, its version check also refuses a write from an old copy.
+                    cluster.servers.waitUntil(
+                            () -> cluster.servers.sumMetric("log_fence_entries") > 0,
+                            () -> "no fence entry is reported");
+                    cluster.servers.waitUntil(
+                            () -> cluster.servers.sumMetric("log_fence_entries") == 0,
+                            () -> "fence entries are not evicted");
+                    cluster.waitForResult(cluster.startEdit(second, cluster.routeToWorker(1, WITHDRAWAL)));
+                    lag.reversal().run();
+                });
     }
 
     @Test
@@ -239,42 +245,47 @@ class BrokenRuleTest {
 
     @Test
     void detectsUnconditionalTransfer() {
-        assertForkedHistory(SimulationSettings.DEFAULTS, BrokenHandovers::breakTransferCondition, cluster -> {
-            WorldSettings world = cluster.servers.getSettings().world();
-            int partition = world.getPartition(ResourceId.ofPlayer(1));
-            List<ClusterNode> stores = cluster.listInitialStores(ResourceId.ofPlayer(1)).stream()
-                    .map(cluster.servers::getNode)
-                    .toList();
-            PlayerClient recipient = cluster.logIn(1);
-            cluster.runMillis(5000);
-            MemoryRowStore olderRows = stores.getFirst().getRows().copy();
-            cluster.saveEdit(recipient, Actions.grantItems(List.of(createStone(1)), 0, 0));
-            recipient.getSdk().close();
-            PlayerClient sender = cluster.logIn(LongStream.range(2, 100)
-                    .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition)
-                    .findFirst()
-                    .orElseThrow());
-            cluster.runMillis(5000);
+        assertForkedHistory(
+                SimulationSettings.DEFAULTS,
+                BrokenRuleTest::restrictToFirstPlayerStore,
+                BrokenHandovers::breakTransferCondition,
+                cluster -> {
+                    WorldSettings world = cluster.servers.getSettings().world();
+                    int partition = world.getPartition(ResourceId.ofPlayer(1));
+                    List<ClusterNode> stores = cluster.listInitialStores(ResourceId.ofPlayer(1)).stream()
+                            .map(cluster.servers::getNode)
+                            .toList();
+                    PlayerClient recipient = cluster.logIn(1);
+                    cluster.runMillis(5000);
+                    MemoryRowStore olderRows = stores.getFirst().getRows().copy();
+                    cluster.saveEdit(recipient, Actions.grantItems(List.of(createStone(1)), 0, 0));
+                    recipient.getSdk().close();
+                    PlayerClient sender = cluster.logIn(LongStream.range(2, 100)
+                            .filter(playerId -> world.getPartition(ResourceId.ofPlayer(playerId)) != partition)
+                            .findFirst()
+                            .orElseThrow());
+                    cluster.runMillis(5000);
 
-            // Worker 0 reads the recipient's record from a store that has lost an edit, and does not write it.
-            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::crashProcess);
-            cluster.servers.waitUntil(
-                    () -> cluster.servers.sumMetric("log_fence_entries") == 0, () -> "fence entries are not evicted");
-            stores.forEach(ClusterNode::losePower);
-            new RowDamage(stores.getFirst(), world).revertRows(partition, olderRows, () -> true);
-            stores.getFirst().ensureRunning();
-            cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::ensureRunning);
-            cluster.servers.getNodeIds(Role.WORKER).forEach(cluster::waitUntilOwningAreas);
-            cluster.runEdit(sender, cluster.routeToWorker(0, Actions.acceptTrade(1, 1)));
+                    // Worker 0 reads the recipient's record from a store that has lost an edit, and does not write it.
+                    cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::crashProcess);
+                    cluster.servers.waitUntil(
+                            () -> cluster.servers.sumMetric("log_fence_entries") == 0,
+                            () -> "fence entries are not evicted");
+                    stores.forEach(ClusterNode::losePower);
+                    new RowDamage(stores.getFirst(), world).revertRows(partition, olderRows, () -> true);
+                    stores.forEach(ClusterNode::ensureRunning);
+                    cluster.servers.getNodes(Role.WORKER).forEach(ClusterNode::ensureRunning);
+                    cluster.servers.getNodeIds(Role.WORKER).forEach(cluster::waitUntilOwningAreas);
+                    cluster.runEdit(sender, cluster.routeToWorker(0, Actions.acceptTrade(1, 1)));
 
-            // The comparison replaces that copy and evicts the fence, but worker 0 still has the image.
-            stores.forEach(ClusterNode::ensureRunning);
-            cluster.servers.waitUntilServing();
-            cluster.waitUntil(new ComparisonOperator(cluster.servers).compareCopies()::isDone);
-            cluster.servers.waitUntilReplicated();
-            cluster.saveEdit(
-                    sender, cluster.routeToWorker(1, Actions.offerTrade(1, List.of(), List.of(createStone(1)))));
-        });
+                    // The comparison replaces that copy and evicts the fence, but worker 0 still has the image.
+                    cluster.servers.waitUntilServing();
+                    cluster.waitUntil(new ComparisonOperator(cluster.servers).compareCopies()::isDone);
+                    cluster.servers.waitUntilReplicated();
+                    cluster.saveEdit(
+                            sender,
+                            cluster.routeToWorker(1, Actions.offerTrade(1, List.of(), List.of(createStone(1)))));
+                });
     }
 
     private static void assertViolation(
@@ -288,14 +299,30 @@ class BrokenRuleTest {
                 .containsKey(expectedInvariant);
     }
 
+    private static NodeContext restrictToFirstPlayerStore(NodeContext node, WorldSettings world) {
+        PartitionMap.Assignment assignment = PartitionMap.createInitial(node.topology(), world.partitionCount())
+                .assignments()
+                .get(world.getPartition(ResourceId.ofPlayer(1)));
+        return SingleCopyAssembly.restrictWorkerToStore(
+                node, assignment.servingStores().getFirst());
+    }
+
     /** A second write of one version stops its partition, so the checker cannot collect the final state. */
     private static void assertForkedHistory(
             SimulationSettings settings,
+            BiFunction<NodeContext, WorldSettings, NodeContext> contextDecorator,
             BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
             Consumer<TestCluster> scenario) {
-        assertThat(runScenario(settings, ServerAssembly::new, scenario).violations())
+        assertThat(runScenario(
+                                settings,
+                                (node, world) -> new ServerAssembly(contextDecorator.apply(node, world), world),
+                                scenario)
+                        .violations())
                 .isEmpty();
-        assertThatThrownBy(() -> runScenario(settings, brokenAssembly, scenario))
+        assertThatThrownBy(() -> runScenario(
+                        settings,
+                        (node, world) -> brokenAssembly.apply(contextDecorator.apply(node, world), world),
+                        scenario))
                 .hasMessageContaining("partition is stopped because the history has forked");
     }
 

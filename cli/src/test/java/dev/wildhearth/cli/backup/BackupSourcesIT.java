@@ -89,7 +89,11 @@ class BackupSourcesIT {
                     status -> status.at("/world/fully_replicated").asBoolean());
             cluster.getCluster().killNodes(List.of(NodeId.parse("chunkstore-0"), NodeId.parse("chunkstore-1")));
             AdminSession session = AdminSession.open(cluster.getCluster());
-            assertThat(session.exportPage(0, session.holdMarker(), 0).nextKey()).isEmpty();
+            assertThat(session.getStoreClient()
+                            .exportPage(NodeId.parse("chunkstore-2"), 0, session.holdMarker(), 0)
+                            .join()
+                            .nextKey())
+                    .isEmpty();
 
             cluster.runCommand("backup create", "--output", root.resolve("full"))
                     .assertFailure("no majority of copies");

@@ -103,7 +103,8 @@ public final class DiskDamage {
 
     private void damageResources(ClusterNode store, int partition, double forgeryProbability) {
         var damage = new RowDamage(store, cluster.getSettings().world());
-        MemoryRowStore olderRows = backups.getOrDefault(store.getId(), createEmptyBackup()).rows();
+        MemoryRowStore olderRows =
+                backups.getOrDefault(store.getId(), createEmptyBackup()).rows();
         damage.forgeContainers(partition, () -> choices.drawEvent(forgeryProbability));
         double lossProbability = choices.drawElement(List.of(0.0, 0.2, 1.0));
         damage.revertRows(partition, olderRows, () -> choices.drawEvent(lossProbability));
