@@ -42,6 +42,25 @@ class SlowLinkTest {
         cluster.waitUntil(cluster.viewer::areAllCurrent);
     }
 
+    @Test
+    void replaysRecordThatTakesLongerThanResponseTimeout() {
+        StoreCluster.Store store = cluster.stores.getFirst();
+        cluster.commitRandomEdits(10);
+        cluster.flushAndTruncateLog();
+        store.node.crash();
+        cluster.log.commitEdit(ResourceId.ofPlayer(1), LargeChunks.createCustomData(cluster.simulation.getRandom()));
+        cluster.stores
+                .subList(1, 3)
+                .forEach(peer -> cluster.waitUntil(() -> peer.getFlushedPosition() == cluster.log.getPosition()));
+        cluster.log.truncateTo(cluster.log.getPosition());
+        limitBandwidth(4000);
+
+        store.restartOn(store.rows);
+        store.waitUntilServing();
+
+        assertThat(store.getMetric("store_replayed_records_total")).isEqualTo(1);
+    }
+
     /** Returns player records that no store has cached. */
     private List<ResourceId> storeLargeRecords(int recordCount, int valueCount) {
         List<ResourceId> ids = LongStream.rangeClosed(1, recordCount)

@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.EditResult;
+import dev.wildhearth.cluster.edit.EditProtocol;
+import dev.wildhearth.cluster.edit.PlayerRequest;
+import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.ConnectionHandler;
+import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -12,8 +17,12 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.testing.KnownBug;
+import dev.wildhearth.world.Actor;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Preconditions;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -100,6 +109,43 @@ class BrokenLinkTest {
             assertThat(cluster.findOwnedPosition(FIRST_WORKER))
                     .as("area of the worker without a partition")
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void workerAnswersPingThatWaitsBehindSlowMessage() {
+        try (var cluster = new TestCluster(SimulationSettings.DEFAULTS.withWorkerCount(1))) {
+            NodeContext context = cluster.servers.startClientHost();
+            var answers = new ArrayList<EditProtocol.Replies>();
+            Connection<EditProtocol.Requests> connection = context.network()
+                    .connect(FIRST_WORKER, EditProtocol.PROTOCOL, new ConnectionHandler<>() {
+                        @Override
+                        public void onMessage(EditProtocol.Replies message) {
+                            answers.add(message);
+                        }
+
+                        @Override
+                        public void onClose() {}
+                    });
+            cluster.simulation.getNetwork().getUplink(context.nodeId()).setBandwidth(1000);
+
+            connection.send(new EditProtocol.Requests(List.of(new PlayerRequest.Edit(
+                    1,
+                    new Actor(1, new BlockPosition(0, 220, 0), List.of()),
+                    1,
+                    1,
+                    1,
+                    1,
+                    new byte[8192],
+                    new Preconditions(List.of(), 0),
+                    ResourceId.ofChunk(0, 0),
+                    false,
+                    false,
+                    false))));
+            connection.send(EditProtocol.Requests.PING);
+            cluster.runMillis(1500);
+
+            assertThat(answers).containsOnly(EditProtocol.Replies.READY);
         }
     }
 

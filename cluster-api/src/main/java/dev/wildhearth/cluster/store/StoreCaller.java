@@ -25,7 +25,7 @@ public final class StoreCaller<Q, R> implements ConnectionHandler<R> {
     private @Nullable Connection<Q> connection;
     private EventLoop.Timer timeoutTimer = () -> {};
 
-    /** All unanswered calls fail if the connection closes, or if the oldest gets no response within {@code timeout}. */
+    /** All unanswered calls fail if the connection closes, or if the oldest gets no byte of its response within {@code timeout}. */
     public StoreCaller(NodeContext context, NodeId store, Protocol<Q, R> protocol, Duration timeout) {
         this.context = context;
         this.store = store;
@@ -69,8 +69,15 @@ public final class StoreCaller<Q, R> implements ConnectionHandler<R> {
     private void restartTimer() {
         timeoutTimer.cancel();
         if (!calls.isEmpty()) {
-            timeoutTimer = context.loop()
-                    .schedule(timeout, () -> failCalls("no response: store=%s timeout=%s".formatted(store, timeout)));
+            timeoutTimer = context.loop().schedule(timeout, this::handleTimeout);
+        }
+    }
+
+    private void handleTimeout() {
+        if (connection != null && connection.pollPartialMessage()) {
+            restartTimer();
+        } else {
+            failCalls("no response: store=%s timeout=%s".formatted(store, timeout));
         }
     }
 
