@@ -63,7 +63,14 @@ function expectBlock(view: VisibleWorld, position: Position, contents?: ItemCoun
   const hasContents = contents && contents.length <= MAX_EXPECTED_STACKS;
   return blockType === undefined
     ? []
-    : [{ position, blockType, contents: hasContents ? { items: contents } : undefined }];
+    : [
+        {
+          position,
+          blockType,
+          contents: hasContents ? { items: contents } : undefined,
+          ...view.getVersions?.(position),
+        },
+      ];
 }
 
 function listChanges(container: Position | undefined, ...stacks: (ItemCount | undefined)[]): ItemChange[] {

@@ -8,7 +8,7 @@ import {
   type ViewArea,
 } from "./generated/wildhearth/player_pb.js";
 import { ChunkCache, type ChunkCoordinates, type ChunkStorage } from "./chunk-cache.js";
-import { computeChunkChecksum } from "./chunk-checksum.js";
+import { computeBlockChecksum, computeChunkChecksum } from "./chunk-checksum.js";
 import { toChunkKey } from "./world-view.js";
 
 const VIEW_MARGIN_CHUNKS = 3;
@@ -104,6 +104,7 @@ export class CachedView {
         chunkZs: chunks.map((chunk) => chunk.chunkZ),
         versions: chunks.map((chunk) => chunk.version),
         checksums: chunks.map(computeChunkChecksum),
+        blockChecksums: chunks.map(computeBlockChecksum),
       }),
     );
   }

@@ -1,4 +1,5 @@
 import type { ChunkSnapshot } from "./generated/wildhearth/player_pb.js";
+import { applyBlockChanges, decodeTerrain } from "./terrain.js";
 
 const CRC_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
   let remainder = byte;
@@ -10,6 +11,21 @@ const CRC_TABLE = Int32Array.from({ length: 256 }, (_, byte) => {
 export function computeChunkChecksum(chunk: Pick<ChunkSnapshot, "terrain" | "blockChanges">): number {
   const terrainCrc = computeCrc32(chunk.terrain);
   return chunk.blockChanges.reduce((sum, change) => (sum + mixBits(mixBits(change + 1))) | 0, terrainCrc) >>> 0;
+}
+
+/** Returns the element of `CachedChunks.block_checksums`, which is 0 for an unedited or malformed chunk. */
+export function computeBlockChecksum(chunk: Pick<ChunkSnapshot, "version" | "terrain" | "blockChanges">): number {
+  if (chunk.version === 0n) return 0;
+  let blocks;
+  try {
+    blocks = decodeTerrain(chunk.terrain);
+  } catch {
+    return 0;
+  }
+  applyBlockChanges(blocks, chunk.blockChanges);
+  const bytes = new DataView(blocks.buffer);
+  blocks.forEach((blockType, index) => bytes.setUint16(2 * index, blockType));
+  return computeCrc32(new Uint8Array(blocks.buffer));
 }
 
 export function computeCrc32(bytes: Uint8Array): number {

@@ -59,6 +59,12 @@ export class PredictedView implements VisibleWorld {
     return this.getState().chunks.get(toChunkKey({ chunkX, chunkZ })) ?? this.confirmed.findChunk(chunkX, chunkZ);
   }
 
+  getVersions(position: Position): { chunkVersion?: bigint; containerVersion?: bigint } {
+    const chunk = this.confirmed.findChunk(Math.floor(position.x / CHUNK_SIDE), Math.floor(position.z / CHUNK_SIDE));
+    const header = this.getContainer(position) && this.headers.get(toSlotsPart(position));
+    return { chunkVersion: chunk?.version, containerVersion: header?.version };
+  }
+
   listChunks(): Chunk[] {
     return this.confirmed.listChunks().map((chunk) => this.getState().chunks.get(toChunkKey(chunk)) ?? chunk);
   }

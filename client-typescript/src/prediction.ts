@@ -24,6 +24,8 @@ export interface VisibleWorld {
   findTradeOffer(senderId: bigint): TradeOffer | undefined;
   getBlock(position: Position): number | undefined;
   getContainer(position: Position): Slots | undefined;
+  /** Returns the confirmed versions of a block's chunk, if that is loaded, and of its container, if that is open. */
+  getVersions?(position: Position): { chunkVersion?: bigint; containerVersion?: bigint };
 }
 
 /** Returns a copy that shares no object with `prediction`. */

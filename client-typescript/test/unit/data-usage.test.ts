@@ -3,7 +3,7 @@ import { test, type TestContext } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Feature } from "../../src/generated/wildhearth/player_pb";
 import type { ChunkStorage } from "../../src/chunk-cache";
-import { computeChunkChecksum } from "../../src/chunk-checksum";
+import { computeBlockChecksum, computeChunkChecksum } from "../../src/chunk-checksum";
 import { decodePackedDelta } from "../../src/packed-changes";
 import { FakeGateway } from "./fake-gateway";
 
@@ -86,6 +86,10 @@ test("offers the documented checksum of a chunk and its deltas", async (context)
   const blockChanges = [...SNAPSHOT.blockChanges, ...decodePackedDelta(PACKED_DELTA).blockChanges];
   assert.deepEqual(gateway.frames.find((frame) => frame.cachedChunks)?.cachedChunks?.checksums, [
     computeChunkChecksum({ ...SNAPSHOT, blockChanges }),
+  ]);
+  assert.equal(computeBlockChecksum(SNAPSHOT), 0xa1c0ae07);
+  assert.deepEqual(gateway.frames.find((frame) => frame.cachedChunks)?.cachedChunks?.blockChecksums, [
+    computeBlockChecksum({ ...SNAPSHOT, blockChanges }),
   ]);
 });
 

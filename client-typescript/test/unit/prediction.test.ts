@@ -229,3 +229,21 @@ test("sends the checksum of a chain reaction at the world's edge", async (contex
     [232679021],
   );
 });
+
+test("states the versions in which it saw a block and its open container", async (context) => {
+  const gateway = await logIn(context);
+  gateway.sendFrame({ containerUpdates: [{ position: CHEST, version: 8n, ...createSlots(13) }] });
+
+  void gateway.client.submitEdit(exchangeItems({ container: CHEST, deposit: { type: STONE, count: 3 } }));
+  gateway.client.closeContainer(CHEST);
+  void gateway.client.submitEdit(breakBlock({ position: CHEST }));
+
+  const blocks = gateway.frames.flatMap((frame) => frame.edits).flatMap((edit) => edit.expectedBlocks);
+  assert.deepEqual(
+    blocks.map((block) => [block.chunkVersion, block.containerVersion]),
+    [
+      [5n, 8n],
+      [5n, undefined],
+    ],
+  );
+});

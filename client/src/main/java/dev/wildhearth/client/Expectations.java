@@ -15,6 +15,7 @@ import dev.wildhearth.protocol.game.PlaceBlock;
 import dev.wildhearth.protocol.game.TransferItems;
 import dev.wildhearth.protocol.game.TriggerExplosion;
 import dev.wildhearth.protocol.limit.RequestLimits;
+import dev.wildhearth.world.BlockPosition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -61,6 +62,9 @@ record Expectations(VisibleWorld view) {
     private ExpectedBlock describeBlock(Position position, int blockType, boolean takesContents) {
         ExpectedBlock.Builder block =
                 ExpectedBlock.newBuilder().setPosition(position).setBlockType(blockType);
+        view.getChunkVersion(position.getX() / BlockPosition.CHUNK_SIDE, position.getZ() / BlockPosition.CHUNK_SIDE)
+                .ifPresent(block::setChunkVersion);
+        view.getContainerVersion(position).ifPresent(block::setContainerVersion);
         view.getContainer(position).filter(_ -> takesContents).ifPresent(slots -> {
             List<Items> stacks =
                     slots.stream().filter(items -> items.getCount() > 0).toList();

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -93,6 +94,16 @@ public final class PredictedView implements ClientListener, VisibleWorld {
     @Override
     public Optional<List<Items>> getContainer(Position position) {
         return getState().findSlots(new ViewPart.Container(position)).or(() -> confirmed.getContainer(position));
+    }
+
+    @Override
+    public OptionalLong getChunkVersion(int chunkX, int chunkZ) {
+        return confirmed.getChunkVersion(chunkX, chunkZ);
+    }
+
+    @Override
+    public OptionalLong getContainerVersion(Position position) {
+        return confirmed.getContainerVersion(position);
     }
 
     @Override

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** What a player sees. An empty slot has count 0. */
@@ -24,6 +25,16 @@ public interface VisibleWorld {
 
     /** Returns a copy of a container's slots, if it is open and its contents have arrived. */
     Optional<List<Items>> getContainer(Position position);
+
+    /** Returns the confirmed version of a chunk's blocks, if it is loaded. */
+    default OptionalLong getChunkVersion(int chunkX, int chunkZ) {
+        return OptionalLong.empty();
+    }
+
+    /** Returns the confirmed version of a container, if it is open and its contents have arrived. */
+    default OptionalLong getContainerVersion(Position position) {
+        return OptionalLong.empty();
+    }
 
     /** Returns the offers that other players have made to this one. */
     List<TradeOffer> getTradeOffers();

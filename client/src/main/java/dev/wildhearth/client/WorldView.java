@@ -68,6 +68,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
 
     private final Long2ObjectMap<ChunkView> chunks = new Long2ObjectOpenHashMap<>();
     private final Map<Position, List<Items>> containers = new LinkedHashMap<>();
+    private final Map<Position, Long> containerVersions = new LinkedHashMap<>();
     /** A snapshot of any other container was in flight when the client closed it. */
     private final Set<Position> openContainers = new HashSet<>();
 
@@ -106,6 +107,13 @@ public final class WorldView implements ClientListener, VisibleWorld {
         return content;
     }
 
+    @Override
+    public OptionalLong getContainerVersion(Position position) {
+        Long version = containerVersions.get(position);
+        return version == null ? OptionalLong.empty() : OptionalLong.of(version);
+    }
+
+    @Override
     public OptionalLong getChunkVersion(int chunkX, int chunkZ) {
         ChunkView chunk = findChunk(chunkX, chunkZ);
         return chunk == null ? OptionalLong.empty() : OptionalLong.of(chunk.version);
@@ -206,6 +214,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
     public void onContainerClosed(Position position) {
         openContainers.remove(position);
         containers.remove(position);
+        containerVersions.remove(position);
     }
 
     /** The next gateway does not know which players the previous one announced. */
@@ -243,6 +252,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
         }
         List<Items> slots = containers.get(update.getPosition());
         if (slots != null) {
+            containerVersions.put(update.getPosition(), update.getVersion());
             applySlots(slots, update.getSlotCount(), update.getSlotsList());
         }
     }

@@ -1,10 +1,11 @@
 package dev.wildhearth.engine;
 
-import dev.wildhearth.api.ActionTransaction;
 import dev.wildhearth.api.Authorization;
 import dev.wildhearth.api.Inventory;
 import dev.wildhearth.api.RejectionException;
 import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.ContainerInstallation;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.Preconditions.ExpectedBlock;
 import dev.wildhearth.world.Preconditions.ExpectedItems;
@@ -25,13 +26,17 @@ record ExpectedBlocks(List<ExpectedBlock> blocks) {
         blocks.forEach(block -> resources.addChunkWithBlocks(toPosition(block)));
     }
 
-    void requireMatch(ActionTransaction transaction) {
+    void requireMatch(ActionContext transaction) {
         for (ExpectedBlock block : blocks) {
             BlockPosition position = toPosition(block);
             int blockType = transaction.getBlock(position);
             if (blockType != block.blockType()) {
                 throw new RejectionException("block has changed: position=%s expectedType=%d blockType=%d"
                         .formatted(position, block.blockType(), blockType));
+            }
+            Chunk chunk = transaction.getChunk(position, true);
+            if (hasUnseenContainer(block, chunk, transaction.getActor().playerId())) {
+                throw new RejectionException("container was replaced: position=" + position);
             }
             // Opening the container checks reach and ownership, so a guess reveals no hidden contents.
             if (block.contents().isPresent()
@@ -41,6 +46,21 @@ record ExpectedBlocks(List<ExpectedBlock> blocks) {
                 throw new RejectionException("contents have changed: position=" + position);
             }
         }
+    }
+
+    /** A player knows of their own installations before any view shows them. */
+    private static boolean hasUnseenContainer(ExpectedBlock block, Chunk chunk, long playerId) {
+        ContainerInstallation installation =
+                chunk.findInstallation(toPosition(block).getBlockIndex());
+        if (installation == null || installation.playerId() == playerId) {
+            return false;
+        }
+        // A container that was added without a change of blocks is in no view of the blocks.
+        long blockVersion = Math.min(installation.version(), chunk.getBlockVersion());
+        return block.containerVersion()
+                .map(version -> version < installation.version())
+                .or(() -> block.chunkVersion().map(version -> version < blockVersion))
+                .orElse(false);
     }
 
     private static boolean hasContents(Inventory container, List<ExpectedItems> expectedContents) {

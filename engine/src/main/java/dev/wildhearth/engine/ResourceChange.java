@@ -1,5 +1,6 @@
 package dev.wildhearth.engine;
 
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import java.util.ArrayList;
@@ -48,6 +49,20 @@ public record ResourceChange(Resource resource, List<Mutation> mutations, List<M
         change.mutations.removeLast();
         if (change.mutations.isEmpty()) {
             changes.remove(index);
+        }
+    }
+
+    /** Records the containers of a chunk that this edit has created. The edit cannot be rolled back afterwards. */
+    public void recordInstallations(long playerId) {
+        if (resource instanceof Chunk) {
+            for (Mutation.Reversible inverse : inverses) {
+                if (inverse instanceof Mutation.SetContainer(int blockIndex, var previousSpec)
+                        && previousSpec.isEmpty()
+                        && resource.getContainer(blockIndex) != null) {
+                    mutations.add(new Mutation.RecordInstallation(blockIndex, playerId));
+                    resource.apply(mutations.getLast());
+                }
+            }
         }
     }
 

@@ -216,7 +216,7 @@ abstract class RuleContext implements Transaction {
         workingSet.output = workingSet.output.withReply(payload, maxBytes);
     }
 
-    private Chunk getChunk(BlockPosition position, boolean withBlocks) {
+    Chunk getChunk(BlockPosition position, boolean withBlocks) {
         return (Chunk) workingSet.getResource(position.getChunkId(), withBlocks);
     }
 

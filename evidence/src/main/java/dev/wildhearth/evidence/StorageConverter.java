@@ -167,6 +167,7 @@ final class StorageConverter {
                     writes.add(new Write.DataWrite(BLOCK_DATA_PREFIX + index + "/" + key, abbreviateData(value)));
                 case Mutation.RecordMachineStep(int index, long tick) -> writes.add(new Write.StepWrite(index, tick));
                 case Mutation.SetBlockUpdate _,
+                        Mutation.RecordInstallation _,
                         Mutation.SetConnection _,
                         Mutation.SetPosition _,
                         Mutation.SetTravelOrigin _,

@@ -319,6 +319,11 @@ final class ActivePlayer implements DeferredFrames.Handler {
                                     count,
                                     offer.getChecksumsCount()));
         }
+        if (offer.getBlockChecksumsCount() != 0 && offer.getBlockChecksumsCount() != count) {
+            throw RefusalException.createMalformed(
+                    "cached_chunks must have no block_checksums or one per chunk: block_checksums=%d versions=%d"
+                            .formatted(offer.getBlockChecksumsCount(), count));
+        }
         if (viewer == null || !viewer.tryAddCachedChunks(offer)) {
             throw RefusalException.createMalformed("cached_chunks answers no view_area: chunk_count=" + count);
         }

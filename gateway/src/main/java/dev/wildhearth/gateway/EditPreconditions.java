@@ -33,6 +33,8 @@ final class EditPreconditions {
                                 .map(items -> new Preconditions.ExpectedItems(
                                         items.getType(), items.getCount(), items.getUniqueId()))
                                 .toList())
-                        : Optional.empty());
+                        : Optional.empty(),
+                block.hasChunkVersion() ? Optional.of(block.getChunkVersion()) : Optional.empty(),
+                block.hasContainerVersion() ? Optional.of(block.getContainerVersion()) : Optional.empty());
     }
 }

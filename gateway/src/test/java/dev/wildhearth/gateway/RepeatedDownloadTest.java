@@ -3,13 +3,9 @@ package dev.wildhearth.gateway;
 import static dev.wildhearth.gateway.GatewayFixture.SPAWN;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.protobuf.ByteString;
-import dev.wildhearth.protocol.ChunkChecksums;
-import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
-import dev.wildhearth.world.Terrain;
 import org.junit.jupiter.api.Test;
 
 /** A client does not download again what it holds unchanged. */
@@ -33,24 +29,5 @@ class RepeatedDownloadTest {
         assertThat(client.received.getBlockDataUpdatesCount())
                 .as("transmissions of unchanged block data")
                 .isOne();
-    }
-
-    @Test
-    @KnownBug(id = "client-16", failure = "checksum after compaction")
-    void keepsChecksumWhenStoreCompactsChunk() {
-        Terrain terrain = Terrain.wrap(new byte[16]);
-        int change = new Mutation.SetBlock(7, 5).pack();
-        ChunkSnapshot cached = ChunkSnapshot.newBuilder()
-                .setTerrain(ByteString.copyFrom(terrain.getEncoding()))
-                .addBlockChanges(change)
-                .build();
-        ChunkSnapshot compacted = ChunkSnapshot.newBuilder()
-                .setTerrain(ByteString.copyFrom(
-                        terrain.withChanges(new int[] {change}).getEncoding()))
-                .build();
-
-        assertThat(ChunkChecksums.computeChecksum(compacted))
-                .as("checksum after compaction")
-                .isEqualTo(ChunkChecksums.computeChecksum(cached));
     }
 }

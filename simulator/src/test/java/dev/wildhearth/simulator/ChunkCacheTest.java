@@ -11,6 +11,7 @@ import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.SimulatedChunkCache;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.Terrain;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -38,6 +39,36 @@ class ChunkCacheTest {
         assertThat(restartClient(createBrokenCache(chunk -> chunk.addBlockChanges(0x1_FFFF)))
                         .violationCounts())
                 .containsKey(Invariant.NO_UNSAVED_VIEWS);
+    }
+
+    @Test
+    void downloadsNoChunkThatDiffersOnlyInItsCompaction() {
+        ClientSettings settings = ClientSettings.DEFAULTS
+                .withViewRadiusChunks(1)
+                .withChunkCache(createBrokenCache(ChunkCacheTest::compactChunk));
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.startClient(1, settings);
+            cluster.runMillis(2000);
+            cluster.saveEdit(player, Town.changeAllChunks());
+            cluster.runMillis(500);
+            player.getSdk().close();
+            long snapshotCount = cluster.servers.sumMetric("gateway_chunk_snapshots_total");
+
+            PlayerClient successor = cluster.startClient(1, settings);
+            cluster.runMillis(2000);
+
+            assertThat(successor.getView().getLoadedChunkCount()).isEqualTo(9);
+            assertThat(cluster.servers.sumMetric("gateway_chunk_snapshots_total"))
+                    .isEqualTo(snapshotCount);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    private static ChunkSnapshot.Builder compactChunk(ChunkSnapshot.Builder chunk) {
+        int[] changes =
+                chunk.getBlockChangesList().stream().mapToInt(Integer::intValue).toArray();
+        Terrain terrain = Terrain.wrap(chunk.getTerrain().toByteArray()).withChanges(changes);
+        return chunk.clearBlockChanges().setTerrain(ByteString.copyFrom(terrain.getEncoding()));
     }
 
     private ChunkCache createBrokenCache(UnaryOperator<ChunkSnapshot.Builder> damage) {

@@ -3,43 +3,80 @@ package dev.wildhearth.simulator;
 import static dev.wildhearth.simulator.TestCluster.createStone;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
-import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.VisibleWorld;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.simulator.workload.PlayerClient;
-import dev.wildhearth.testing.KnownBug;
-import java.util.concurrent.CompletableFuture;
+import dev.wildhearth.simulator.workload.Town;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ReplacedContainerTest {
-    @Test
-    @KnownBug(id = "client-8", failure = "deposit into the replaced chest")
-    void rejectsDepositFromViewOfFormerChest() {
-        try (var cluster = new TestCluster()) {
-            var player = new PredictingPlayer(cluster, 1, ClientSettings.DEFAULTS.withViewRadiusChunks(1));
-            Position chest = PredictingPlayer.CHESTS.getFirst();
-            // The view of a closed client stays as it is, like one whose link has stalled.
-            player.client.getSdk().close();
-            PlayerClient neighbor = cluster.logIn(2);
-            cluster.saveEdit(neighbor, Actions.breakBlock(chest));
-            cluster.saveEdit(
-                    neighbor,
-                    Actions.installContainer(InstallContainer.newBuilder()
-                            .setPosition(chest)
-                            .setSlotCount(9)
-                            .setStackLimit(64)
-                            .build()));
-            var result = new CompletableFuture<EditResult>();
-            assertThat(player.view.getContainer(chest)).isPresent();
+    private static final Position CHEST = Town.createPosition(2, 240, 2);
 
-            player.view.submit(
-                    cluster.logIn(1).getSdk(), Actions.exchangeItems(chest, createStone(1), null), result::complete);
+    private final TestCluster cluster = new TestCluster();
+    private final PredictingPlayer player =
+            new PredictingPlayer(cluster, 1, ClientSettings.DEFAULTS.withViewRadiusChunks(1));
+    private final PlayerClient neighbor = cluster.logIn(2);
 
-            assertThat(cluster.waitForResult(result).status())
-                    .as("deposit into the replaced chest")
-                    .isEqualTo(EditResult.Status.REJECTED);
+    @AfterEach
+    void closeCluster() {
+        cluster.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+    void rejectsOnlyEditsFromViewOfFormerChest(boolean isOpen, boolean isPredicted) {
+        VisibleWorld view = isPredicted ? player.view : player.client.getView();
+        Action deposit = Actions.exchangeItems(CHEST, createStone(1), null);
+        cluster.saveEdit(neighbor, installEmptyChest());
+        cluster.runMillis(500);
+        if (isOpen) {
+            player.client.getSdk().openContainer(CHEST);
         }
+        cluster.runMillis(500);
+        assertThat(view.getContainer(CHEST).isPresent()).isEqualTo(isOpen);
+        List<Action> lateEdits =
+                List.of(view.addExpectations(deposit), view.addExpectations(Actions.breakBlock(CHEST)));
+        cluster.saveEdit(neighbor, Town.installChest(CHEST.toBuilder().setY(241).build(), 1, 0));
+        cluster.saveEdit(player.client, lateEdits.getFirst());
+
+        cluster.saveEdit(neighbor, Actions.breakBlock(CHEST));
+        cluster.saveEdit(neighbor, installEmptyChest());
+        cluster.runMillis(10_000);
+        cluster.restartAfterPowerLoss();
+
+        for (Action lateEdit : lateEdits) {
+            assertThat(cluster.runEdit(player.client, lateEdit).reason()).startsWith("container was replaced");
+        }
+        cluster.saveEdit(player.client, view.addExpectations(deposit));
+        cluster.assertInvariantsHold();
+    }
+
+    @Test
+    void savesDepositIntoOwnUnconfirmedReplacement() {
+        cluster.saveEdit(neighbor, installEmptyChest());
+        cluster.runMillis(500);
+
+        cluster.saveEdits(
+                player.client,
+                List.of(
+                        Actions.breakBlock(CHEST),
+                        installEmptyChest(),
+                        player.view.addExpectations(Actions.exchangeItems(CHEST, createStone(1), null))));
+    }
+
+    private static Action installEmptyChest() {
+        return Actions.installContainer(InstallContainer.newBuilder()
+                .setPosition(CHEST)
+                .setSlotCount(9)
+                .setStackLimit(64)
+                .build());
     }
 }

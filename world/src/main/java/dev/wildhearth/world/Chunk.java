@@ -19,6 +19,9 @@ public final class Chunk extends Resource {
 
     /** By block index, for the machines that have made a step. Allocated with the first step. */
     private @Nullable SortedIntMap<MachineTicks> machineTicks;
+    /** By block index. Containers from earlier releases have none. Allocated with the first one. */
+    private @Nullable SortedIntMap<ContainerInstallation> installations;
+
     /** Allocated with the first change. */
     private @Nullable BlockChangeTable blockChanges;
 
@@ -110,6 +113,23 @@ public final class Chunk extends Resource {
         return getMachineTicks(blockIndex).allowsStep(tick);
     }
 
+    public @Nullable ContainerInstallation findInstallation(int blockIndex) {
+        return installations == null ? null : installations.get(blockIndex);
+    }
+
+    List<ContainerInstallation> listInstallations() {
+        return installations == null
+                ? List.of()
+                : List.copyOf(installations.asMap().values());
+    }
+
+    void setInstallation(ContainerInstallation installation) {
+        if (installations == null) {
+            installations = new SortedIntMap<>();
+        }
+        installations.put(installation.blockIndex(), installation);
+    }
+
     List<MachineTicks> listMachineTicks() {
         return machineTicks == null
                 ? List.of()
@@ -150,6 +170,8 @@ public final class Chunk extends Resource {
             case SetBlockData change -> setBlockData(change);
             case SetBlockUpdate change -> setBlockUpdate(change);
             case Mutation.RecordMachineStep(int blockIndex, long tick) -> recordMachineStep(blockIndex, tick);
+            case Mutation.RecordInstallation(int blockIndex, long playerId) ->
+                setInstallation(new ContainerInstallation(blockIndex, version + 1, playerId));
             default -> super.apply(mutation);
         }
     }
@@ -165,6 +187,10 @@ public final class Chunk extends Resource {
                     && getMachine(set.blockIndex()) == null) {
                 // Not in setMachine, whose change a rejected run reverts.
                 machineTicks.put(set.blockIndex(), null);
+            } else if (installations != null
+                    && mutation instanceof Mutation.SetContainer set
+                    && getContainer(set.containerKey()) == null) {
+                installations.put(set.containerKey(), null);
             }
         }
     }

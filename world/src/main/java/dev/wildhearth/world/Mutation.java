@@ -64,6 +64,10 @@ public sealed interface Mutation {
     @Tag(22)
     record RecordMachineStep(int blockIndex, long tick) implements Mutation {}
 
+    /** Records that this edit of {@code playerId} has created the container at {@code blockIndex}. */
+    @Tag(27)
+    record RecordInstallation(int blockIndex, long playerId) implements Mutation {}
+
     /** Records a player's login, which disables connections with a lower {@code epoch}. */
     @Tag(6)
     record SetConnection(long epoch, long clientId) implements Mutation {}

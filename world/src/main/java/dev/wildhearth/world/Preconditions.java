@@ -20,8 +20,24 @@ public record Preconditions(List<ExpectedBlock> blocks, long deadlineUnixMillis,
         return new Preconditions(blocks, deadlineUnixMillis, Optional.of(refusal));
     }
 
-    /** A block that the player saw, and optionally the items of its container, in any order and division. */
-    public record ExpectedBlock(int x, int y, int z, int blockType, Optional<List<ExpectedItems>> contents) {}
+    /**
+     * A block that the player saw, and optionally the items of its container, in any order and division.
+     *
+     * @param chunkVersion the version of the blocks that the player saw
+     * @param containerVersion the version of the open container that the player saw
+     */
+    public record ExpectedBlock(
+            int x,
+            int y,
+            int z,
+            int blockType,
+            Optional<List<ExpectedItems>> contents,
+            Optional<Long> chunkVersion,
+            Optional<Long> containerVersion) {
+        public ExpectedBlock(int x, int y, int z, int blockType, Optional<List<ExpectedItems>> contents) {
+            this(x, y, z, blockType, contents, Optional.empty(), Optional.empty());
+        }
+    }
 
     /** A quantity of one item. */
     public record ExpectedItems(int type, int count, long uniqueId) {}

@@ -65,6 +65,10 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     record ChunkDetailsWithMachineTicks(ExtendedChunkDetails details, List<MachineTicks> machineTicks)
             implements Details {}
 
+    @Tag(27)
+    record ChunkDetailsWithInstallations(
+            ChunkDetailsWithMachineTicks details, List<ContainerInstallation> installations) implements Details {}
+
     @Tag(25)
     record NamedRecordDetails() implements Details {}
 
@@ -138,9 +142,12 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             return new BlockState(0, 0, new int[0], List.of());
         }
         State decoded = STATE_CODEC.decode(state);
-        Details baseDetails = decoded.details() instanceof ChunkDetailsWithMachineTicks withTicks
-                ? withTicks.details()
-                : decoded.details();
+        Details baseDetails = switch (decoded.details()) {
+            case ChunkDetailsWithInstallations withInstallations ->
+                withInstallations.details().details();
+            case ChunkDetailsWithMachineTicks withTicks -> withTicks.details();
+            default -> decoded.details();
+        };
         List<SetBlockData> publicData = List.of();
         if (baseDetails instanceof ExtendedChunkDetails extended) {
             baseDetails = extended.details();
@@ -196,14 +203,22 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
 
     private static Details extendDetails(ChunkDetails details, Chunk chunk) {
         List<MachineTicks> machineTicks = chunk.listMachineTicks();
-        if (chunk.getBlockData().isEmpty() && chunk.getBlockUpdates().isEmpty() && machineTicks.isEmpty()) {
+        List<ContainerInstallation> installations = chunk.listInstallations();
+        if (chunk.getBlockData().isEmpty()
+                && chunk.getBlockUpdates().isEmpty()
+                && machineTicks.isEmpty()
+                && installations.isEmpty()) {
             return details;
         }
         var extended = new ExtendedChunkDetails(
                 details,
                 chunk.getBlockData().listEntries(""),
                 chunk.getBlockUpdates().listUpdates());
-        return machineTicks.isEmpty() ? extended : new ChunkDetailsWithMachineTicks(extended, machineTicks);
+        var withTicks = new ChunkDetailsWithMachineTicks(extended, machineTicks);
+        if (!installations.isEmpty()) {
+            return new ChunkDetailsWithInstallations(withTicks, installations);
+        }
+        return machineTicks.isEmpty() ? extended : withTicks;
     }
 
     private static Details captureDetails(PlayerRecord player) {
@@ -223,7 +238,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     private static void restoreState(Resource resource, State state) {
         resource.version = state.version();
         state.containers().forEach(container -> restoreContainer(resource, container));
-        switch (state.details()) {
+        restoreDetails(resource, state.details());
+    }
+
+    private static void restoreDetails(Resource resource, Details storedDetails) {
+        switch (storedDetails) {
             case ChunkDetails details when resource instanceof Chunk chunk -> restoreChunk(chunk, details);
             case ExtendedChunkDetails extended
             when resource instanceof Chunk chunk -> restoreExtendedChunk(chunk, extended);
@@ -231,6 +250,11 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             when resource instanceof Chunk chunk -> {
                 restoreExtendedChunk(chunk, extended);
                 machineTicks.forEach(chunk::setMachineTicks);
+            }
+            case ChunkDetailsWithInstallations(var withTicks, var installations)
+            when resource instanceof Chunk chunk -> {
+                restoreDetails(chunk, withTicks);
+                installations.forEach(chunk::setInstallation);
             }
             case PlayerDetails details when resource instanceof PlayerRecord player -> restorePlayer(player, details);
             case PlayerDetailsWithTravelOrigin(var details, var travelOrigin)

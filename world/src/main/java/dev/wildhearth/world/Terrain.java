@@ -5,9 +5,11 @@ import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.world.Mutation.SetBlock;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -73,6 +75,33 @@ public final class Terrain {
                         .withChanges(changesBySection.get(sectionIndex))
                         .encode()
                 : readEncodedSection(sectionIndex));
+    }
+
+    /**
+     * Returns the CRC-32 of all block types after {@code blockChanges}, which does not depend on the encoding, or 0 if
+     * that is malformed.
+     */
+    public int computeBlockChecksum(int[] blockChanges) {
+        try {
+            var checksum = new CRC32();
+            checksum.update(encodeBlockTypes(blockChanges));
+            return (int) checksum.getValue();
+        } catch (DecodingException _) {
+            return 0;
+        }
+    }
+
+    /** Returns all block types after {@code blockChanges}, by block index, as big-endian 16-bit integers. */
+    public byte[] encodeBlockTypes(int[] blockChanges) {
+        var blockTypes = ByteBuffer.allocate(SECTION_COUNT * Section.BLOCK_COUNT * Character.BYTES);
+        for (int blockIndex = 0; blockTypes.hasRemaining(); blockIndex++) {
+            blockTypes.putChar((char) getBlock(blockIndex));
+        }
+        for (int change : blockChanges) {
+            SetBlock block = SetBlock.unpack(change);
+            blockTypes.putChar(block.blockIndex() * Character.BYTES, (char) block.blockType());
+        }
+        return blockTypes.array();
     }
 
     public long estimateHeapBytes() {

@@ -103,6 +103,8 @@ public record AuditEntry(
                 createChange("block_update", id, set.blockIndex()).put("due_tick", set.dueTick());
             case Mutation.RecordMachineStep step ->
                 createChange("machine_step", id, step.blockIndex()).put("tick", step.tick());
+            case Mutation.RecordInstallation installation ->
+                createChange("container_installation", id, installation.blockIndex());
             case Mutation.SetConnection set -> createChange("login").put("epoch", set.epoch());
             case Mutation.SetPosition set ->
                 createChange("position").put("location", set.position().toString());

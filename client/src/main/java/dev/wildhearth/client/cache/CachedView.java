@@ -14,6 +14,7 @@ import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.ViewArea;
 import dev.wildhearth.protocol.Welcome;
 import dev.wildhearth.protocol.limit.RequestLimits;
+import dev.wildhearth.world.Terrain;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -180,9 +181,17 @@ public final class CachedView {
             offer.addChunkXs(chunk.getChunkX())
                     .addChunkZs(chunk.getChunkZ())
                     .addVersions(chunk.getVersion())
-                    .addChecksums(ChunkChecksums.computeChecksum(chunk));
+                    .addChecksums(ChunkChecksums.computeChecksum(chunk))
+                    .addBlockChecksums(chunk.getVersion() == 0 ? 0 : computeBlockChecksum(chunk));
         }
         frameSender.accept(ClientFrame.newBuilder().setCachedChunks(offer).build());
+    }
+
+    private static int computeBlockChecksum(ChunkSnapshot chunk) {
+        return Terrain.wrap(chunk.getTerrain().toByteArray())
+                .computeBlockChecksum(chunk.getBlockChangesList().stream()
+                        .mapToInt(Integer::intValue)
+                        .toArray());
     }
 
     private static int getRetainedRadius(ViewArea area) {

@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What a snapshot of a chunk needs beyond its {@link ChunkEntry}. The terrain bytes are those of the store, and only the
- * movement check decodes them. An unedited chunk is this one object, because the collector's work grows with the number of objects.
+ * movement check and the block checksum decode them.
+ * An unedited chunk is this one object, because the collector's work grows with the number of objects.
  */
 final class ChunkContents {
     /** After this many new block changes, a store's compacted copy is cheaper to send. */
@@ -43,6 +44,9 @@ final class ChunkContents {
     private final int terrainBytes;
     private final int terrainChecksum;
     private final int initialChangeCount;
+
+    /** 0 until it is computed, and after each change of a block. */
+    private int blockChecksum;
 
     /** Null while the terrain is current. */
     private @Nullable SnapshotChanges changes;
@@ -84,6 +88,7 @@ final class ChunkContents {
                     changes = new SnapshotChanges(new int[0]);
                 }
                 changes.addChange(setBlock.pack());
+                blockChecksum = 0;
             }
         }
     }
@@ -102,6 +107,19 @@ final class ChunkContents {
     /** Returns the checksum that a client computes of the snapshot. */
     int computeChecksum() {
         return terrainChecksum + (changes == null ? 0 : changes.computeChecksum());
+    }
+
+    boolean hasBlockChecksum() {
+        return blockChecksum != 0;
+    }
+
+    /** Decodes the terrain, unless {@link #hasBlockChecksum}. */
+    int getBlockChecksum() {
+        if (!hasBlockChecksum()) {
+            Chunk blocks = copyBlocks();
+            blockChecksum = blocks.getTerrain().computeBlockChecksum(blocks.getBlockChanges());
+        }
+        return blockChecksum;
     }
 
     /** Appends the snapshot, and returns its size in bytes. */

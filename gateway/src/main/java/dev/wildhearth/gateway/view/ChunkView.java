@@ -8,8 +8,8 @@ import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.ResourceId;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -29,8 +29,14 @@ final class ChunkView {
     /** A view that lacks more rows than this is a bulk load, which yields to players who only walk. */
     private static final int BULK_LOAD_ROWS = 3;
 
+    /** Decoding a chunk for its block checksum blocks the event loop, so one batch decodes at most this many. */
+    private static final int MAX_DECODED_CHUNKS_PER_BATCH = 4;
+
     private static final long NO_COPY = -2;
     private static final long OUTDATED_COPY = -3;
+
+    /** {@code blocks} is 0 if the client has not stated it. */
+    private record Checksums(int encoding, int blocks) {}
 
     private final ViewService service;
     private final ChunkCache cache;
@@ -44,8 +50,9 @@ final class ChunkView {
      * By chunk id, for edited chunks, until they are compared. A client's cache outlives a history that an operator
      * discards, by choosing a branch or rolling all disks back, so a version can recur with other blocks.
      */
-    private final Long2IntMap offeredChecksums = new Long2IntOpenHashMap(0);
+    private final Long2ObjectMap<Checksums> offeredChecksums = new Long2ObjectOpenHashMap<>(0);
 
+    private int decodedChunkCount;
     private int side;
     private @Nullable ChunkEntry[] entries = {};
 
@@ -106,7 +113,11 @@ final class ChunkView {
                     && offer.getVersions(index) >= 0) {
                 clientVersions[getCell(chunkX, chunkZ)] = offer.getVersions(index);
                 if (offer.getVersions(index) > 0) {
-                    offeredChecksums.put(ResourceId.ofChunk(chunkX, chunkZ).value(), offer.getChecksums(index));
+                    offeredChecksums.put(
+                            ResourceId.ofChunk(chunkX, chunkZ).value(),
+                            new Checksums(
+                                    offer.getChecksums(index),
+                                    offer.getBlockChecksumsCount() == 0 ? 0 : offer.getBlockChecksums(index)));
                 }
             }
         }
@@ -175,6 +186,7 @@ final class ChunkView {
         }
         List<ChunkSquare.Offset> loadOrder = service.getLoadOrder(view.radius());
         int waitingCount = 0;
+        decodedChunkCount = 0;
         for (int index = 0; index < loadOrder.size() && waitingCount < budget.getPrefetchCount(); index++) {
             int chunkX = view.centerX() + loadOrder.get(index).x();
             int chunkZ = view.centerZ() + loadOrder.get(index).z();
@@ -248,16 +260,29 @@ final class ChunkView {
         return true;
     }
 
-    /** Marks an offered copy that differs as outdated. Returns false if the comparison needs the chunk's contents. */
+    /** Marks an offered copy that differs as outdated. Returns false if the comparison must wait. */
     private boolean tryCompareOffer(ChunkEntry entry, int cell) {
-        if (!offeredChecksums.containsKey(entry.chunkId.value())) {
+        Checksums offered = offeredChecksums.get(entry.chunkId.value());
+        if (offered == null) {
             return true;
         }
         ChunkContents contents = cache.findContents(entry);
-        if (contents != null && offeredChecksums.remove(entry.chunkId.value()) != contents.computeChecksum()) {
+        if (contents == null) {
+            return false;
+        }
+        boolean isEqual = offered.encoding() == contents.computeChecksum();
+        // A store compacts block changes into the terrain without changing the version.
+        if (!isEqual && offered.blocks() != 0 && clientVersions[cell] == entry.getBlockVersion()) {
+            if (!contents.hasBlockChecksum() && ++decodedChunkCount > MAX_DECODED_CHUNKS_PER_BATCH) {
+                return false;
+            }
+            isEqual = offered.blocks() == contents.getBlockChecksum();
+        }
+        offeredChecksums.remove(entry.chunkId.value());
+        if (!isEqual) {
             clientVersions[cell] = OUTDATED_COPY;
         }
-        return contents != null;
+        return true;
     }
 
     private ChunkEntry retainEntry(int chunkX, int chunkZ) {

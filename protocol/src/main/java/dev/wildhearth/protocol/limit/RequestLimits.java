@@ -29,7 +29,7 @@ public final class RequestLimits {
     private static final int FIELDS_PER_REQUEST = 128;
 
     private static final int MAX_FIELDS_PER_EDIT = 14;
-    private static final int MAX_FIELDS_PER_EXPECTED_BLOCK = 7;
+    private static final int MAX_FIELDS_PER_EXPECTED_BLOCK = 9;
     private static final int MAX_FIELDS_PER_STACK = 4;
 
     private RequestLimits() {}

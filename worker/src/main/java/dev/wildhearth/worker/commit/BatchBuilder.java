@@ -55,6 +55,7 @@ final class BatchBuilder {
             Resource resource = change.resource();
             Lease lease = requireNonNull(leases.findLease(resource.getId()));
             long previousBlockVersion = resource instanceof Chunk chunk ? chunk.getBlockVersion() : 0;
+            change.recordInstallations(cause.playerId());
             resource.advanceVersion(change.mutations());
             var delta = new ResourceDelta(
                     resource.getId(),
