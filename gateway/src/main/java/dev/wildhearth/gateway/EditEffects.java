@@ -1,11 +1,14 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.edit.DeltaSummary;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.gateway.view.EffectReporter;
 import dev.wildhearth.gateway.view.ViewService;
 import dev.wildhearth.gateway.view.Viewer;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.world.Outcome;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +33,10 @@ record EditEffects(
 
     void applyReply(PlayerReply.Completed completed, EditReply.Builder reply, long nowNanos) {
         if (viewer != null && reporter != null) {
-            reporter.completeReply(reply, completed.deltas());
-            if (completed.deltas().isEmpty() && completed.outcome().status() == Outcome.Status.SAVED) {
+            List<DeltaSummary> summaries = new ArrayList<>(completed.summaries());
+            completed.deltas().forEach(committed -> summaries.add(DeltaSummary.of(committed.delta())));
+            reporter.completeReply(reply, summaries);
+            if (summaries.isEmpty() && completed.outcome().status() == Outcome.Status.SAVED) {
                 reply.setReloadsView(true);
                 viewer.reloadView(completed.position(), reply.getSequenceNumber());
             }

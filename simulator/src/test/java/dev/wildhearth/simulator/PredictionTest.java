@@ -16,6 +16,7 @@ import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Items;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.Simulation;
@@ -274,6 +275,43 @@ class PredictionTest {
                 cluster.waitUntil(() -> player.view.getLastMoveReply().getMoveNumber() == sdk.getMoveNumber());
                 assertThat(player.view.getLastMoveReply().getPosition()).isEqualTo(target);
             }
+        }
+    }
+
+    @Test
+    void largeEditListsItsEffectsAndReloadsNothing() {
+        try (var cluster = new TestCluster()) {
+            var player = new PredictingPlayer(cluster, 1, SETTINGS);
+            Position chest = Town.createPosition(2, 240, 2);
+
+            cluster.saveEdit(
+                    player.client,
+                    Actions.installContainer(InstallContainer.newBuilder()
+                            .setPosition(chest)
+                            .setSlotCount(2000)
+                            .setStackLimit(1)
+                            .addItems(createStone(2000))
+                            .build()));
+            cluster.runMillis(500);
+
+            assertThat(player.frames)
+                    .flatMap(ServerFrame::getConfirmedChunksList)
+                    .isEmpty();
+            assertThat(player.frames)
+                    .flatMap(ServerFrame::getEditRepliesList)
+                    .flatMap(EditReply::getChangedChunksList)
+                    .singleElement()
+                    .satisfies(effect -> {
+                        assertThat(effect.getChangesBlocks()).isTrue();
+                        assertThat(effect.getContainerIndexesList())
+                                .containsExactly(
+                                        TestCluster.toBlockPosition(chest).getBlockIndex());
+                        assertThat(player.view
+                                        .getConfirmedView()
+                                        .getChunkVersion(effect.getChunkX(), effect.getChunkZ()))
+                                .hasValue(effect.getVersion());
+                    });
+            assertThat(player.view.getPredictedEditCount()).isZero();
         }
     }
 

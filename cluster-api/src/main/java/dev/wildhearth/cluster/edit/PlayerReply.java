@@ -41,6 +41,7 @@ public sealed interface PlayerReply {
      *
      * @param extraCost the leases, bytes and rule time that the edit used, as a number of further plain edits
      * @param deltas all of the edit's, or none if they were not requested, are large, or an earlier run saved them
+     * @param summaries one for each delta if those are omitted for their size, unless that is too many
      * @param payload the reply that the rule has set
      */
     @Tag(5)
@@ -52,6 +53,7 @@ public sealed interface PlayerReply {
             int extraCost,
             Optional<WorkerTrace> trace,
             List<CommittedDelta> deltas,
+            List<DeltaSummary> summaries,
             byte[] payload)
             implements PlayerReply {
         public Completed(long requestId, Outcome outcome, long position, int lockWaitMicros, int extraCost) {
@@ -66,7 +68,16 @@ public sealed interface PlayerReply {
                 int extraCost,
                 Optional<WorkerTrace> trace,
                 List<CommittedDelta> deltas) {
-            this(requestId, outcome, position, lockWaitMicros, extraCost, trace, deltas, PlayerRecord.NO_REPLY);
+            this(
+                    requestId,
+                    outcome,
+                    position,
+                    lockWaitMicros,
+                    extraCost,
+                    trace,
+                    deltas,
+                    List.of(),
+                    PlayerRecord.NO_REPLY);
         }
     }
 

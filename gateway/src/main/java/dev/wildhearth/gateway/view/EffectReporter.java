@@ -2,16 +2,14 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.wildhearth.cluster.store.CommittedDelta;
+import dev.wildhearth.cluster.edit.DeltaSummary;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.protocol.EditReply;
-import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /**
  * Tells a predicting client which versions include its edits, before it is shown any of those versions. A reply lists
@@ -50,14 +48,13 @@ public final class EffectReporter {
     }
 
     /** Adds the effects of {@code deltas}, which are all of an edit's, to its {@code reply}. */
-    public void completeReply(EditReply.Builder reply, List<CommittedDelta> deltas) {
+    public void completeReply(EditReply.Builder reply, List<DeltaSummary> deltas) {
         lastAnswered = reply.getSequenceNumber();
-        for (CommittedDelta committed : deltas) {
-            ResourceDelta delta = committed.delta();
+        for (DeltaSummary delta : deltas) {
             if (delta.resourceId().isChunk()) {
                 reply.addChangedChunks(describeDelta(delta));
             } else if (delta.resourceId().equals(player.resourceId)) {
-                reply.setChangesInventory(delta.mutations().stream().anyMatch(Mutation.SetSlot.class::isInstance));
+                reply.setChangesInventory(delta.changesSlots());
             }
         }
     }
@@ -68,7 +65,7 @@ public final class EffectReporter {
         if (sequenceNumber > lastAnswered && sequenceNumber <= lastAdmitted) {
             earlyEffectSink.accept(EarlyEffect.newBuilder()
                     .setSequenceNumber(sequenceNumber)
-                    .setChunk(describeDelta(delta))
+                    .setChunk(describeDelta(DeltaSummary.of(delta)))
                     .build());
         }
     }
@@ -94,26 +91,13 @@ public final class EffectReporter {
         return true;
     }
 
-    private static ChunkEffect describeDelta(ResourceDelta delta) {
-        ChunkEffect.Builder effect = ChunkEffect.newBuilder()
+    private static ChunkEffect describeDelta(DeltaSummary delta) {
+        return ChunkEffect.newBuilder()
                 .setChunkX(delta.resourceId().getChunkX())
                 .setChunkZ(delta.resourceId().getChunkZ())
-                .setVersion(delta.version());
-        for (Mutation mutation : delta.mutations()) {
-            switch (mutation) {
-                case Mutation.SetBlock _ -> effect.setChangesBlocks(true);
-                case Mutation.SetSlot slot -> addContainer(effect, slot.containerKey());
-                case Mutation.SetContainer container -> addContainer(effect, container.containerKey());
-                default -> {}
-            }
-        }
-        return effect.build();
-    }
-
-    private static void addContainer(ChunkEffect.Builder effect, int blockIndex) {
-        if (IntStream.range(0, effect.getContainerIndexesCount())
-                .noneMatch(index -> effect.getContainerIndexes(index) == blockIndex)) {
-            effect.addContainerIndexes(blockIndex);
-        }
+                .setVersion(delta.version())
+                .setChangesBlocks(delta.changesBlocks())
+                .addAllContainerIndexes(delta.containerKeys())
+                .build();
     }
 }

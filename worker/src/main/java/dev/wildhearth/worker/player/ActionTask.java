@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A player's edit. It runs only as the player's next sequence number, and records its outcome in the same commit. */
 final class ActionTask extends PlayerTask {
-    /** Larger deltas would delay the replies behind them, and reach the gateway through the stores. */
-    private static final int MAX_REPLY_DELTA_BYTES = 8 << 10;
-
     final Action action;
 
     private final AdmissionPolicy admission;
@@ -33,8 +30,7 @@ final class ActionTask extends PlayerTask {
     private @Nullable Outcome refusal;
     private long executionNanos;
     private int extraCost;
-    private final List<CommittedDelta> deltas = new ArrayList<>();
-    private int deltaBytes;
+    private final ReplyDeltas deltas = new ReplyDeltas();
 
     ActionTask(
             Context context,
@@ -97,11 +93,8 @@ final class ActionTask extends PlayerTask {
 
     @Override
     public void recordDelta(ResourceDelta delta, long previousBlockVersion, int byteCount) {
-        deltaBytes += byteCount;
-        if (action.request.needsDeltas() && deltaBytes <= MAX_REPLY_DELTA_BYTES) {
-            deltas.add(new CommittedDelta(delta, previousBlockVersion));
-        } else {
-            deltas.clear();
+        if (action.request.needsDeltas()) {
+            deltas.addDelta(new CommittedDelta(delta, previousBlockVersion), byteCount);
         }
     }
 
@@ -185,7 +178,7 @@ final class ActionTask extends PlayerTask {
         commitRead(commit -> outcome == null
                 ? new PlayerReply.OutcomeUnknown(requestId)
                 : new PlayerReply.Completed(
-                        requestId, outcome, commit.position(), 0, 0, Optional.empty(), List.of(), reply));
+                        requestId, outcome, commit.position(), 0, 0, Optional.empty(), List.of(), List.of(), reply));
     }
 
     private boolean tryRunRule(PlayerRecord player) {
@@ -234,7 +227,8 @@ final class ActionTask extends PlayerTask {
                     lockWaitMicros,
                     extraCost,
                     isTraced ? Optional.of(createTrace(commit)) : Optional.empty(),
-                    deltas,
+                    deltas.getDeltas(),
+                    deltas.getSummaries(),
                     output.reply());
         });
         extraCost = accounting.chargeCost(action, nowNanos);
