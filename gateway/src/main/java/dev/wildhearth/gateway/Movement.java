@@ -200,6 +200,8 @@ final class Movement {
 
     /** Returns whether the movement check has its blocks, with all changes up to {@code logPosition}. */
     boolean hasBlocksAt(long logPosition) {
+        // A deployment may have enabled the check since the last move.
+        requestNearbyBlocks();
         return nearbyBlocks == null || nearbyBlocks.hasReached(logPosition);
     }
 

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.assembly.ServerAssembly;
+import dev.wildhearth.client.WildhearthClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.cluster.placement.PlacementProtocol;
 import dev.wildhearth.engine.RuleRegistry;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.QueryReply;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
@@ -94,6 +97,22 @@ class RuleReplacementTest {
         activateVersion(1, "1");
 
         assertThat(player.getView().getContent().hasMovementCheck()).isTrue();
+    }
+
+    @Test
+    void acceptsFirstMoveAfterMovementCheckIsDeployed() {
+        WildhearthClient walker =
+                cluster.logIn(PlayerTransport.FIRST_ORDINARY_PLAYER_ID).getSdk();
+        Position start = walker.getPosition().orElseThrow();
+        Position target = start.toBuilder().setY(start.getY() + 31).build();
+        walker.moveTo(start.toBuilder().setY(start.getY() + 30).build());
+        cluster.runMillis(1000);
+        activateVersion(1, "1");
+
+        walker.moveTo(target);
+        cluster.runMillis(2000);
+
+        assertThat(walker.getPosition()).contains(target);
     }
 
     private CompletableFuture<QueryReply> startQuery() {
