@@ -17,8 +17,8 @@ class WorkerClockTest {
     private long lastTick;
 
     @ParameterizedTest
-    @CsvSource({"WORKER, 1", "WORKER, -1", "LOCK, 1"})
-    void oneWrongClockShiftsNoTick(Role role, int offsetHours) {
+    @CsvSource({"WORKER, 1", "WORKER, -1", "LOCK, 1", "WORKER LOCK, 1"})
+    void oneWrongClockShiftsNoTick(String hostRoles, int offsetHours) {
         try (TestCluster cluster = PluginAssembly.startCluster(
                 SimulationSettings.DEFAULTS.withWorkerCount(1),
                 registry -> registry.addAction(
@@ -31,12 +31,14 @@ class WorkerClockTest {
 
             Duration restartTime = cluster.measureDuration(() -> {
                 cluster.getWorker(0).crashProcess();
-                cluster.servers
-                        .getNodes(role)
-                        .getFirst()
-                        .getMachine()
-                        .getClock()
-                        .stepWallClock(Duration.ofHours(offsetHours));
+                for (String role : hostRoles.split(" ", -1)) {
+                    cluster.servers
+                            .getNodes(Role.valueOf(role))
+                            .getFirst()
+                            .getMachine()
+                            .getClock()
+                            .stepWallClock(Duration.ofHours(offsetHours));
+                }
                 cluster.getWorker(0).ensureRunning();
                 cluster.saveEdit(player, PluginAssembly.createAction(ACTION_ID, 0));
             });

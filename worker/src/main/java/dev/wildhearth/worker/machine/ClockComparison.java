@@ -13,14 +13,17 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
-import java.util.stream.Stream;
 
 /** Compares a starting worker's wall clock with those of a majority of lock replicas. */
 final class ClockComparison {
     private static final Duration RETRY_INTERVAL = Duration.ofMillis(100);
+
+    /** How long to wait for the other replicas if the clocks of a majority differ. */
+    private static final Duration DISAGREEMENT_TIMEOUT = Duration.ofSeconds(3);
 
     /** Bounds the error of one sample. */
     private static final long MAX_ROUND_TRIP_NANOS = Duration.ofSeconds(1).toNanos();
@@ -31,8 +34,9 @@ final class ClockComparison {
     private final LongSupplier unixNanos;
     private final LongConsumer onCompared;
     private final EventLoop.Timer timer;
+    private OptionalLong deadlineNanos = OptionalLong.empty();
 
-    /** {@code onCompared} receives, once, the median of all the clocks less {@code unixNanos}. */
+    /** {@code onCompared} receives, once, the median of the replicas' clocks less {@code unixNanos}. */
     ClockComparison(NodeContext context, LongSupplier unixNanos, LongConsumer onCompared) {
         this.context = context;
         this.unixNanos = unixNanos;
@@ -66,13 +70,23 @@ final class ClockComparison {
         });
     }
 
+    /** This worker's clock only breaks a tie, because a replica on its host has the same error. */
     private void finishIfMajority(List<NodeId> members) {
-        List<Long> offsets = Stream.concat(
-                        Stream.of(0L),
-                        members.stream().map(offsetNanosByReplica::get).filter(Objects::nonNull))
+        List<Long> offsets = members.stream()
+                .map(offsetNanosByReplica::get)
+                .filter(Objects::nonNull)
                 .sorted()
                 .toList();
-        if (offsets.size() - 1 > members.size() / 2) {
+        if (offsets.size() <= members.size() / 2) {
+            return;
+        }
+        long nowNanos = context.loop().getMonotonicNanos();
+        if (deadlineNanos.isEmpty()) {
+            deadlineNanos = OptionalLong.of(nowNanos + DISAGREEMENT_TIMEOUT.toNanos());
+        }
+        if (offsets.getLast() - offsets.getFirst() <= MAX_ROUND_TRIP_NANOS
+                || offsets.size() == members.size()
+                || nowNanos - deadlineNanos.getAsLong() >= 0) {
             timer.cancel();
             connections.values().forEach(Connection::close);
             // Between two middle values, the one that is nearest to this worker's clock counts.
