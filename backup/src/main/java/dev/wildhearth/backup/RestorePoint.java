@@ -10,6 +10,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -58,7 +59,7 @@ public final class RestorePoint {
      */
     public Census verifyContents(ProgressListener progress) throws IOException {
         var _ = base.verifyPluginJars();
-        for (PluginActivation activation : listActivations()) {
+        for (PluginActivation activation : new LinkedHashSet<>(listActivations())) {
             var _ = getPluginArchive().verifyJars(activation.version());
         }
         var _ = base.verifyTerrainJar();
@@ -137,7 +138,6 @@ public final class RestorePoint {
     private List<PluginActivation> listActivations() {
         return changeFiles.stream()
                 .flatMap(file -> file.header().origin().activations().stream())
-                .distinct()
                 .toList();
     }
 

@@ -2,22 +2,28 @@ package dev.wildhearth.cli.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.backup.ClusterSource;
+import dev.wildhearth.bench.cluster.DataFiles;
 import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.launcher.Polling;
+import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
+import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
+import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -191,6 +197,44 @@ class DeploymentFaultsIT {
         cluster.runCommand("cluster remove --id worker-0").assertSuccess();
 
         cluster.runCommand("plugins rollback").assertSuccess();
+    }
+
+    /** Only a worker makes the lock service restore its lost rollout. */
+    @Test
+    void backsUpLatestVersionWhileLockDisksAreRolledBack() throws IOException {
+        List<NodeId> replicas = cluster.getCluster().getConfig().getNodes(Role.LOCK);
+        ClusterDirectory directory = cluster.getCluster().getDirectory();
+        deployVersion("first");
+        cluster.getCluster().killNodes(replicas);
+        replicas.forEach(replica ->
+                DataFiles.copyDirectory(directory.getDataDirectory(replica), root.resolve(replica.toString())));
+        cluster.getCluster().startNodes(replicas);
+        cluster.getCluster().waitUntilServing(replicas, RunningCluster.TIMEOUT);
+        deployVersion("second");
+        Polling.waitUntil(
+                () -> cluster.getCluster()
+                        .fetchLockWitness()
+                        .filter(witness -> witness.rollout().number() == 2)
+                        .isPresent(),
+                RunningCluster.TIMEOUT,
+                () -> "the commit log has not stored the rollout");
+        cluster.getCluster().killNodes(List.of(WORKER_ID));
+        cluster.getCluster().killNodes(replicas);
+        for (NodeId replica : replicas) {
+            DurableFiles.deleteRecursively(directory.getDataDirectory(replica));
+            DataFiles.copyDirectory(root.resolve(replica.toString()), directory.getDataDirectory(replica));
+        }
+        cluster.getCluster().startNodes(replicas);
+        cluster.getCluster().waitUntilServing(replicas, RunningCluster.TIMEOUT);
+
+        cluster.runCommand("backup create", "--output", root.resolve("backup")).assertSuccess();
+
+        assertThat(root.resolve("backup/plugins/second.jar")).exists();
+        var latest = new PluginActivation(
+                2, PluginSnapshot.openDirectory(root.resolve("second")).getVersion(), 1);
+        assertThat(new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
+                        .fetchActivations(latest))
+                .isEmpty();
     }
 
     private void replaceWorkerDisk() {

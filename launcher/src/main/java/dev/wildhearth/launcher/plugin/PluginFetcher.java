@@ -39,17 +39,41 @@ public record PluginFetcher(Cluster cluster) {
         }
     }
 
-    /**
-     * Like {@link #findRollout}, but falls back to the commit log's copy. Unlike a worker's activations, that belongs to
-     * the history of the stored world. A log has none until the first session after a restore or an upgrade.
-     */
+    /** Like {@link #fetchRollout}, but also uses the commit log's copy; see {@link #selectLaterRollout}. */
+    public PluginRollout fetchReplicatedRollout(Duration timeout) {
+        return selectLaterRollout(findWitnessedRollout(), fetchRollout(timeout));
+    }
+
+    /** Like {@link #fetchReplicatedRollout}, but returns the commit log's copy, if any, without a lock leader. */
     public Optional<PluginRollout> findReplicatedRollout(Duration timeout) {
+        Optional<PluginRollout> witnessedRollout = findWitnessedRollout();
         return findRollout(timeout)
-                .or(() -> cluster.fetchLockWitness()
-                        .filter(witness -> !witness.equals(LockWitness.NONE))
-                        .map(LockWitness::rollout)
-                        .map(rollout -> new PluginRollout(
-                                rollout.number(), rollout.version(), rollout.previousVersion(), List.of())));
+                .map(lockRollout -> selectLaterRollout(witnessedRollout, lockRollout))
+                .or(() -> witnessedRollout);
+    }
+
+    /**
+     * Returns {@code witnessedRollout}, which must be read first, if the lock service has lost it in a rollback of its
+     * disks. The lock service restores it only once a worker runs.
+     */
+    private static PluginRollout selectLaterRollout(
+            Optional<PluginRollout> witnessedRollout, PluginRollout lockRollout) {
+        return witnessedRollout
+                .filter(witnessed -> new PluginActivation(witnessed.number(), witnessed.version(), 0)
+                        .conflictsWithRollout(lockRollout.number(), lockRollout.version()))
+                .orElse(lockRollout);
+    }
+
+    /**
+     * Unlike a worker's activations, the log's copy belongs to the history of the stored world. A log has none until the
+     * first session after a restore or an upgrade.
+     */
+    private Optional<PluginRollout> findWitnessedRollout() {
+        return cluster.fetchLockWitness()
+                .filter(witness -> !witness.equals(LockWitness.NONE))
+                .map(LockWitness::rollout)
+                .map(rollout ->
+                        new PluginRollout(rollout.number(), rollout.version(), rollout.previousVersion(), List.of()));
     }
 
     /**
