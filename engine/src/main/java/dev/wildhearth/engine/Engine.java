@@ -232,7 +232,11 @@ public final class Engine {
             ResourceId ownResourceId, long payerId, Function<ResourceSet, Consumer<WorkingSet>> ruleBinder) {
         try {
             var resources = new ResourceSet(world, ownResourceId);
-            return new PreparedEdit(resources, payerId, ruleBinder.apply(resources)).bindTo(rules);
+            RuleTimeAccount account = RuleTimeAccount.getCurrent();
+            account.setUsedUnits(0);
+            return new PreparedEdit(resources, payerId, ruleBinder.apply(resources))
+                    .bindTo(rules)
+                    .chargePreparationTime(account.getUsedUnits());
         } catch (OutOfMemoryError e) {
             throw e;
         } catch (Throwable e) {

@@ -14,6 +14,9 @@ public final class PreparedEdit {
     /** The registry from which {@link #body} has its rule, if it has one. */
     private @Nullable RuleRegistry rules;
 
+    /** See {@link RuleTimeAccount}. */
+    private int preparationTimeUnits;
+
     PreparedEdit(ResourceSet resources, long payerId, Consumer<WorkingSet> body) {
         this.payerId = payerId;
         this.resources = resources;
@@ -27,7 +30,9 @@ public final class PreparedEdit {
 
     /** Returns the same edit with only the player's record or the machine's chunk. It asks for others as it runs. */
     public PreparedEdit withoutDeclarations() {
-        return new PreparedEdit(resources.withOnlyOwnResource(), payerId, body).bindTo(rules);
+        return new PreparedEdit(resources.withOnlyOwnResource(), payerId, body)
+                .bindTo(rules)
+                .chargePreparationTime(preparationTimeUnits);
     }
 
     /** See {@link QuotaLedger#payerId}. */
@@ -41,7 +46,14 @@ public final class PreparedEdit {
         return this;
     }
 
+    /** Makes each run start with {@code timeUnits} used, and returns this edit. */
+    PreparedEdit chargePreparationTime(int timeUnits) {
+        preparationTimeUnits = timeUnits;
+        return this;
+    }
+
     void applyRule(WorkingSet workingSet) {
+        RuleTimeAccount.getCurrent().setUsedUnits(preparationTimeUnits);
         if (rules != null && !rules.equals(workingSet.rules)) {
             throw new RuleNotReadyException();
         }

@@ -65,11 +65,14 @@ final class RuleGuard {
             return runOnRuleThread(caller, argumentType, argument, call);
         }
         RuleTimer timer = watchdog.getEventLoopTimer();
+        RuleTimeAccount account = RuleTimeAccount.getCurrent();
         try {
-            return runTimed(timer, argument, call);
+            return runTimed(timer, account.getUsedUnits(), argument, call);
         } catch (RuleFaultException e) {
             suspendAfterTimeout(caller, timer);
             throw e;
+        } finally {
+            account.setUsedUnits(timer.getCheckCount());
         }
     }
 
@@ -96,8 +99,9 @@ final class RuleGuard {
 
     /** A timeout replaces the call's own result, because the rule may have caught the abort. */
     @SuppressWarnings("Finally")
-    private <A, R, E extends Exception> @Nullable R runTimed(RuleTimer timer, A argument, Call<A, R, E> call) throws E {
-        timer.startCall(ruleId);
+    private <A, R, E extends Exception> @Nullable R runTimed(
+            RuleTimer timer, int usedCheckCount, A argument, Call<A, R, E> call) throws E {
+        timer.startCall(ruleId, usedCheckCount);
         try {
             return call.runWith(argument);
         } catch (OutOfMemoryError _) {
@@ -121,9 +125,12 @@ final class RuleGuard {
         RuleThread thread = watchdog.getIdleThread();
         var access = new RevocableAccess();
         A revocableArgument = argumentType.isInterface() ? access.wrapTarget(argumentType, argument) : argument;
-        var task = new FutureTask<R>(() -> runTimed(thread.timer, revocableArgument, call));
+        RuleTimeAccount account = RuleTimeAccount.getCurrent();
+        int usedCheckCount = account.getUsedUnits();
+        var task = new FutureTask<R>(() -> runTimed(thread.timer, usedCheckCount, revocableArgument, call));
         boolean hasEnded = thread.tryRunCall(task);
         access.revokeAccess();
+        account.setUsedUnits(thread.timer.getCheckCount());
         if (hasEnded) {
             suspendAfterTimeout(caller, thread.timer);
             return task.state() == FutureTask.State.SUCCESS ? task.resultNow() : rethrowFailure(task.exceptionNow());

@@ -15,7 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Times one call of plug-in code after another, and aborts one that runs for 500 ms. A thread cannot be stopped from
+ * Times one call of plug-in code after another, and aborts it once the calls of its edit have run for 500 ms.
+ * A thread cannot be stopped from
  * outside, so instrumented code polls {@link #checkAbort}, and an interrupt ends blocking calls. Time is counted in
  * checks, so that a pause of the whole process does not count against a rule.
  *
@@ -47,6 +48,7 @@ public final class RuleTimer {
     private volatile boolean abortsClassLoading;
     private @Nullable Thread callThread;
     private int ruleId;
+    private int initialCheckCount;
     private int checkCount;
     private int loadingCheckCount;
     private long initialAllocatedBytes;
@@ -64,10 +66,12 @@ public final class RuleTimer {
         }
     }
 
-    synchronized void startCall(int newRuleId) {
+    /** {@code usedCheckCount} is the time of the edit's earlier calls. */
+    synchronized void startCall(int newRuleId, int usedCheckCount) {
         callThread = Thread.currentThread();
         ruleId = newRuleId;
-        checkCount = 0;
+        initialCheckCount = usedCheckCount;
+        checkCount = usedCheckCount;
         loadingCheckCount = 0;
         hasAllocatedTooMuch = false;
     }
@@ -81,6 +85,11 @@ public final class RuleTimer {
             var _ = Thread.interrupted();
         }
         return !hasTimedOut();
+    }
+
+    /** Returns the time of the latest call, including the earlier calls of its edit. */
+    synchronized int getCheckCount() {
+        return checkCount;
     }
 
     /** Refers to the latest call, also after its end. */
@@ -115,7 +124,7 @@ public final class RuleTimer {
             return;
         }
         long allocatedBytes = THREADS.getThreadAllocatedBytes(thread.threadId());
-        if (checkCount == 0) {
+        if (checkCount == initialCheckCount) {
             initialAllocatedBytes = allocatedBytes;
         } else if (checkCount <= TIMEOUT_CHECKS && allocatedBytes - initialAllocatedBytes > MAX_ALLOCATED_BYTES) {
             hasAllocatedTooMuch = true;

@@ -17,6 +17,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A timeout suspends a rule only for its caller, until several callers have timed out. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -26,9 +28,16 @@ class RuleSuspensionTest {
             import dev.wildhearth.api.*;
 
             public class TestPlugin implements GamePlugin {
+                static void sleepMillis(int millis) {
+                    try { Thread.sleep(millis); } catch (InterruptedException e) { throw new IllegalStateException(e); }
+                }
+
                 public void registerRules(GameRegistry registry) {
                     registry.addAction(1000, new Rule<Byte, ActionTransaction>() {
-                        public Byte decodePayload(byte[] payload) { return payload[0]; }
+                        public Byte decodePayload(byte[] payload) {
+                            sleepMillis(payload[0] == 22 ? 380 : 0);
+                            return payload[0];
+                        }
 
                         public void apply(Byte type, ActionTransaction transaction) {
                             transaction.setBlock(transaction.getActor().position(), type);
@@ -37,7 +46,10 @@ class RuleSuspensionTest {
                     registry.addInterceptor(1001, (changes, transaction) -> {
                         int type = transaction.getBlock(changes.get(0).position());
                         while (type == 9) {}
+                        sleepMillis(type == 21 || type == 22 ? 380 : 0);
                     });
+                    registry.addInterceptor(1005, (changes, transaction) ->
+                            sleepMillis(transaction.getBlock(changes.get(0).position()) == 21 ? 380 : 0));
                     registry.addBlockRule(1003, java.util.Set.of(500), (position, transaction) -> {
                         int type = transaction.getBlock(position);
                         while (type == 500) {}
@@ -116,6 +128,15 @@ class RuleSuspensionTest {
                 .filteredOn(outcome -> outcome.reason().startsWith("rule timed out"))
                 .as("timeouts of one edit's blocks")
                 .hasSizeLessThan(2);
+    }
+
+    /** Type 21 is slow in two interceptors, and type 22 in the decoding and in one interceptor. */
+    @ParameterizedTest
+    @ValueSource(ints = {21, 22})
+    void callsOfOneEditShareOneTimeout(int blockType) {
+        assertThat(setBlock(1, blockType).reason()).startsWith("rule timed out");
+
+        assertThat(setBlock(2, 1)).isEqualTo(Outcome.SAVED);
     }
 
     private Outcome setBlock(int playerId, int blockType) {

@@ -3,6 +3,7 @@ package dev.wildhearth.cli.plugin;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.engine.RuleCaller;
+import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -48,6 +49,16 @@ class SuspendedCallersTest {
     }
 
     /** Each caller times out as soon as it is not suspended. Resets the counters first. */
+    @Test
+    @KnownBug(id = "access-10", failure = "suspension of a caller without a timeout")
+    void timeoutsOfDistinctCallersSuspendNoOtherCaller() {
+        runLoopingCallers(createSuspensions(8), 20, Duration.ofSeconds(30));
+
+        assertThat(healthySuspensionMillis)
+                .as("suspension of a caller without a timeout")
+                .isZero();
+    }
+
     private void runLoopingCallers(SuspendedCallers callers, int callerCount, Duration duration) {
         timeoutCount = 0;
         healthySuspensionMillis = 0;
