@@ -61,7 +61,7 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public List<PluginActivation> fetchActivations(PluginActivation known) {
         var fetcher = new PluginFetcher(cluster);
-        PluginRollout rollout = fetcher.selectLaterRollout(fetcher.fetchRollout(PLUGIN_TIMEOUT));
+        PluginRollout rollout = fetcher.fetchReplicatedRollout(PLUGIN_TIMEOUT);
         if (rollout.number() == 0) {
             // Workers that differ are being restarted with other jars, which count once all run them.
             var jarLists = RunningPlugins.groupWorkers(cluster, INSTALLED_PLUGIN_TIMEOUT)

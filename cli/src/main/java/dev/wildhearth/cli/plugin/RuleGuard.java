@@ -4,6 +4,7 @@ import dev.wildhearth.engine.RuleCaller;
 import dev.wildhearth.engine.RuleFaultException;
 import dev.wildhearth.engine.RuleNotReadyException;
 import dev.wildhearth.engine.RuleSuspendedException;
+import dev.wildhearth.engine.RuleTimeAccount;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
