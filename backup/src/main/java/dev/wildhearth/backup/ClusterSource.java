@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
 import dev.wildhearth.launcher.plugin.PluginProtocol;
@@ -16,8 +17,8 @@ import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 
 /** Takes backups of a running cluster. */
@@ -75,13 +76,22 @@ public final class ClusterSource implements ChangeSource {
         if (isActivationOf(known, rollout)) {
             return List.of();
         }
-        var activations = new ArrayList<>(fetcher.fetchActivations(
-                PLUGIN_TIMEOUT, activation -> !activation.conflictsWithRollout(rollout.number(), rollout.version())));
-        activations.removeIf(activation -> activation.rolloutNumber() <= known.rolloutNumber());
-        if (rollout.isComplete() && activations.stream().noneMatch(activation -> isActivationOf(activation, rollout))) {
-            activations.add(new PluginActivation(rollout.number(), rollout.version(), 0));
-        }
-        return activations;
+        // Nodes record an activation shortly after its rollout completes.
+        return Polling.waitForValue(
+                        () -> Optional.of(fetcher.fetchActivations(
+                                        PLUGIN_TIMEOUT,
+                                        activation ->
+                                                !activation.conflictsWithRollout(rollout.number(), rollout.version())))
+                                .filter(activations -> !rollout.isComplete()
+                                        || activations.stream()
+                                                .anyMatch(activation -> isActivationOf(activation, rollout))),
+                        PLUGIN_TIMEOUT,
+                        () -> "no node reports when the plug-ins were deployed; start a worker: version="
+                                + rollout.version())
+                .stream()
+                .filter(activation ->
+                        activation.rolloutNumber() > known.rolloutNumber() || isActivationOf(activation, rollout))
+                .toList();
     }
 
     @Override

@@ -237,6 +237,24 @@ class DeploymentFaultsIT {
                 .isEmpty();
     }
 
+    @Test
+    void reportsTimesOfDeploymentsWithoutWorkers() throws IOException {
+        long firstStartMillis = System.currentTimeMillis();
+        deployVersion("first");
+        long secondStartMillis = System.currentTimeMillis();
+        deployVersion("second");
+        cluster.getCluster().killNodes(List.of(WORKER_ID));
+
+        List<PluginActivation> activations = new ClusterSource(
+                        cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
+                .fetchActivations(new PluginActivation(0, "", 0));
+
+        assertThat(activations).map(PluginActivation::rolloutNumber).containsExactly(1L, 2L);
+        assertThat(activations.getFirst().wallClockMillis())
+                .isBetween(firstStartMillis, activations.getLast().wallClockMillis());
+        assertThat(activations.getLast().wallClockMillis()).isBetween(secondStartMillis, System.currentTimeMillis());
+    }
+
     private void replaceWorkerDisk() {
         cluster.getCluster().killNodes(List.of(WORKER_ID));
         DurableFiles.deleteRecursively(cluster.getCluster().getDirectory().getDataDirectory(WORKER_ID));

@@ -6,13 +6,18 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A worker's durable record of when it first ran each rollout. Each entry is the name of an empty file. */
+/** A node's durable record of when it first saw each rollout take effect. Each entry is the name of an empty file. */
 record ActivationLog(Path directory) {
     private static final Pattern FILE_NAME = Pattern.compile("(\\d{1,18})-([0-9a-f]{16})-(\\d{1,18})");
 
     /** Ignores a repetition, which follows each restart. */
     void recordActivation(PluginActivation activation) {
         deleteConflictingActivations(activation.rolloutNumber(), activation.version());
+        addActivation(activation);
+    }
+
+    /** Keeps the entries of later rollouts, because a lock replica replays earlier ones after a restart. */
+    void addActivation(PluginActivation activation) {
         if (listActivations().stream()
                 .noneMatch(known -> known.rolloutNumber() == activation.rolloutNumber()
                         && known.version().equals(activation.version()))) {

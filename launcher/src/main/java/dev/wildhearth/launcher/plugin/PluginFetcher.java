@@ -6,7 +6,6 @@ import dev.wildhearth.launcher.Cluster;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.nio.file.Path;
@@ -77,13 +76,13 @@ public record PluginFetcher(Cluster cluster) {
     }
 
     /**
-     * Returns the earliest activation of each rollout that a worker reports within {@code timeout} and that
+     * Returns the earliest activation of each rollout that a node reports within {@code timeout} and that
      * {@code filter} accepts, oldest first.
      */
     public List<PluginActivation> fetchActivations(Duration timeout, Predicate<PluginActivation> filter) {
-        var responses = cluster.getConfig().getNodes(Role.WORKER).stream()
-                .map(worker -> RunningPlugins.sendRequest(
-                        cluster.getAdminContext(), worker, new PluginProtocol.ListActivations(), timeout))
+        var responses = listStoringNodes().stream()
+                .map(nodeId -> RunningPlugins.sendRequest(
+                        cluster.getAdminContext(), nodeId, new PluginProtocol.ListActivations(), timeout))
                 .toList();
         var activationsByNumber = new TreeMap<Long, PluginActivation>();
         for (var response : responses) {
@@ -102,9 +101,7 @@ public record PluginFetcher(Cluster cluster) {
     /** Writes the jars of {@code version} into the empty {@code outputDirectory}, from a node or the cluster directory. */
     public void copyVersion(String version, Path outputDirectory) {
         ClusterDirectory directory = cluster.getDirectory();
-        List<NodeId> nodeIds = PluginStore.STORING_ROLES.stream()
-                .flatMap(role -> cluster.getConfig().getNodes(role).stream())
-                .toList();
+        List<NodeId> nodeIds = listStoringNodes();
         DurableFiles.createDirectories(outputDirectory);
         Optional<RunningPlugins> remote = RunningPlugins.findVersion(cluster.getAdminContext(), nodeIds, version);
         if (remote.isPresent()) {
@@ -125,5 +122,11 @@ public record PluginFetcher(Cluster cluster) {
                     "no worker or lock replica has the deployed plug-ins; start one that has them, or deploy them again: version="
                             + version);
         }
+    }
+
+    private List<NodeId> listStoringNodes() {
+        return PluginStore.STORING_ROLES.stream()
+                .flatMap(role -> cluster.getConfig().getNodes(role).stream())
+                .toList();
     }
 }

@@ -39,7 +39,7 @@ public final class PluginProtocol {
     @Tag(4)
     public record StageVersion(String version) implements Request {}
 
-    /** Lists when the worker first ran each deployed version. */
+    /** Lists when each deployed version took effect, as the node saw it. */
     @Tag(30)
     public record ListActivations() implements Request {}
 

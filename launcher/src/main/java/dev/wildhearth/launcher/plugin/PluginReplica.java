@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Keeps the current and the previous version of the plug-ins on a lock replica's disk, outside the Raft state. */
+/** Keeps the current and the previous plug-ins, and the times of rollouts, on a lock replica's disk. */
 public final class PluginReplica {
     private static final Logger LOGGER = LoggerFactory.getLogger(PluginReplica.class);
     private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
@@ -42,6 +43,8 @@ public final class PluginReplica {
     private final PluginStore store;
     private final BlockingExecutor executor;
     private final Map<String, Schedule> schedulesByVersion = new HashMap<>();
+    private final ActivationLog activations;
+    private long recordedRolloutNumber;
 
     /** {@code rolloutSource} and {@code hasSession} read this replica's state, so they need no leader. */
     public PluginReplica(
@@ -55,13 +58,33 @@ public final class PluginReplica {
         // A replica runs no plug-ins, and nothing creates this directory.
         Path emptyDirectory = directory.getTemporaryDirectory(context.nodeId()).resolve("plugins");
         store = new PluginStore(context, directory, PluginSnapshot.openDirectory(emptyDirectory));
+        activations = PluginStore.openActivationLog(directory, context.nodeId());
         executor = context.loop().createBackgroundExecutor("plugin-fetcher");
     }
 
     /** Call it on the node's event loop. */
     public void startReplication() {
         store.startServing(this::storeVersion);
-        context.loop().scheduleRepeating(POLL_INTERVAL, this::storeDueVersions);
+        context.loop().scheduleRepeating(POLL_INTERVAL, () -> {
+            recordActivation();
+            storeDueVersions();
+        });
+    }
+
+    private void recordActivation() {
+        PluginRollout rollout = rolloutSource.get();
+        if (rollout.isComplete() && rollout.number() > recordedRolloutNumber) {
+            recordedRolloutNumber = rollout.number();
+            writeActivation(new PluginActivation(
+                    rollout.number(), rollout.version(), context.loop().getWallClockMillis()));
+        }
+    }
+
+    private void writeActivation(PluginActivation activation) {
+        executor.submit(Executors.callable(() -> activations.addActivation(activation)), _ -> {}, failure -> {
+            LOGGER.warn("cannot record the activation: cause={}", failure.toString());
+            context.loop().schedule(VERIFICATION_INTERVAL, () -> writeActivation(activation));
+        });
     }
 
     private void storeDueVersions() {
@@ -101,6 +124,8 @@ public final class PluginReplica {
     }
 
     private void storeVersion(String version, Consumer<PluginProtocol.Response> callback) {
+        // The next deployment may start before the next poll.
+        recordActivation();
         List<NodeId> peers = PluginStore.listPeers(context);
         List<String> usedVersions = Stream.concat(rolloutSource.get().listVersions().stream(), Stream.of(version))
                 .toList();

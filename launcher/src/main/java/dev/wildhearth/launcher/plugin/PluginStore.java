@@ -68,8 +68,8 @@ public final class PluginStore {
                 .map(root::resolve);
     }
 
-    private static ActivationLog openActivationLog(ClusterDirectory directory, NodeId workerId) {
-        return new ActivationLog(directory.getDataDirectory(workerId).resolve("plugin-activations"));
+    static ActivationLog openActivationLog(ClusterDirectory directory, NodeId nodeId) {
+        return new ActivationLog(directory.getDataDirectory(nodeId).resolve("plugin-activations"));
     }
 
     /** Blocking. */
