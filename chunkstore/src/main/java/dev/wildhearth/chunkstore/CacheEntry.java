@@ -92,7 +92,12 @@ final class CacheEntry {
                 + (terrain == null ? 0 : terrain.length);
     }
 
-    ResourceImage encodeBlockImage() {
+    /** Returns what a viewer gets, without a chunk's terrain if that is not loaded. */
+    ResourceImage encodeViewImage(boolean isBlocksOnly) {
+        return isBlocksOnly && terrain != null ? encodeBlockImage() : encodeImage(terrain != null, !id.isChunk());
+    }
+
+    private ResourceImage encodeBlockImage() {
         return new ResourceImage(
                 id, ResourceImage.encodeBlockState((Chunk) getResource()), requireNonNull(terrain), ABSENT);
     }

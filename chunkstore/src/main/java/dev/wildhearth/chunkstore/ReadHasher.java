@@ -5,6 +5,7 @@ import dev.wildhearth.chunkstore.storage.RowChecksums;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.cluster.store.ReadDigest;
 import dev.wildhearth.world.Chunk;
+import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.Terrain;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -16,13 +17,19 @@ final class ReadHasher {
     private ReadHasher() {}
 
     /**
-     * Hashes {@code image}, a result of {@link CacheEntry#encodeImage}. Block changes count only together with the terrain
+     * Hashes {@code image}, which {@code entry} has encoded, with the whole state. Block changes count only together with the terrain
      * that they refer to. If {@code isExact}, a malformed terrain throws {@code DecodingException}.
      */
     static ReadDigest hashImage(CacheEntry entry, ResourceImage image, int omittedBytes, boolean isExact) {
         byte[] state =
                 entry.resource instanceof Chunk chunk ? ResourceImage.encodeStateWithoutBlocks(chunk) : image.state();
         return addBlocks(entry, image, addBytes(addBytes(omittedBytes, state), image.customData()), isExact);
+    }
+
+    static ReadDigest hashVersion(Resource resource, boolean isBlocksOnly, long position) {
+        long version =
+                isBlocksOnly && resource instanceof Chunk chunk ? chunk.getBlockVersion() : resource.getVersion();
+        return ReadDigest.ofExactHash(position, version, version);
     }
 
     /** A listing has no version, so only two at one position can contradict each other. */

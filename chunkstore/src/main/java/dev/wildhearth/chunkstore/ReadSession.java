@@ -24,7 +24,7 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Answers one worker's calls. */
+/** Answers one client's calls. */
 final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     private static final int MAX_LOADING_CALLS = 32;
     private static final int MAX_MESSAGE_BYTES = 256 << 10;
@@ -124,8 +124,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     private void awaitPosition(PendingCall pending, long position) {
         pending.waiter = pending.partition.awaitPosition(position, () -> {
             pending.recheckTimer.cancel();
-            admissionQueue.addRequest(
-                    pending, pending.call.recheck().isPresent() || !includesTerrain(pending.call.query()));
+            admissionQueue.addRequest(pending, pending.call.recheck().isPresent() || isUrgent(pending.call.query()));
         });
     }
 
@@ -141,6 +140,18 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                 ReadDigest digest = ReadHasher.hashListing(listing, partition.getPosition());
                 finishCall(pending, createVote(pending.call, digest, () -> new ReadProtocol.Machines(listing)));
             }
+            case ReadProtocol.ReadView read ->
+                loader.loadForViewer(
+                        partition,
+                        read.resourceId(),
+                        read.resourceId().isChunk(),
+                        (entry, _) -> finishLoad(pending, () -> readView(pending.call, read, entry)));
+            case ReadProtocol.ReadVersion read ->
+                loader.loadForViewer(
+                        partition,
+                        read.resourceId(),
+                        false,
+                        (entry, _) -> finishLoad(pending, () -> readVersion(pending.call, read, entry)));
             case ReadProtocol.ReadResource read ->
                 loader.loadForWorker(
                         partition,
@@ -150,6 +161,14 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
                         (entry, padding) ->
                                 finishLoad(pending, () -> readResource(pending.call, read, entry, padding)));
         }
+    }
+
+    private static boolean isUrgent(ReadProtocol.Query query) {
+        return switch (query) {
+            case ReadProtocol.ReadView read -> !read.resourceId().isChunk();
+            case ReadProtocol.ReadVersion _ -> false;
+            default -> !includesTerrain(query);
+        };
     }
 
     private static boolean includesTerrain(ReadProtocol.Query query) {
@@ -175,6 +194,19 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
             ReadProtocol.Call call, ReadDigest digest, Supplier<ReadProtocol.Content> contentSupplier) {
         return new ReadProtocol.Vote(
                 digest, call.needsContent() ? Optional.of(contentSupplier.get()) : Optional.empty());
+    }
+
+    private static ReadProtocol.Vote readView(ReadProtocol.Call call, ReadProtocol.ReadView read, CacheEntry entry) {
+        ResourceImage image = entry.encodeViewImage(read.isBlocksOnly());
+        ReadDigest digest = ReadHasher.hashImage(entry, image, 0, call.recheck().isPresent());
+        return createVote(call, digest, () -> new ReadProtocol.Image(image, 0, digest.position()));
+    }
+
+    private static ReadProtocol.Vote readVersion(
+            ReadProtocol.Call call, ReadProtocol.ReadVersion read, CacheEntry entry) {
+        ReadDigest digest =
+                ReadHasher.hashVersion(entry.getResource(), read.isBlocksOnly(), entry.partition.getPosition());
+        return createVote(call, digest, () -> new ReadProtocol.Version(digest.version()));
     }
 
     private static ReadProtocol.Vote readResource(

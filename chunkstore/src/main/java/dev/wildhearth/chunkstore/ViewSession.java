@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.cluster.store.ReadDigest;
 import dev.wildhearth.cluster.store.ViewProtocol;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Metrics;
@@ -13,6 +14,7 @@ import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,10 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
         /** Before the choice of a branch, the same version may have had other content. */
         boolean precedesBranch() {
             return command.minPosition() < partition.status.branchPosition();
+        }
+
+        Optional<ReadDigest> filterDigest(ReadDigest digest) {
+            return partition.isCounted() ? Optional.of(digest) : Optional.empty();
         }
 
         boolean hasVersionOf(Resource resource) {
@@ -116,7 +122,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
         ResourceId id = request.command.resourceId();
         Resource cached = cache.findResource(request.partition, id);
         if (cached != null && request.hasVersionOf(cached)) {
-            resumeSubscription(request);
+            resumeSubscription(request, cached);
         } else {
             // A login waits for a player record, and players are looking at a chunk that changed during a failover.
             admissionQueue.addRequest(request, !id.isChunk() || (cached != null && request.command.nextVersion() > 0));
@@ -138,7 +144,7 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
     private void answerRequest(PendingRequest request, CacheEntry entry, boolean hasRequestedTerrain) {
         if (request.equals(getPendingRequests(request.partition.index).get(entry.id.value()))) {
             if (request.hasVersionOf(entry.getResource())) {
-                resumeSubscription(request);
+                resumeSubscription(request, entry.getResource());
             } else if (entry.id.isChunk() && entry.terrain == null && hasRequestedTerrain) {
                 getPendingRequests(request.partition.index).remove(entry.id.value());
                 service.removeSubscriber(request.partition.index, entry.id.value(), sender);
@@ -151,26 +157,30 @@ final class ViewSession implements ConnectionHandler<ViewProtocol.Commands> {
                 return;
             } else {
                 snapshots.increment();
-                ResourceImage image = request.command.isBlocksOnly() && entry.id.isChunk()
-                        ? entry.encodeBlockImage()
-                        : entry.encodeImage(entry.id.isChunk(), !entry.id.isChunk());
+                ResourceImage image = entry.encodeViewImage(request.command.isBlocksOnly());
                 activateSubscription(
                         request,
                         new ViewProtocol.Snapshot(
                                 request.command.requestId(),
                                 image,
                                 request.partition.getPosition(),
-                                request.precedesBranch()));
+                                request.precedesBranch(),
+                                request.filterDigest(ReadHasher.hashImage(entry, image, 0, false))));
             }
         }
         admissionQueue.finishRequest();
     }
 
-    private void resumeSubscription(PendingRequest request) {
+    private void resumeSubscription(PendingRequest request, Resource resource) {
+        long position = request.partition.getPosition();
         ViewProtocol.Subscribe command = request.command;
         activateSubscription(
                 request,
-                new ViewProtocol.Resumed(command.requestId(), command.resourceId(), request.partition.getPosition()));
+                new ViewProtocol.Resumed(
+                        command.requestId(),
+                        command.resourceId(),
+                        position,
+                        request.filterDigest(ReadHasher.hashVersion(resource, command.isBlocksOnly(), position))));
     }
 
     private void activateSubscription(PendingRequest request, ViewProtocol.Event firstEvent) {

@@ -10,6 +10,7 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.world.AreaId;
+import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -49,6 +50,77 @@ class MajorityReadTest {
         assertRepairEnds();
     }
 
+    @ParameterizedTest
+    @EnumSource(
+            names = {
+                "MISSING_STATE",
+                "WRONG_SLOT",
+                "WRONG_BLOCK_CHANGE",
+                "WRONG_TERRAIN",
+                "MISSING_TERRAIN",
+                "HIGHER_VERSION"
+            })
+    void viewWaitsForSecondIntactCopyAndStartsRepair(WrongRow kind) throws IOException {
+        leaveOneIntactCopy(kind);
+
+        cluster.viewer.subscribe(CHUNK_ID, 0);
+
+        assertViewWaitsForThirdStore();
+        assertThat(StoreCluster.describeContents(cluster.viewer.resources.get(CHUNK_ID))
+                        .subList(0, 2))
+                .isEqualTo(StoreCluster.describeContents(cluster.log.copyResource(CHUNK_ID))
+                        .subList(0, 2));
+        assertRepairEnds();
+    }
+
+    @Test
+    void missingRowConfirmsNoChunkAsUnedited() throws IOException {
+        leaveOneIntactCopy(WrongRow.MISSING_STATE);
+
+        cluster.viewer.subscribeToEditedBlocks(CHUNK_ID, 0);
+
+        assertViewWaitsForThirdStore();
+    }
+
+    /** No comparison runs, because the other stores' disks are full. */
+    @Test
+    void viewThatResumesAtOldRowGetsMissedEdit() throws IOException {
+        ResourceId playerId = ResourceId.ofPlayer(5000);
+        cluster.viewer.subscribe(playerId, 0);
+        cluster.waitUntil(cluster.viewer::areAllCurrent);
+        cluster.clientView.setStores();
+        cluster.log.commitEdit(playerId, new Mutation.SetConnection(1, 1));
+        deleteStateRow(playerId);
+        cluster.stores.subList(1, 3).forEach(store -> store.getMemoryRows().setFull(true));
+        preferredStore.waitUntilServing();
+
+        cluster.clientView.setStores(0, 1, 2);
+        runMillis(300);
+
+        assertThat(cluster.viewer.resources.get(playerId).getVersion()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void viewsChunkThatChangesFasterThanStoresAnswer(boolean isBlocksOnly) {
+        cluster.simulation.getNetwork().setDelay(Duration.ofMillis(20), Duration.ofMillis(80));
+
+        if (isBlocksOnly) {
+            cluster.viewer.subscribeToBlocks(CHUNK_ID, 0);
+        } else {
+            cluster.viewer.subscribe(CHUNK_ID, 0);
+        }
+        for (int index = 0; index < 2000; index++) {
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 777));
+            runMillis(1);
+        }
+
+        assertThat(cluster.viewer.snapshotCount).isPositive();
+        cluster.waitUntil(cluster.viewer::areAllCurrent);
+        assertThat(IntStream.range(0, 2000).map(((Chunk) cluster.viewer.resources.get(CHUNK_ID))::getBlock))
+                .containsOnly(777);
+    }
+
     @Test
     void listsMachinesThatOneIndexLacks() throws IOException {
         leaveOneIntactCopy(WrongRow.MISSING_MACHINE_INDEX);
@@ -84,11 +156,8 @@ class MajorityReadTest {
         ResourceId playerId = ResourceId.ofPlayer(5000);
         cluster.stores.get(1).feed.isStalled = true;
         cluster.log.commitEdit(playerId, new Mutation.SetCustomData("key", new byte[1]));
-        cluster.waitUntil(() -> preferredStore.getFlushedPosition() == cluster.log.getPosition());
         thirdStore.node.crash();
-        preferredStore.rows.writeChanges(List.of(new RowChange.Put(
-                Table.STATE, StoreCluster.WORLD.getPartition(playerId), playerId.value(), new byte[0])));
-        preferredStore.restartOn(preferredStore.rows);
+        deleteStateRow(playerId);
         runMillis(45_000);
         var position = new CompletableFuture<Long>();
 
@@ -153,6 +222,21 @@ class MajorityReadTest {
         runMillis(10_000);
 
         assertThat(read).isNotDone();
+    }
+
+    private void deleteStateRow(ResourceId id) throws IOException {
+        cluster.waitUntil(() -> preferredStore.getFlushedPosition() == cluster.log.getPosition());
+        preferredStore.rows.writeChanges(
+                List.of(new RowChange.Put(Table.STATE, StoreCluster.WORLD.getPartition(id), id.value(), new byte[0])));
+        preferredStore.restartOn(preferredStore.rows);
+    }
+
+    private void assertViewWaitsForThirdStore() {
+        runMillis(5000);
+        assertThat(cluster.viewer.resources).isEmpty();
+        thirdStore.restartOn(thirdStore.rows);
+        cluster.waitUntil(() -> !cluster.viewer.resources.isEmpty());
+        assertThat(cluster.viewer.resources.get(CHUNK_ID).getVersion()).isEqualTo(2);
     }
 
     private void leaveOneIntactCopy(WrongRow kind) throws IOException {

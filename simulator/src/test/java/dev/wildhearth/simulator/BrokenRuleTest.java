@@ -11,7 +11,6 @@ import dev.wildhearth.checker.Verdict;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
-import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -64,7 +63,7 @@ class BrokenRuleTest {
     void detectsReadBeforeFence() {
         assertForkedHistory(
                 SHORT_IDLE_TIMEOUT,
-                (node, _) -> SingleCopyAssembly.restrictWorkerToStore(node, new NodeId(Role.CHUNKSTORE, 1)),
+                (node, _) -> SingleCopyAssembly.restrictToStore(node, Role.WORKER, new NodeId(Role.CHUNKSTORE, 1)),
                 BrokenAssemblies::breakFenceBeforeRead,
                 cluster -> {
                     PlayerClient first = cluster.logIn(1);
@@ -143,20 +142,26 @@ class BrokenRuleTest {
 
     @Test
     void detectsIgnoredViewCursor() {
-        assertViolation(BrokenAssemblies::breakViewCursor, Invariant.MONOTONIC_VIEWS, cluster -> {
-            List<NodeId> chunkStores =
-                    cluster.listInitialStores(new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId());
-            PlayerClient player = cluster.logIn(cluster.findPlayerOnOtherStores(chunkStores));
-            cluster.startClient(1, 1);
-            cluster.runMillis(200);
-            // The second gateway keeps an old copy of the chunk, but can still read the player's record for the login.
-            Fault lag = cluster.links.blockOneWay(chunkStores, List.of(new NodeId(Role.GATEWAY, 1)));
-            cluster.saveEdit(player, Town.changeAllChunks());
-            cluster.runMillis(100);
-            player.getSdk().reconnect();
-            cluster.saveEdit(player, Town.changeAllChunks());
-            lag.reversal().run();
-        });
+        assertViolation(
+                (node, world) -> SingleCopyAssembly.restrictGatewayToOtherStore(
+                        node, world, TestCluster.toBlockPosition(CHEST).getChunkId()),
+                BrokenAssemblies::breakViewCursor,
+                Invariant.MONOTONIC_VIEWS,
+                cluster -> {
+                    List<NodeId> chunkStores =
+                            cluster.listInitialStores(new BlockPosition(CHEST.getX(), 0, CHEST.getZ()).getChunkId());
+                    PlayerClient player = cluster.logIn(cluster.findPlayerOnOtherStores(chunkStores));
+                    cluster.startClient(1, 1);
+                    cluster.runMillis(200);
+                    // The second gateway keeps an old copy of the chunk, but can still read the player's record for the
+                    // login.
+                    Fault lag = cluster.links.blockOneWay(chunkStores, List.of(new NodeId(Role.GATEWAY, 1)));
+                    cluster.saveEdit(player, Town.changeAllChunks());
+                    cluster.runMillis(100);
+                    player.getSdk().reconnect();
+                    cluster.saveEdit(player, Town.changeAllChunks());
+                    lag.reversal().run();
+                });
     }
 
     @Test
@@ -292,19 +297,34 @@ class BrokenRuleTest {
             BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
             Invariant expectedInvariant,
             Consumer<TestCluster> scenario) {
-        assertThat(runScenario(SHORT_IDLE_TIMEOUT, ServerAssembly::new, scenario)
+        assertViolation((node, _) -> node, brokenAssembly, expectedInvariant, scenario);
+    }
+
+    private static void assertViolation(
+            BiFunction<NodeContext, WorldSettings, NodeContext> contextDecorator,
+            BiFunction<NodeContext, WorldSettings, ServerAssembly> brokenAssembly,
+            Invariant expectedInvariant,
+            Consumer<TestCluster> scenario) {
+        assertThat(runScenario(
+                                SHORT_IDLE_TIMEOUT,
+                                (node, world) -> new ServerAssembly(contextDecorator.apply(node, world), world),
+                                scenario)
                         .violations())
                 .isEmpty();
-        assertThat(runScenario(SHORT_IDLE_TIMEOUT, brokenAssembly, scenario).violationCounts())
+        assertThat(runScenario(
+                                SHORT_IDLE_TIMEOUT,
+                                (node, world) -> brokenAssembly.apply(contextDecorator.apply(node, world), world),
+                                scenario)
+                        .violationCounts())
                 .containsKey(expectedInvariant);
     }
 
     private static NodeContext restrictToFirstPlayerStore(NodeContext node, WorldSettings world) {
-        PartitionMap.Assignment assignment = PartitionMap.createInitial(node.topology(), world.partitionCount())
-                .assignments()
-                .get(world.getPartition(ResourceId.ofPlayer(1)));
-        return SingleCopyAssembly.restrictWorkerToStore(
-                node, assignment.servingStores().getFirst());
+        return SingleCopyAssembly.restrictToStore(
+                node,
+                Role.WORKER,
+                SingleCopyAssembly.listStores(node, world, ResourceId.ofPlayer(1))
+                        .getFirst());
     }
 
     /** A second write of one version stops its partition, so the checker cannot collect the final state. */

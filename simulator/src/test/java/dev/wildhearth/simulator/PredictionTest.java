@@ -25,6 +25,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -175,10 +176,13 @@ class PredictionTest {
 
     @Test
     void nextGatewayConfirmsNoChunkThatLacksAnEditFromTheLostConnection() {
-        try (var cluster = new TestCluster()) {
-            Position block = BLOCKS.getFirst();
-            List<NodeId> chunkStores =
-                    cluster.listInitialStores(TestCluster.toBlockPosition(block).getChunkId());
+        Position block = BLOCKS.getFirst();
+        ResourceId chunkId = TestCluster.toBlockPosition(block).getChunkId();
+        try (var cluster = new TestCluster(
+                SimulationSettings.DEFAULTS,
+                (node, world) -> new ServerAssembly(
+                        SingleCopyAssembly.restrictGatewayToOtherStore(node, world, chunkId), world))) {
+            List<NodeId> chunkStores = cluster.listInitialStores(chunkId);
             var player = new PredictingPlayer(cluster, cluster.findPlayerOnOtherStores(chunkStores), SETTINGS);
             cluster.startClient(1, 1);
             cluster.runMillis(500);

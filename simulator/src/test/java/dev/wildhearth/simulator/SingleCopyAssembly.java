@@ -17,6 +17,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.worker.WorkerClients;
+import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
@@ -33,9 +34,9 @@ final class SingleCopyAssembly extends ServerAssembly {
         this.isRunning = isRunning;
     }
 
-    /** Returns a context in which a worker takes {@code store} for the only copy of that store's partitions. */
+    /** Returns a context in which a node of {@code role} takes {@code store} for the only copy of that store's partitions. */
     @SuppressWarnings("unchecked")
-    static NodeContext restrictWorkerToStore(NodeContext node, NodeId store) {
+    static NodeContext restrictToStore(NodeContext node, Role role, NodeId store) {
         Network network = Proxies.replaceMethod(Network.class, node.network(), "connect", arguments -> {
             var handler = (ConnectionHandler<Object>) arguments[2];
             return node.network()
@@ -50,7 +51,24 @@ final class SingleCopyAssembly extends ServerAssembly {
                                             messages -> handler.onMessage(restrictMap(messages[0], store)))
                                     : handler);
         });
-        return node.nodeId().role() == Role.WORKER ? Proxies.replaceDevices(node, network, node.disk()) : node;
+        return node.nodeId().role() == role ? Proxies.replaceDevices(node, network, node.disk()) : node;
+    }
+
+    /** Lets a gateway read from one store alone, which has no copy of {@code resourceId}. */
+    static NodeContext restrictGatewayToOtherStore(NodeContext node, WorldSettings world, ResourceId resourceId) {
+        List<NodeId> copies = listStores(node, world, resourceId);
+        NodeId store = node.topology().getNodes(Role.CHUNKSTORE).stream()
+                .filter(candidate -> !copies.contains(candidate))
+                .findFirst()
+                .orElseThrow();
+        return restrictToStore(node, Role.GATEWAY, store);
+    }
+
+    static List<NodeId> listStores(NodeContext node, WorldSettings world, ResourceId resourceId) {
+        return PartitionMap.createInitial(node.topology(), world.partitionCount())
+                .assignments()
+                .get(world.getPartition(resourceId))
+                .servingStores();
     }
 
     private static Object restrictMap(Object message, NodeId store) {

@@ -3,6 +3,8 @@ package dev.wildhearth.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.simulator.cluster.ClusterNode;
@@ -15,6 +17,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -44,6 +47,7 @@ class WrongRowTest {
     void missingRowOfOneCopyReachesNoEdit() {
         cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
         leaveOnlyRevertedCopy(new MemoryRowStore());
+        stores.get(1).ensureRunning();
 
         var _ = cluster.startEdit(player, Town.installChest(CHEST, 30, 0));
         cluster.runMillis(3000);
@@ -52,6 +56,25 @@ class WrongRowTest {
 
         assertThat(fetchStatus().describeStops()).isEmpty();
         assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+    }
+
+    @Test
+    void oldChestOfOneCopyYieldsNoItemTwice() {
+        cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+        cluster.runMillis(5000);
+        MemoryRowStore olderRows = damagedStore.getRows().copy();
+        cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(5)));
+        leaveOnlyRevertedCopy(olderRows);
+        stores.get(1).ensureRunning();
+
+        CompletableFuture<EditResult> withdrawal =
+                cluster.startEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(5)));
+        cluster.runMillis(3000);
+        stores.forEach(ClusterNode::ensureRunning);
+
+        assertThat(cluster.waitForResult(withdrawal).isSaved()).isFalse();
+        cluster.waitUntil(() -> cluster.servers.sumMetric("store_outvoted_copies_total") > 0);
+        cluster.assertInvariantsHold();
     }
 
     private void leaveOnlyRevertedCopy(MemoryRowStore olderRows) {

@@ -11,7 +11,7 @@ import dev.wildhearth.world.WorldSettings;
 import java.util.List;
 import java.util.Optional;
 
-/** Reads and machine listings, from a worker to a chunk store. The store sends empty {@link Replies} as it accepts. */
+/** Reads and machine listings, from a worker or gateway to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
             Protocol.of("store-read", 5, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
@@ -68,6 +68,24 @@ public final class ReadProtocol {
         @Override
         public int getPartition(WorldSettings world) {
             return world.getPartition(areaId.getFirstChunk());
+        }
+    }
+
+    /** Answered by an {@link Image} with the parts of a {@link ViewProtocol.Snapshot}. */
+    @Tag(3)
+    public record ReadView(ResourceId resourceId, boolean isBlocksOnly) implements Query {
+        @Override
+        public int getPartition(WorldSettings world) {
+            return world.getPartition(resourceId);
+        }
+    }
+
+    /** Answered by {@link Version}, which is the block version if {@code isBlocksOnly}. */
+    @Tag(4)
+    public record ReadVersion(ResourceId resourceId, boolean isBlocksOnly) implements Query {
+        @Override
+        public int getPartition(WorldSettings world) {
+            return world.getPartition(resourceId);
         }
     }
 
@@ -134,4 +152,8 @@ public final class ReadProtocol {
     /** An area's machines. */
     @Tag(2)
     public record Machines(MachineIndex.Listing listing) implements Content {}
+
+    /** A resource's version. */
+    @Tag(3)
+    public record Version(long version) implements Content {}
 }

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -57,6 +58,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     /** Limit for each partition, so that one whose copies are all down delays no other. */
     private static final int MAX_ACTIVE_CALLS = 64;
 
+    /** A background call starts only while its partition has fewer active calls. */
+    private static final int MAX_BACKGROUND_CALLS = 8;
+
     /** Limit on the contents that wait for a second copy's digest. Others are read again. */
     private static final long MAX_CANDIDATE_BYTES = 16 << 20;
 
@@ -76,6 +80,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private final Long2ObjectLinkedOpenHashMap<PendingCall> activeCalls = new Long2ObjectLinkedOpenHashMap<>();
     private final int[] activeCallCounts;
     private final List<LinkedHashSet<PendingCall>> queuedCalls;
+    private final List<LinkedHashSet<PendingCall>> backgroundCalls;
     private final long[] nextReportNanos;
 
     private @Nullable AreaWatch areaWatch;
@@ -97,6 +102,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         Arrays.fill(nextReportNanos, loop.getMonotonicNanos());
         activeCallCounts = new int[world.partitionCount()];
         queuedCalls = Stream.generate(LinkedHashSet<PendingCall>::new)
+                .limit(world.partitionCount())
+                .toList();
+        backgroundCalls = Stream.generate(LinkedHashSet<PendingCall>::new)
                 .limit(world.partitionCount())
                 .toList();
         sendPacer = new Pacer(loop, SEND_INTERVAL, this::sendCalls).withName("store_read");
@@ -144,15 +152,53 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         activeCalls.clear();
     }
 
+    /**
+     * Reads at {@code position} or later, and counts {@code vote}, which {@code store} has cast at that position.
+     * {@code callback} receives the agreed content and its position, never inside this call.
+     *
+     * @return an action that cancels the call
+     */
+    Runnable confirmVote(
+            ReadProtocol.Query query,
+            long position,
+            NodeId store,
+            Optional<Vote> vote,
+            boolean isBackground,
+            ObjLongConsumer<Content> callback) {
+        var pending = new PendingCall(++lastCallId, position, query, query.getPartition(world), callback);
+        vote.ifPresent(value -> addVote(pending, store, value, 0));
+        if (candidateBytes > MAX_CANDIDATE_BYTES) {
+            setCandidate(pending, null);
+        }
+        LinkedHashSet<PendingCall> queue = (isBackground ? backgroundCalls : queuedCalls).get(pending.partition);
+        queue.add(pending);
+        activateNextCall(pending.partition);
+        return () -> {
+            setCandidate(pending, null);
+            queue.remove(pending);
+            queuedCalls.get(pending.partition).remove(pending);
+            if (activeCalls.containsKey(pending.callId)) {
+                deactivateCall(pending);
+            }
+        };
+    }
+
     private void submitCall(ReadProtocol.Query query, long minPosition, ObjLongConsumer<Content> callback) {
         enqueueCall(new PendingCall(++lastCallId, minPosition, query, query.getPartition(world), callback));
     }
 
     private void enqueueCall(PendingCall pending) {
-        if (activeCallCounts[pending.partition] < MAX_ACTIVE_CALLS) {
-            activateCall(pending);
-        } else {
-            queuedCalls.get(pending.partition).add(pending);
+        queuedCalls.get(pending.partition).add(pending);
+        activateNextCall(pending.partition);
+    }
+
+    private void activateNextCall(int partition) {
+        if (activeCallCounts[partition] < MAX_ACTIVE_CALLS
+                && !queuedCalls.get(partition).isEmpty()) {
+            activateCall(queuedCalls.get(partition).removeFirst());
+        } else if (activeCallCounts[partition] < MAX_BACKGROUND_CALLS
+                && !backgroundCalls.get(partition).isEmpty()) {
+            activateCall(backgroundCalls.get(partition).removeFirst());
         }
     }
 
@@ -168,9 +214,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         setCandidate(pending, null);
         activeCalls.remove(pending.callId);
         activeCallCounts[pending.partition]--;
-        if (!queuedCalls.get(pending.partition).isEmpty()) {
-            activateCall(queuedCalls.get(pending.partition).removeFirst());
-        }
+        activateNextCall(pending.partition);
     }
 
     private int countCopies(PendingCall pending) {

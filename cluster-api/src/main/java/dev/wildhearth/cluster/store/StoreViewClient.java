@@ -42,6 +42,7 @@ public final class StoreViewClient implements ViewSource {
     private final PartitionView partitionView;
     private final Listener listener;
     private final SlowNodes slowNodes;
+    private final StoreReadClient reader;
     private final List<ViewRoute> routes;
     private final List<ViewRoute> routesToMove = new ArrayList<>();
     private final StoreLinks<ViewProtocol.Commands, ViewProtocol.Update, ViewLink> links;
@@ -66,8 +67,9 @@ public final class StoreViewClient implements ViewSource {
         this.partitionView = partitionView;
         this.listener = listener;
         slowNodes = context.slowNodes();
+        reader = new StoreReadClient(context, world, partitionView);
         routes = IntStream.range(0, world.partitionCount())
-                .mapToObj(partition -> new ViewRoute(partition, listener))
+                .mapToObj(partition -> new ViewRoute(partition, listener, reader, this::avoidLink))
                 .toList();
         links = new StoreLinks<>(
                 context, ViewProtocol.PROTOCOL, world.partitionCount(), partitionView, new LinkListener());
@@ -147,6 +149,7 @@ public final class StoreViewClient implements ViewSource {
     public void close() {
         healthTimer.cancel();
         links.close();
+        reader.close();
     }
 
     private ViewRoute getRoute(ResourceId resourceId) {
@@ -250,10 +253,7 @@ public final class StoreViewClient implements ViewSource {
             }
             case ViewProtocol.Snapshot snapshot -> {
                 link.acknowledgeSnapshot(snapshot);
-                ViewRoute route = getRoute(snapshot.image().resourceId());
-                if (!route.handleSnapshot(snapshot)) {
-                    avoidLink(route, link);
-                }
+                getRoute(snapshot.image().resourceId()).handleSnapshot(snapshot);
             }
             case ViewProtocol.TerrainFailed failure ->
                 getRoute(failure.chunkId()).handleTerrainFailure(failure);

@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.store;
 
 import dev.wildhearth.runtime.Connection;
+import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.SlowNodes;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,6 +38,10 @@ final class ViewLink {
 
     ViewLink(Connection<ViewProtocol.Commands> connection) {
         this.connection = connection;
+    }
+
+    NodeId getStore() {
+        return connection.getPeer();
     }
 
     void queueCommand(ViewProtocol.Command command) {

@@ -7,6 +7,7 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Subscriptions of a gateway at a chunk store. Snapshots and deltas share one ordered stream, so a delta cannot overtake
@@ -14,7 +15,7 @@ import java.util.List;
  */
 public final class ViewProtocol {
     public static final Protocol<Commands, Update> PROTOCOL =
-            Protocol.of("store-view", 3, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-view", 4, Commands.class, Update.class, Role.GATEWAY, Role.ADMIN);
 
     /** The store sends an update at this interval, unless it has sent one in the last half of it. */
     public static final Duration HEARTBEAT_INTERVAL = Duration.ofMillis(50);
@@ -72,13 +73,21 @@ public final class ViewProtocol {
      * Starts a subscription with the resource's contents.
      *
      * @param isNewBranch whether an operator has chosen a branch after the requested position
+     * @param digest that of a {@link ReadProtocol.ReadView}, if the copy counts
      */
     @Tag(1)
-    public record Snapshot(long requestId, ResourceImage image, long position, boolean isNewBranch) implements Event {}
+    public record Snapshot(
+            long requestId, ResourceImage image, long position, boolean isNewBranch, Optional<ReadDigest> digest)
+            implements Event {}
 
-    /** Starts a subscription whose subscriber already has the version at {@code position}. */
+    /**
+     * Starts a subscription whose subscriber already has the version at {@code position}.
+     *
+     * @param digest that of a {@link ReadProtocol.ReadVersion}, if the copy counts
+     */
     @Tag(2)
-    public record Resumed(long requestId, ResourceId resourceId, long position) implements Event {}
+    public record Resumed(long requestId, ResourceId resourceId, long position, Optional<ReadDigest> digest)
+            implements Event {}
 
     /** Alternating positions and encodings of {@code ResourceDelta}. */
     @Tag(3)

@@ -4,15 +4,18 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.ResourceImage;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** A gateway's subscriptions in one partition, which are all at one store. */
+/** A gateway's subscriptions in one partition, which are all at one store. A majority of the copies confirms how each starts. */
 final class ViewRoute {
     /** A move of all routes can take seconds, so a waiting login goes first, and then the views that change the most. */
     static final Comparator<ViewRoute> MOVE_ORDER = Comparator.<ViewRoute, Boolean>comparing(
@@ -25,6 +28,11 @@ final class ViewRoute {
 
     private final int partition;
     private final ViewSource.Listener listener;
+    private final StoreReadClient reader;
+
+    /** Runs if a snapshot is older than the delivered contents. */
+    private final BiConsumer<ViewRoute, ViewLink> onOlderSnapshot;
+
     private final Long2ObjectOpenHashMap<Subscription> subscriptions = new Long2ObjectOpenHashMap<>();
 
     /** Stores that recently reported the partition as unavailable. */
@@ -54,8 +62,14 @@ final class ViewRoute {
         /** Whether the current store has answered a request. Until then, deltas are ignored. */
         boolean isActive;
 
-        /** Whether the current store's answer was unusable. The next request ends this state. */
+        /** Whether the current store's answer is unusable or unconfirmed. The next request ends this state. */
         boolean isSuspended;
+
+        /** Whether only the current store has said that nothing was missed. The watermark waits meanwhile. */
+        boolean isUnconfirmed;
+
+        @Nullable
+        ViewConfirmation confirmation;
 
         /** Whether the next snapshot may differ from what was delivered under the same version. */
         boolean isSuspect;
@@ -74,7 +88,7 @@ final class ViewRoute {
         /** The version of the next delta. */
         long nextVersion;
 
-        /** The version of the last delta that was taken from a reply. The store repeats those up to it. */
+        /** The version of the last delta that was taken from a reply or from other copies. The store repeats those up to it. */
         long offeredVersion;
 
         /** The highest position requested or delivered. No store may serve an older state. */
@@ -83,7 +97,13 @@ final class ViewRoute {
         long watermark;
     }
 
-    ViewRoute(int partition, ViewSource.Listener listener) {
+    ViewRoute(
+            int partition,
+            ViewSource.Listener listener,
+            StoreReadClient reader,
+            BiConsumer<ViewRoute, ViewLink> onOlderSnapshot) {
+        this.reader = reader;
+        this.onOlderSnapshot = onOlderSnapshot;
         this.partition = partition;
         this.listener = listener;
     }
@@ -150,6 +170,7 @@ final class ViewRoute {
         if (subscription == null) {
             return;
         }
+        cancelConfirmation(subscription);
         inactiveCount -= subscription.isActive || subscription.isSuspended ? 0 : 1;
         if (link != null) {
             link.queueCommand(new ViewProtocol.Unsubscribe(resourceId));
@@ -185,17 +206,54 @@ final class ViewRoute {
         }
     }
 
-    /** Returns false if the snapshot is older than the delivered contents, so that one of two copies is wrong. */
-    boolean handleSnapshot(ViewProtocol.Snapshot snapshot) {
-        Subscription subscription = activate(snapshot.image().resourceId(), snapshot.requestId(), snapshot.position());
+    void handleSnapshot(ViewProtocol.Snapshot snapshot) {
+        ResourceId resourceId = snapshot.image().resourceId();
+        Subscription subscription = findRequester(resourceId, snapshot.requestId());
         if (subscription == null) {
-            return true;
+            return;
         }
+        var confirmation = new ViewConfirmation();
+        subscription.confirmation = confirmation;
+        if (!subscription.isActive) {
+            suspendSubscription(subscription);
+        }
+        var content = new ReadProtocol.Image(snapshot.image(), 0, snapshot.position());
+        // The callback must not retain the snapshot, which the reader may drop.
+        boolean isNewBranch = snapshot.isNewBranch();
+        long storeVersion = snapshot.image().readVersion();
+        confirmation.cancellation = reader.confirmVote(
+                new ReadProtocol.ReadView(resourceId, subscription.requestsBlocksOnly),
+                snapshot.position(),
+                requireNonNull(link).getStore(),
+                snapshot.digest().map(digest -> new ReadProtocol.Vote(digest, Optional.of(content))),
+                false,
+                (agreed, position) -> {
+                    subscription.confirmation = null;
+                    ResourceImage image = ((ReadProtocol.Image) agreed).image();
+                    if (resourceId.isChunk() && image.terrain().length == 0) {
+                        suspendSubscription(subscription);
+                        return;
+                    }
+                    confirmation
+                            .applyDeltas(
+                                    new ViewProtocol.Snapshot(
+                                            subscription.requestId, image, position, isNewBranch, Optional.empty()),
+                                    subscription.requestsBlocksOnly)
+                            .ifPresentOrElse(
+                                    current -> deliverSnapshot(subscription, current, storeVersion),
+                                    () -> replaceContents(resourceId, subscription));
+                });
+    }
+
+    /** The store continues with the deltas after {@code storeVersion}. */
+    private void deliverSnapshot(Subscription subscription, ViewProtocol.Snapshot snapshot, long storeVersion) {
+        activate(subscription, snapshot.position());
         long nextVersion = snapshot.image().readVersion() + 1;
         if (nextVersion < subscription.nextVersion && !snapshot.isNewBranch() && !subscription.isInvalidated) {
             suspendSubscription(subscription);
             reportMismatch();
-            return false;
+            onOlderSnapshot.accept(this, requireNonNull(link));
+            return;
         }
         awaitsPlayer &= snapshot.image().resourceId().isChunk();
         subscription.awaitsSnapshot = false;
@@ -208,21 +266,36 @@ final class ViewRoute {
             subscription.isInvalidated = false;
             listener.onBranchChosen(snapshot.image().resourceId());
         }
+        if (nextVersion - 1 > storeVersion) {
+            subscription.offeredVersion = nextVersion - 1;
+        }
         listener.onSnapshot(snapshot.image(), snapshot.position());
-        return true;
     }
 
     void handleTerrainFailure(ViewProtocol.TerrainFailed failure) {
-        Subscription subscription = subscriptions.get(failure.chunkId().value());
-        if (subscription != null && subscription.requestId == failure.requestId()) {
+        Subscription subscription = findRequester(failure.chunkId(), failure.requestId());
+        if (subscription != null) {
             suspendSubscription(subscription);
         }
     }
 
     private void suspendSubscription(Subscription subscription) {
         deactivate(subscription);
-        inactiveCount--;
+        inactiveCount -= subscription.isSuspended ? 0 : 1;
         subscription.isSuspended = true;
+    }
+
+    private static void cancelConfirmation(Subscription subscription) {
+        if (subscription.confirmation != null) {
+            subscription.confirmation.cancellation.run();
+            subscription.confirmation = null;
+        }
+    }
+
+    private void replaceContents(ResourceId resourceId, Subscription subscription) {
+        reportMismatch();
+        deactivate(subscription);
+        requestReplacement(resourceId, subscription);
     }
 
     private void requestReplacement(ResourceId resourceId, Subscription subscription) {
@@ -235,21 +308,64 @@ final class ViewRoute {
         requireNonNull(link).queueCommand(new ViewProtocol.ReportMismatch(partition));
     }
 
+    /** The store may have an old row. Contents that were confirmed before stay in use while a majority checks that. */
     void handleResumption(ViewProtocol.Resumed resumed) {
-        Subscription subscription = activate(resumed.resourceId(), resumed.requestId(), resumed.position());
-        if (subscription != null && subscription.onUnedited != null) {
-            LongConsumer onUnedited = subscription.onUnedited;
-            subscription.onUnedited = null;
-            onUnedited.accept(resumed.position());
+        Subscription subscription = findRequester(resumed.resourceId(), resumed.requestId());
+        if (subscription == null) {
+            return;
         }
+        var confirmation = new ViewConfirmation();
+        subscription.confirmation = confirmation;
+        LongConsumer onUnedited = subscription.onUnedited;
+        if (onUnedited == null) {
+            long confirmedWatermark = computeWatermark(subscription);
+            activate(subscription, resumed.position());
+            subscription.watermark = confirmedWatermark;
+            subscription.isUnconfirmed = true;
+        } else {
+            suspendSubscription(subscription);
+        }
+        ViewLink source = requireNonNull(link);
+        confirmation.cancellation = reader.confirmVote(
+                new ReadProtocol.ReadVersion(resumed.resourceId(), subscription.requestsBlocksOnly),
+                resumed.position(),
+                source.getStore(),
+                resumed.digest()
+                        .map(digest ->
+                                new ReadProtocol.Vote(digest, Optional.of(new ReadProtocol.Version(digest.version())))),
+                onUnedited == null && resumed.resourceId().isChunk(),
+                (agreed, _) -> {
+                    subscription.confirmation = null;
+                    if (((ReadProtocol.Version) agreed).version() >= subscription.nextVersion) {
+                        subscription.awaitsSnapshot = true;
+                        sendRequest(resumed.resourceId(), subscription);
+                    } else if (onUnedited == null) {
+                        subscription.isUnconfirmed = false;
+                        subscription.watermark = resumed.position();
+                    } else {
+                        activate(subscription, resumed.position());
+                        subscription.onUnedited = null;
+                        onUnedited.accept(resumed.position());
+                        confirmation.deltas.forEach(
+                                buffered -> handleDelta(source, buffered.delta(), buffered.position()));
+                    }
+                });
     }
 
     void handleDelta(ViewLink source, ResourceDelta delta, long position) {
         Subscription subscription = subscriptions.get(delta.resourceId().value());
-        if (subscription == null
-                || !subscription.isActive
-                || !isRoutedTo(source)
-                || delta.version() <= subscription.offeredVersion) {
+        if (subscription == null || !isRoutedTo(source)) {
+            return;
+        }
+        if (subscription.isActive && subscription.isUnconfirmed && !subscription.awaitsSnapshot) {
+            // A store forwards no delta that does not fit its version.
+            subscription.isUnconfirmed = false;
+            cancelConfirmation(subscription);
+        }
+        if (subscription.confirmation != null && !subscription.confirmation.tryAddDelta(delta, position)) {
+            sendRequest(delta.resourceId(), subscription);
+        }
+        if (!subscription.isActive || delta.version() <= subscription.offeredVersion) {
             return;
         }
         boolean isNextVersion = subscription.hasBlocksOnly
@@ -258,9 +374,7 @@ final class ViewRoute {
         if (isNextVersion && listener.canApplyDelta(delta)) {
             deliverDelta(subscription, delta, position);
         } else {
-            reportMismatch();
-            deactivate(subscription);
-            requestReplacement(delta.resourceId(), subscription);
+            replaceContents(delta.resourceId(), subscription);
         }
     }
 
@@ -309,16 +423,18 @@ final class ViewRoute {
         }
     }
 
-    private @Nullable Subscription activate(ResourceId resourceId, long requestId, long position) {
+    private @Nullable Subscription findRequester(ResourceId resourceId, long requestId) {
         Subscription subscription = subscriptions.get(resourceId.value());
-        if (subscription == null || subscription.requestId != requestId) {
-            return null;
-        }
-        inactiveCount -= subscription.isActive ? 0 : 1;
+        return subscription != null && subscription.requestId == requestId ? subscription : null;
+    }
+
+    private void activate(Subscription subscription, long position) {
+        inactiveCount -= subscription.isActive || subscription.isSuspended ? 0 : 1;
+        subscription.isSuspended = false;
+        subscription.isUnconfirmed = false;
         subscription.isActive = true;
         subscription.minPosition = position;
         subscription.watermark = position;
-        return subscription;
     }
 
     private void deactivate(Subscription subscription) {
@@ -329,10 +445,13 @@ final class ViewRoute {
     }
 
     private long computeWatermark(Subscription subscription) {
-        return subscription.isActive ? Math.max(subscription.watermark, watermark) : subscription.watermark;
+        return subscription.isActive && !subscription.isUnconfirmed
+                ? Math.max(subscription.watermark, watermark)
+                : subscription.watermark;
     }
 
     private void sendRequest(ResourceId resourceId, Subscription subscription) {
+        cancelConfirmation(subscription);
         subscription.requestId = ++lastRequestId;
         subscription.minPosition = Math.max(subscription.minPosition, decisionPosition);
         inactiveCount += subscription.isSuspended ? 1 : 0;
