@@ -101,11 +101,12 @@ final class DatabaseOpener {
     private RocksDatabase repairAndOpen(long[] minWriteNumbers, @Nullable Exception corruption)
             throws RocksDBException, IOException {
         var logRepair = new LogRepair(directory, manifest, description -> reportRepair(description, List.of()));
+        TableIndexCopies.deleteOrphans(directory);
         logRepair.repairManifest();
         boolean hasChain = RocksOptions.hasCurrentFormat(directory);
         logRepair.repairWriteAheadLogs(hasChain);
         if (corruption != null) {
-            removeDamagedFiles(hasChain, corruption);
+            repairTableFiles(hasChain, corruption);
         }
         // A pass that removes no file still replaces the manifest and the logs, which can end a failure to read them.
         for (boolean hasProgress = true; ; ) {
@@ -115,7 +116,7 @@ final class DatabaseOpener {
                 if (!RocksErrors.isCorruption(e, directory) || !hasProgress) {
                     throw e;
                 }
-                hasProgress = removeDamagedFiles(hasChain, e);
+                hasProgress = repairTableFiles(hasChain, e);
             }
         }
     }
@@ -144,20 +145,35 @@ final class DatabaseOpener {
         }
     }
 
-    /** Returns whether it has removed a file. */
-    private boolean removeDamagedFiles(boolean hasChain, Exception corruption) throws RocksDBException, IOException {
+    /** Returns whether it has restored or removed a file. */
+    private boolean repairTableFiles(boolean hasChain, Exception corruption) throws RocksDBException, IOException {
         List<TableFile> files;
         List<Damage> damage;
         try (var database = new RocksDatabase(
                         directory, partitionCount, new RocksOptions(memoryBytes, hasChain).tolerateDamagedFiles());
                 var salvage = new TableSalvage(database, directory, partitionCount)) {
             files = findDamagedFiles(database.listTableFiles(), RocksErrors.findTableFileNumbers(corruption));
+            // This database may have the replaced files open. Damage in other files is found again.
+            if (restoreIndexes(files)) {
+                return true;
+            }
             damage = salvage.salvageFiles(files);
         }
         List<String> names = files.stream().map(TableFile::getName).toList();
         reportRepair("removed table files: files=%s cause=%s".formatted(names, corruption.getMessage()), damage);
         manifest.removeFiles(files);
         return !files.isEmpty();
+    }
+
+    private boolean restoreIndexes(List<TableFile> files) throws IOException {
+        boolean hasRestored = false;
+        for (TableFile file : files) {
+            if (TableIndexCopies.tryRestoreFile(file)) {
+                reportRepair("restored the index of a table file: file=" + file.getName(), List.of());
+                hasRestored = true;
+            }
+        }
+        return hasRestored;
     }
 
     /** Reads all files only if the error names none. */

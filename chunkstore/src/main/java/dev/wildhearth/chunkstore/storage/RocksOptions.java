@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Properties;
+import org.rocksdb.AbstractNativeReference;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.ColumnFamilyDescriptor;
@@ -19,7 +20,6 @@ import org.rocksdb.LRUCache;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
-import org.rocksdb.RocksObject;
 import org.rocksdb.StringAppendOperator;
 import org.rocksdb.WALRecoveryMode;
 
@@ -43,7 +43,7 @@ final class RocksOptions implements AutoCloseable {
     private static final int INFO_LOG_BYTES = 4 << 20;
     private static final int INFO_LOG_COUNT = 3;
 
-    private final List<RocksObject> nativeObjects = new ArrayList<>();
+    private final List<AbstractNativeReference> nativeObjects = new ArrayList<>();
 
     final DBOptions databaseOptions;
 
@@ -67,6 +67,7 @@ final class RocksOptions implements AutoCloseable {
                 // Otherwise a lost write-ahead log leaves each column family at a different write.
                 .setAtomicFlush(true)
                 .setMaxTotalWalSize(3 * writeBufferBytes)
+                .setListeners(List.of(registerObject(new TableIndexCopies.Listener())))
                 .setMaxOpenFiles(MAX_OPEN_FILES)
                 .setBytesPerSync(1 << 20)
                 .setMaxLogFileSize(INFO_LOG_BYTES)
@@ -125,7 +126,7 @@ final class RocksOptions implements AutoCloseable {
 
     @Override
     public void close() {
-        nativeObjects.reversed().forEach(RocksObject::close);
+        nativeObjects.reversed().forEach(AbstractNativeReference::close);
     }
 
     /** Makes recovery detect a missing or truncated write-ahead log before the last. The option has no Java setter. */
@@ -164,7 +165,7 @@ final class RocksOptions implements AutoCloseable {
                         .setTargetFileSizeBase(writeBufferBytes));
     }
 
-    private <T extends RocksObject> T registerObject(T nativeObject) {
+    private <T extends AbstractNativeReference> T registerObject(T nativeObject) {
         nativeObjects.add(nativeObject);
         return nativeObject;
     }

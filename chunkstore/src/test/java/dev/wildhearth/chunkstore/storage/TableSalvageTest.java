@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.runtime.disk.DurableFiles;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class TableSalvageTest {
     private static final int ROWS_PER_PARTITION = 12;
@@ -81,7 +84,51 @@ class TableSalvageTest {
         }
     }
 
-    private void writeDamagedFile() throws IOException {
+    /** The offsets cover the footer, the metaindex, the properties, the range deletions and the index. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 53, 100, 600, 1500, 2200})
+    void losesNoPartitionAfterBitFlipBehindDataBlocks(int offsetFromEnd) throws IOException {
+        writeTableFiles();
+        DatabaseFiles.modifyFile(new DatabaseFiles(directory).findNewestFile(".*\\.sst"), bytes -> {
+            int offset = bytes.length - offsetFromEnd;
+            bytes[offset] = (byte) (bytes[offset] ^ 1);
+        });
+
+        try (var rows = openStore()) {
+            DatabaseHistory.readWithRepairs(rows, () -> rows.readValue(Table.STATE, 0, 6));
+
+            assertThat(rows.getRepairCount()).isPositive();
+            assertLostPartitions(rows, List.of());
+        }
+    }
+
+    @Test
+    void rejectsIndexCopyOfAnotherFileWithEqualLayout() throws IOException {
+        for (byte value = 1; value <= 2; value++) {
+            try (var rows = openStore()) {
+                rows.writeChanges(List.of(new RowChange.Put(Table.STATE, DAMAGED_PARTITION, 1, createValue(0, value))));
+            }
+        }
+        openStore().close();
+        var files = new DatabaseFiles(directory);
+        Path file = files.findNewestFile(".*\\.sst");
+        byte[] olderContents = Files.readAllBytes(files.listFiles(".*\\.sst").getFirst());
+        int dataBytes = (int) (Files.size(file) - Files.size(files.findNewestFile(".*\\.index-copy")));
+        DatabaseFiles.modifyFile(file, bytes -> {
+            System.arraycopy(olderContents, 0, bytes, 0, dataBytes);
+            Arrays.fill(bytes, dataBytes, bytes.length, (byte) 0);
+        });
+
+        try (var rows = openStore()) {
+            DatabaseHistory.readWithRepairs(rows, () -> rows.readValue(Table.STATE, DAMAGED_PARTITION, 1));
+
+            assertThat(DatabaseHistory.listDamage(rows))
+                    .extracting(Damage::partition)
+                    .contains(DAMAGED_PARTITION);
+        }
+    }
+
+    private void writeTableFiles() throws IOException {
         for (boolean isOlderFile : new boolean[] {true, false}) {
             var changes = new ArrayList<RowChange>();
             for (int partition = 0; partition < PARTITION_COUNT; partition++) {
@@ -99,16 +146,24 @@ class TableSalvageTest {
             }
         }
         openStore().close();
+    }
+
+    private void writeDamagedFile() throws IOException {
+        writeTableFiles();
         new DatabaseFiles(directory)
                 .flipBitIn(".*\\.sst", Arrays.copyOfRange(createValue(DAMAGED_PARTITION, 6), 100, 116));
     }
 
     private static void assertOnlyOnePartitionIsLost(RowStore rows) throws IOException {
+        assertLostPartitions(rows, List.of(DAMAGED_PARTITION));
+    }
+
+    private static void assertLostPartitions(RowStore rows, List<Integer> lostPartitions) throws IOException {
         assertThat(DatabaseHistory.listDamage(rows))
                 .extracting(Damage::partition)
-                .containsExactly(DAMAGED_PARTITION);
+                .containsExactlyElementsOf(lostPartitions);
         for (int partition = 0; partition < PARTITION_COUNT; partition++) {
-            if (partition != DAMAGED_PARTITION) {
+            if (!lostPartitions.contains(partition)) {
                 List<Row> actualRows = rows.scanRows(Table.STATE, partition, 0, Integer.MAX_VALUE);
                 assertThat(actualRows).hasSize(ROWS_PER_PARTITION - 3);
                 for (Row row : actualRows) {
