@@ -12,7 +12,9 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +32,7 @@ final class Checkpointer implements PartitionTable.Listener {
     private static final long BUSY_RECORD_BYTES = 128 << 10;
     private static final long BUSY_RECORD_BYTES_PER_ROW_BYTE = 2;
 
+    private static final Duration FINAL_FLUSH_POLL_INTERVAL = Duration.ofMillis(10);
     private static final String PROBE_FILE = "write-probe";
 
     private final StoreContext context;
@@ -110,6 +113,28 @@ final class Checkpointer implements PartitionTable.Listener {
         clearDirtyBytes(partition);
         encodingQueue.put(checkpoint.number, checkpoint);
         slicePacer.requestRun();
+    }
+
+    /** Runs {@code onFinished} once all open partitions are durable at their present positions, or after {@code timeout}. */
+    void flushAllPartitions(Duration timeout, Runnable onFinished) {
+        var positions = new LinkedHashMap<Partition, Long>();
+        context.partitions().getAll().forEach(partition -> positions.put(partition, partition.getPosition()));
+        flushPartitions(positions, context.getLoop().getMonotonicNanos() + timeout.toNanos(), onFinished);
+    }
+
+    private void flushPartitions(Map<Partition, Long> positions, long deadlineNanos, Runnable onFinished) {
+        positions
+                .entrySet()
+                .removeIf(entry -> entry.getKey().isClosed() || entry.getKey().flushedPosition >= entry.getValue());
+        if (positions.isEmpty() || context.getLoop().getMonotonicNanos() >= deadlineNanos) {
+            onFinished.run();
+            return;
+        }
+        positions.keySet().stream()
+                .filter(partition -> partition.flushedPosition == partition.checkpointPosition)
+                .forEach(partition -> startCheckpoint(partition, null));
+        context.getLoop()
+                .schedule(FINAL_FLUSH_POLL_INTERVAL, () -> flushPartitions(positions, deadlineNanos, onFinished));
     }
 
     @Override

@@ -20,6 +20,7 @@ import java.util.function.Function;
 public final class ChunkStoreServer implements Server {
     private static final Duration REPORT_INTERVAL = Duration.ofSeconds(1);
     private static final Duration REMOVAL_CHECK_INTERVAL = Duration.ofSeconds(10);
+    private static final Duration FINAL_FLUSH_TIMEOUT = Duration.ofSeconds(3);
 
     private final StoreContext context;
     private final ResourceCache cache;
@@ -115,8 +116,13 @@ public final class ChunkStoreServer implements Server {
     public void stop(Runnable onStopped) {
         isStopping = true;
         comparisons.stop();
-        manager.stop();
-        context.storage().close(onStopped);
+        // If the log's disks are then rolled back, the stores have the only copies of the last edits.
+        checkpointer.flushAllPartitions(
+                FINAL_FLUSH_TIMEOUT,
+                () -> follower.stopReports(() -> {
+                    manager.stop();
+                    context.storage().close(onStopped);
+                }));
     }
 
     private void reportStatus() {

@@ -155,6 +155,10 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         return feed.getLogPosition();
     }
 
+    void stopReports(Runnable onStopped) {
+        feed.stopReports(onStopped);
+    }
+
     ComparisonLog getComparisonLog() {
         return feed.getComparisonLog();
     }

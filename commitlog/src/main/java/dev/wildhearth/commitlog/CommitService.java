@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,8 +66,8 @@ final class CommitService extends LeaderService<CommitRequest> {
     }
 
     @Override
-    Optional<LeaderMessage> getInitialMessage() {
-        return Optional.of(blockedPartitions);
+    List<LeaderMessage> listInitialMessages() {
+        return List.of(blockedPartitions);
     }
 
     @Override

@@ -57,6 +57,7 @@ final class HistoryCheck {
 
     /** Returns whether {@code report} describes copies of this log's history. */
     boolean checkReport(NodeId store, ProgressReport report, LockWitness storedLockWitness) {
+        positionGuard.checkAncestry(store, report);
         if (acceptance.isRequested()) {
             reports.put(store, report);
             proposeRecoveryIfReady(storedLockWitness);

@@ -3,6 +3,7 @@ package dev.wildhearth.commitlog;
 import static dev.wildhearth.cluster.log.LogWitness.LOST_INCARNATION;
 import static dev.wildhearth.cluster.log.LogWitness.UNKNOWN_INCARNATION;
 
+import dev.wildhearth.cluster.log.LogHistory;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
@@ -14,6 +15,10 @@ import java.util.TreeMap;
 /** Replicated: the {@linkplain LogWitness incarnation} that assigned each position, for the latest incarnations. */
 final class IncarnationTable {
     private static final int MAX_INCARNATION_COUNT = 4096;
+
+    /** A client whose cursor is older than this many incarnations downloads its view again. */
+    private static final int PUBLISHED_INCARNATION_COUNT = 64;
+
     private static final Codec<List<LogWitness>> CODEC = Codecs.createListCodec(Codecs.derive(LogWitness.class));
 
     private final NavigableMap<Long, Long> incarnationsByFirstPosition = new TreeMap<>();
@@ -59,6 +64,16 @@ final class IncarnationTable {
                 .map(entry -> new LogWitness(entry.getKey(), entry.getValue()))
                 .toList()
                 .reversed();
+    }
+
+    LogHistory createHistory() {
+        long rollbackPosition = 0;
+        boolean followsLostRange = false;
+        for (Map.Entry<Long, Long> start : incarnationsByFirstPosition.entrySet()) {
+            rollbackPosition = followsLostRange ? start.getKey() : rollbackPosition;
+            followsLostRange = start.getValue() == LOST_INCARNATION;
+        }
+        return new LogHistory(listLatestStarts(PUBLISHED_INCARNATION_COUNT), rollbackPosition);
     }
 
     byte[] takeSnapshot() {

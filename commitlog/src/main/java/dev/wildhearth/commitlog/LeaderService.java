@@ -5,7 +5,7 @@ import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeId;
 import java.util.LinkedHashSet;
-import java.util.Optional;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -23,8 +23,8 @@ abstract class LeaderService<Q> {
     abstract void handleRequest(Connection<LeaderMessage> connection, Q request);
 
     /** Returns the state that a client receives at the start of each epoch. */
-    Optional<LeaderMessage> getInitialMessage() {
-        return Optional.empty();
+    List<LeaderMessage> listInitialMessages() {
+        return List.of();
     }
 
     /** Returns whether clients are told of the current epoch. */
@@ -79,7 +79,7 @@ abstract class LeaderService<Q> {
     private void announceEpoch(Connection<LeaderMessage> connection) {
         leadership.confirmLeadership(() -> {
             connection.send(new LeaderMessage.EpochStarted(state.getEpoch()));
-            getInitialMessage().ifPresent(connection::send);
+            listInitialMessages().forEach(connection::send);
         });
     }
 }

@@ -1,11 +1,11 @@
 package dev.wildhearth.commitlog;
 
 import dev.wildhearth.cluster.log.LeaderMessage;
+import dev.wildhearth.cluster.log.LogHistory;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.runtime.Connection;
 import java.util.List;
-import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -15,6 +15,7 @@ final class PartitionMapService extends LeaderService<LogWitness> {
 
     private LeaderMessage.MapChanged publishedMap =
             new LeaderMessage.MapChanged(new PartitionMap(List.of()), List.of());
+    private LogHistory publishedHistory = LogHistory.UNKNOWN;
 
     private final StorePositionGuard positionGuard;
     private long publishedPosition;
@@ -30,8 +31,8 @@ final class PartitionMapService extends LeaderService<LogWitness> {
     }
 
     @Override
-    Optional<LeaderMessage> getInitialMessage() {
-        return Optional.of(publishedMap);
+    List<LeaderMessage> listInitialMessages() {
+        return List.of(new LeaderMessage.LogHistoryChanged(publishedHistory), publishedMap);
     }
 
     void publishPosition() {
@@ -43,6 +44,11 @@ final class PartitionMapService extends LeaderService<LogWitness> {
     }
 
     void publishMap() {
+        LogHistory history = state.getIncarnations().createHistory();
+        if (!history.equals(publishedHistory)) {
+            publishedHistory = history;
+            broadcastMessage(new LeaderMessage.LogHistoryChanged(history));
+        }
         var map = new LeaderMessage.MapChanged(
                 state.getPartitions().getMap(), state.getHistories().listHistories());
         if (!map.equals(publishedMap)) {

@@ -55,6 +55,17 @@ final class RecoveryPlan {
                 }
             }
         }
+        List<ProgressReport> advancedReports = reports.values().stream()
+                .filter(report -> report.getLastPosition() > partitions.getPosition())
+                .toList();
+        if (!allowsPartialEdits
+                && !advancedReports.isEmpty()
+                && advancedReports.stream()
+                        .allMatch(report ->
+                                report.findWitnessAt(partitions.getPosition()).isEmpty())) {
+            return Optional.of("no store can show that its history continues the log's; see the runbook: log_position="
+                    + partitions.getPosition());
+        }
         LongSummaryStatistics positions = Arrays.stream(copyPositions).summaryStatistics();
         if (positions.getMin() < positions.getMax() && !allowsPartialEdits) {
             return Optional.of(

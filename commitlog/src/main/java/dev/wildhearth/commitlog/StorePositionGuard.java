@@ -63,6 +63,11 @@ final class StorePositionGuard {
         return checkWitness(store, report.witness()) && !isBehindClient;
     }
 
+    /** Stops the replica unless the store's history continues the log's, since no recovery can merge two histories. */
+    void checkAncestry(NodeId store, ProgressReport report) {
+        report.findWitnessAt(state.getPartitions().getPosition()).ifPresent(witness -> checkWitness(store, witness));
+    }
+
     /** Like {@link #checkReport}, for the witness that a client sends in each epoch. */
     void checkClient(NodeId client, LogWitness witness) {
         if (leadership.isAccepting() && !acceptance.isRequested() && !checkWitness(client, witness)) {

@@ -112,7 +112,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
                     new ViewAllowance(limits == null ? null : limits.getViewBucket(), actor, services.loop()),
                     sender::requestDelayedFlush,
                     sender::requestLoadFlush);
-            viewer.addKnownChunks(hello.getKnownChunksList(), firstFrame);
+            viewer.addKnownChunks(hello.getKnownChunksList(), login.isFromOtherHistory(), firstFrame);
         }
         var effects = new EditEffects(services.views(), viewer, effectReporter);
         edits = new EditWindow(services, playerRecord, hello.getResume(), limits, requests, sender, effects, onRefused);
@@ -125,7 +125,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
         if (sender.getFeatures().contains(Feature.MESSAGES)) {
             services.messages().addRecipient(recipient);
         }
-        sender.attachViews(viewer, presence);
+        sender.attachViews(viewer, presence, login.isFromOtherHistory());
         stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
         if (sender.getFeatures().contains(Feature.CONTENT)) {
             sendContent();

@@ -14,7 +14,6 @@ import dev.wildhearth.world.WorldSettings;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
 import java.util.function.Consumer;
@@ -24,8 +23,8 @@ import java.util.function.Consumer;
  * turns, so that one with many connections does not delay the others. Each open connection has at most one request.
  */
 final class Authenticator {
-    /** {@code cursorPosition} is the log position in the hello's cursor, if it has one. */
-    record Result(FrameParser.ParsedFrame firstFrame, PlayerIdentity identity, OptionalLong cursorPosition) {}
+    /** {@code cursor} is the log position in the hello's cursor, if it has one. */
+    record Result(FrameParser.ParsedFrame firstFrame, PlayerIdentity identity, Optional<ViewCursor> cursor) {}
 
     private static final int PROTOCOL_VERSION = 1;
     private static final int THREAD_COUNT = 2;
@@ -134,8 +133,8 @@ final class Authenticator {
         Hello hello = firstFrame.frame().getHello();
         validateHello(hello);
         // A restore also invalidates tokens, and the client must learn of the restore.
-        OptionalLong cursorPosition = ViewCursor.decodePosition(hello.getCursor(), world);
-        return new Result(firstFrame, verifier.verifyToken(hello.getToken()), cursorPosition);
+        Optional<ViewCursor> cursor = ViewCursor.decodeCursor(hello.getCursor(), world);
+        return new Result(firstFrame, verifier.verifyToken(hello.getToken()), cursor);
     }
 
     private static void validateHello(Hello hello) throws RefusalException {

@@ -52,7 +52,7 @@ final class EditWindow {
     /** The replies that rules have set, indexed like {@link #outcomes}. It is empty until the first one. */
     private byte[][] payloads = {};
 
-    /** Until the first edit: whether the client may have numbered its edits on a branch that was discarded. */
+    /** Until the first edit: whether the client may have numbered its edits on a branch that was discarded or rolled back. */
     private boolean mayBeFromOtherBranch;
 
     private long lastCompleted;
@@ -79,8 +79,7 @@ final class EditWindow {
         this.limits = limits;
         lastCompleted = player.getLastSequenceNumber();
         lastAdmitted = lastCompleted;
-        mayBeFromOtherBranch =
-                isResume && services.views().getHistory(player.getId()).branchPosition() > 0;
+        mayBeFromOtherBranch = isResume;
         lastResumed = isResume ? lastCompleted + SIZE : 0;
         for (long number = Math.max(1, lastCompleted - SIZE + 1); number <= lastCompleted; number++) {
             outcomes[(int) (number % SIZE)] = player.findOutcome(number).orElseThrow();

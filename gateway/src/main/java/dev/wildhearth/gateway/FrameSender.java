@@ -37,6 +37,11 @@ final class FrameSender {
     /** The position in the last cursor sent. It covers everything that the client has been told. */
     private long cursorPosition;
 
+    /** Cursors name the current decisions only after the frame that unloads the chunks which those have invalidated. */
+    private long seenDecisionHash;
+
+    private boolean isCursorDue;
+
     private FrameSplitter splitter = FrameSplitter.DEFAULT;
     private Set<Feature> features = Set.of();
 
@@ -97,7 +102,9 @@ final class FrameSender {
         return queuedBytes == 0 || drainedBytes > previousDrainedBytes;
     }
 
-    void attachViews(@Nullable Viewer newViewer, PlayerPresence newPresence) {
+    void attachViews(@Nullable Viewer newViewer, PlayerPresence newPresence, boolean isFromOtherHistory) {
+        long decisionHash = services.views().getViewHistory().getDecisionHash();
+        seenDecisionHash = isFromOtherHistory ? ~decisionHash : decisionHash;
         viewer = newViewer;
         presence = newPresence;
     }
@@ -171,6 +178,9 @@ final class FrameSender {
         }
         queuedViewBytes = Math.min(queuedViewBytes, queuedBytes) + frame.getSizeBytes() - replyBytes;
         sendFrame(frame, hasReplies);
+        long decisionHash = services.views().getViewHistory().getDecisionHash();
+        isCursorDue = decisionHash != seenDecisionHash;
+        seenDecisionHash = decisionHash;
         viewer.writeSnapshots(frame, queuedBytes, link, nowNanos);
         queuedViewBytes += frame.getSizeBytes();
         sendFrame(frame, false);
@@ -206,9 +216,11 @@ final class FrameSender {
     }
 
     private void sendFrame(FrameBuilder frame, boolean hasReplies) {
-        if (frame.getPosition() > cursorPosition) {
-            cursorPosition = frame.getPosition();
-            byte[] cursor = ViewCursor.encodePosition(cursorPosition, services.world());
+        if (frame.getPosition() > cursorPosition || isCursorDue) {
+            isCursorDue = false;
+            cursorPosition = Math.max(cursorPosition, frame.getPosition());
+            int historyHash = services.views().getViewHistory().computeHash(cursorPosition, seenDecisionHash);
+            byte[] cursor = ViewCursor.encodePosition(cursorPosition, historyHash, services.world());
             int cursorOffset = frame.getSizeBytes();
             frame.appendField(ServerFrame.CURSOR_FIELD_NUMBER, cursor, 0, cursor.length);
             if (frame.getSizeBytes() > splitter.maxFrameBytes()) {

@@ -21,7 +21,6 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.Teleport;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +40,7 @@ final class LoginAttempt {
      * @param limits null if the token exempts the connection from rate limits
      * @param position a log position that includes the login
      * @param minViewPosition the log position before which nothing may be shown
+     * @param isFromOtherHistory whether the client's chunks may have edits that were discarded
      */
     record Result(
             Hello hello,
@@ -48,7 +48,8 @@ final class LoginAttempt {
             PlayerEntry player,
             @Nullable PlayerLimits limits,
             long position,
-            long minViewPosition) {}
+            long minViewPosition,
+            boolean isFromOtherHistory) {}
 
     private static final Duration BLOCK_POLL_INTERVAL = Duration.ofMillis(10);
     private static final int MAX_BLOCK_POLL_COUNT = 200;
@@ -58,7 +59,7 @@ final class LoginAttempt {
     private final Consumer<Result> onLoggedIn;
     private final Consumer<RefusalException> onRefused;
     private final PlayerIdentity identity;
-    private final OptionalLong cursorPosition;
+    private final Optional<ViewCursor> cursor;
     private final Runnable recordListener = this::advanceLogin;
     private Hello hello;
     private @Nullable PlayerLimits limits;
@@ -84,7 +85,7 @@ final class LoginAttempt {
         this.onRefused = onRefused;
         hello = authentication.firstFrame().frame().getHello();
         identity = authentication.identity();
-        cursorPosition = authentication.cursorPosition();
+        cursor = authentication.cursor();
     }
 
     /** {@link #close} must follow, also if this throws. */
@@ -105,8 +106,8 @@ final class LoginAttempt {
     }
 
     /**
-     * Ends the connection if the player's partition is stopped, or if a chosen branch lacks its login or its edits up to
-     * {@code lastSequenceNumber}.
+     * Ends the connection if the player's partition is stopped, or if a chosen branch or an accepted rollback lacks its
+     * login or its edits up to {@code lastSequenceNumber}.
      */
     void checkHistory(long lastSequenceNumber) {
         ResourceId recordId = ResourceId.ofPlayer(identity.playerId());
@@ -117,13 +118,15 @@ final class LoginAttempt {
             onRefused.accept(RefusalException.createUnavailable(stop.get()));
             return;
         }
+        long branchPosition = Math.max(
+                history.branchPosition(), services.views().getViewHistory().getRollbackPosition());
         if (loggedIn == null
-                || history.branchPosition() <= Math.max(loggedIn.position(), checkedBranchPosition)
+                || branchPosition <= Math.max(loggedIn.position(), checkedBranchPosition)
                 || player == null
-                || player.getPosition() < history.branchPosition()) {
+                || player.getPosition() < branchPosition) {
             return;
         }
-        checkedBranchPosition = history.branchPosition();
+        checkedBranchPosition = branchPosition;
         PlayerRecord chosen = requireNonNull(player.findRecord());
         if (chosen.getEpoch() != loggedIn.epoch()
                 || chosen.getClientId() != hello.getClientId()
@@ -236,7 +239,7 @@ final class LoginAttempt {
 
     /**
      * The login was committed after all that the client can have seen. So its position exposes a forged cursor, and
-     * replaces a missing one.
+     * replaces one that is missing or from another history.
      */
     private void completeLogin(PlayerRecord playerRecord, Movement movement, long loginPosition) {
         isComplete = true;
@@ -246,13 +249,18 @@ final class LoginAttempt {
         services.players()
                 .listConnections(identity.playerId())
                 .forEach(other -> other.refuseIfSuperseded(playerRecord));
-        long minViewPosition = cursorPosition.orElse(loginPosition);
+        boolean isFromOtherHistory =
+                cursor.isPresent() && !cursor.get().belongsTo(services.views().getViewHistory());
+        long minViewPosition = cursor.isEmpty() || isFromOtherHistory
+                ? loginPosition
+                : cursor.get().position();
         if (minViewPosition < 0 || minViewPosition > loginPosition) {
             onRefused.accept(RefusalException.createMalformed(
                     "cursor was not issued by this world: position=" + minViewPosition));
             return;
         }
-        var result = new Result(hello, movement, requireNonNull(player), limits, loginPosition, minViewPosition);
+        var result = new Result(
+                hello, movement, requireNonNull(player), limits, loginPosition, minViewPosition, isFromOtherHistory);
         // The token and the known chunks would otherwise stay in memory for the whole connection.
         hello = Hello.newBuilder().setClientId(hello.getClientId()).build();
         onLoggedIn.accept(result);

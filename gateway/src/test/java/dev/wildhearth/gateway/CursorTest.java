@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Hello;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.WorldSettings;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -43,9 +42,16 @@ class CursorTest {
     }
 
     @Test
-    void refusesForgedCursorWithoutAffectingOthers() {
+    void refusesForgedCursorWithoutAffectingOthers() throws RefusalException {
         TestClient forger = fixture.createClient("1");
-        forger.hello.setCursor(ByteString.copyFrom(ViewCursor.encodePosition(Long.MAX_VALUE, GatewayFixture.WORLD)));
+        TestClient former = fixture.logIn("1");
+        former.closeConnection();
+        int historyHash = ViewCursor.decodeCursor(former.hello.getCursor(), GatewayFixture.WORLD)
+                .orElseThrow()
+                .historyHash()
+                .orElseThrow();
+        forger.hello.setCursor(
+                ByteString.copyFrom(ViewCursor.encodePosition(Long.MAX_VALUE, historyHash, GatewayFixture.WORLD)));
         forger.startLogin(0);
 
         assertThat(fixture.logIn("2").chunks).hasSize(TestClient.VIEW_CHUNK_COUNT);
@@ -55,13 +61,12 @@ class CursorTest {
     @Test
     void reportsRestoreAlthoughTokenIsRevoked() {
         TestClient client = fixture.createClient("revoked");
-        client.hello.setCursor(ByteString.copyFrom(ViewCursor.encodePosition(1, WorldSettings.DEFAULTS)));
+        client.hello.setCursor(ByteString.copyFrom(ViewCursor.encodePosition(1, 0, WorldSettings.DEFAULTS)));
 
         assertThat(client.startLogin(0).waitForDisconnect()).isEqualTo(Disconnect.Code.WORLD_RESTORED);
     }
 
     @Test
-    @KnownBug(id = "client-9", failure = "copy from the discarded history")
     void confirmsNoChunkFromHistoryThatAllNodesHaveLost() {
         fixture.log.setBlock(SPAWN, 5);
         TestClient formerClient = fixture.logIn("1");
@@ -71,7 +76,6 @@ class CursorTest {
         client.closeConnection();
         client.chunks.putAll(formerClient.chunks);
         client.hello.setCursor(formerClient.hello.getCursor());
-        client.isCheckingFrames = false;
 
         client.startLogin(0);
         rolledBack.runMillis(2000);
@@ -79,6 +83,20 @@ class CursorTest {
         assertThat(client.received.getConfirmedChunksList())
                 .as("copy from the discarded history")
                 .noneMatch(chunk -> chunk.getVersion() > 0);
+        client.assertChunkIsCurrent(SPAWN.getChunkId());
+    }
+
+    @Test
+    void reloadsViewOfClientWithCursorOfEarlierRelease() {
+        TestClient client = fixture.logIn("1");
+        client.closeConnection();
+        byte[] cursor = client.hello.getCursor().substring(0, 17).toByteArray();
+        cursor[0] = 1;
+        client.hello.setCursor(ByteString.copyFrom(cursor));
+
+        client.startLogin(0);
+
+        fixture.waitUntil(() -> client.received.getChunkSnapshotsCount() == TestClient.VIEW_CHUNK_COUNT);
     }
 
     private void reconnectToGatewayWithStaleCache(Consumer<Hello.Builder> helloEditor) {

@@ -1,5 +1,6 @@
 package dev.wildhearth.gateway;
 
+import dev.wildhearth.cluster.log.LogHistory;
 import dev.wildhearth.cluster.store.ViewSource;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.Chunk;
@@ -63,6 +64,11 @@ final class FakeViewSource implements ViewSource {
     @Override
     public long getWatermark(ResourceId resourceId) {
         return watermarks.get(resourceId);
+    }
+
+    @Override
+    public LogHistory getLogHistory() {
+        return log.history;
     }
 
     private long getVisiblePosition(ResourceId resourceId) {

@@ -58,7 +58,7 @@ class FuzzTest {
     @Property(tries = 10, seed = "13")
     void survivesCorruptedCursors(@ForAll long seed) {
         runFuzzer(seed, (client, random) -> {
-            byte[] cursor = ViewCursor.encodePosition(1, GatewayFixture.WORLD);
+            byte[] cursor = ViewCursor.encodePosition(1, 0, GatewayFixture.WORLD);
             client.hello.setCursor(ByteString.copyFrom(corruptBytes(cursor, random)));
             client.startLogin(0);
         });

@@ -147,6 +147,11 @@ public final class Cluster implements Closeable {
 
     /** Returns when all {@code nodeIds} serve, and fails at once if one of this machine has no process. */
     public void waitUntilServing(Collection<NodeId> nodeIds, Duration timeout) {
+        waitUntilServing(nodeIds, timeout, () -> {});
+    }
+
+    /** Runs {@code onWaiting} after each poll that finds a node which does not serve. */
+    public void waitUntilServing(Collection<NodeId> nodeIds, Duration timeout, Runnable onWaiting) {
         var remainingNodes = new TreeSet<>(nodeIds);
         var latestStatuses = new HashMap<NodeId, NodeStatus>();
         Polling.waitUntil(
@@ -165,6 +170,9 @@ public final class Cluster implements Closeable {
                         if (status.state().isSettled()) {
                             remainingNodes.remove(status.id());
                         }
+                    }
+                    if (!remainingNodes.isEmpty()) {
+                        onWaiting.run();
                     }
                     return remainingNodes.isEmpty();
                 },

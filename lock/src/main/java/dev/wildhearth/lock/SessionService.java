@@ -93,7 +93,7 @@ final class SessionService implements LockState.Observer {
     @Override
     public void onWitnessRestored(LockWitness witness) {
         LOGGER.error(
-                "most disks of the lock service were rolled back; ended all sessions, raised the counters and restored the plug-in version: lastSessionId={} lastToken={} version={}",
+                "most disks of the lock service were rolled back, or the commit log has accepted a rollback; ended all sessions, raised the counters and restored the plug-in version: lastSessionId={} lastToken={} version={}",
                 witness.lastSessionId(),
                 witness.lastToken(),
                 context.state().getRollout().version());

@@ -263,6 +263,67 @@ class LogRollbackTest {
         }
     }
 
+    /** The second history is shorter than the lost one, so the returning store seems only to be ahead. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void continuesFromNoStoreWhoseHistoryDiffersAtEndOfLog(boolean isAccepted) throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            List<ClusterNode> stores = cluster.servers.getNodes(Role.CHUNKSTORE);
+            var disks = new DiskDamage(cluster.servers);
+            IntStream.range(0, 100).forEach(_ -> cluster.saveEdit(player, Town.changeAllChunks()));
+            cluster.runMillis(5000);
+            cluster.servers.getNodes().forEach(ClusterNode::losePower);
+            for (ClusterNode node : cluster.servers.getNodes()) {
+                if (node.getId().role() == Role.COMMITLOG || stores.indexOf(node) > 0) {
+                    rollBackWithWitness(disks, node);
+                    node.ensureRunning();
+                }
+            }
+            appendMarker(cluster, new LogAdminClient(cluster.servers.getAdminContext()));
+
+            if (isAccepted) {
+                acceptRollback(cluster, true);
+            }
+            stores.getFirst().ensureRunning();
+
+            assertThatThrownBy(() -> cluster.runMillis(10_000)).hasMessageContaining("reassigned_position=");
+        }
+    }
+
+    @Test
+    void acceptedRollbackKeepsEveryEditOfStoresThatWereShutDown() throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            var disks = new DiskDamage(cluster.servers);
+            for (int count = 0; count < 100; count++) {
+                cluster.saveEdit(player, Town.changeAllChunks());
+                cluster.runMillis(20);
+            }
+            LogHead head = fetchHead(cluster);
+            stopStores(cluster);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+
+            acceptRollback(cluster, false);
+
+            cluster.runMillis(10_000);
+            assertThat(cluster.fetchLogStatus(new ComparisonOperator(cluster.servers))
+                            .waitReason())
+                    .isEmpty();
+            assertThat(fetchHead(cluster).containsWitness(head.createWitness(head.position())))
+                    .isTrue();
+            cluster.saveEdit(player, Town.changeAllChunks());
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    private static void stopStores(TestCluster cluster) {
+        List<ClusterNode> stores = cluster.servers.getNodes(Role.CHUNKSTORE);
+        stores.forEach(ClusterNode::stopProcess);
+        cluster.waitUntil(
+                () -> stores.stream().noneMatch(store -> store.getMachine().isRunning()));
+    }
+
     private static LogHead fetchHead(TestCluster cluster) {
         var head = new CompletableFuture<LogHead>();
         var log = new LogAdminClient(cluster.servers.getAdminContext());

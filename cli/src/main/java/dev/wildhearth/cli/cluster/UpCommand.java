@@ -74,7 +74,7 @@ final class UpCommand implements Runnable {
                 cluster.waitUntilStarted(nodeIds, timeout);
             }
             if (!skipsWait) {
-                cluster.waitUntilServing(nodeIds, timeout);
+                cluster.waitUntilServing(nodeIds, timeout, new LogWaitReporter(cluster, output)::printChangedReason);
             }
             output.printf("%d nodes are %s.%n", nodeIds.size(), skipsWait ? "started" : "serving");
             config.getNodes(Role.GATEWAY)

@@ -57,6 +57,10 @@ public sealed interface LeaderMessage extends Idempotent {
     @Tag(5)
     record MapChanged(PartitionMap partitionMap, List<PartitionHistory.Entry> histories) implements LeaderMessage {}
 
+    /** Precedes the first map of each epoch. */
+    @Tag(70)
+    record LogHistoryChanged(LogHistory history) implements LeaderMessage {}
+
     /** Lets a store detect that the replica that feeds it is behind the leader, and any client that the log was rolled back. */
     @Tag(6)
     record LeaderPosition(LogWitness witness) implements LeaderMessage {}

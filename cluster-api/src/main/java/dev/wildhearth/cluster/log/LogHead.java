@@ -16,13 +16,7 @@ public record LogHead(long position, long wallClockMillis, List<LogWitness> inca
 
     /** Requires that the log has reached {@code witnessPosition}. The incarnation is 0 if it is unknown. */
     public LogWitness createWitness(long witnessPosition) {
-        return new LogWitness(
-                witnessPosition,
-                incarnationStarts.reversed().stream()
-                        .filter(start -> start.position() <= witnessPosition)
-                        .mapToLong(LogWitness::incarnation)
-                        .findFirst()
-                        .orElse(0));
+        return new LogWitness(witnessPosition, LogWitness.findIncarnation(incarnationStarts, witnessPosition));
     }
 
     /** Returns {@code candidate}, or the first position after an accepted rollback that has skipped it. */

@@ -9,14 +9,14 @@ public final class LogProtocols {
             Protocol.of("log-commit", 6, CommitRequest.class, LeaderMessage.class, Role.WORKER);
 
     public static final Protocol<FeedRequest, FeedMessage> FEED =
-            Protocol.of("log-feed", 4, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
+            Protocol.of("log-feed", 5, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
 
     public static final Protocol<ProgressReport, LeaderMessage> PROGRESS =
-            Protocol.of("log-progress", 3, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
+            Protocol.of("log-progress", 4, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
 
     public static final Protocol<LogWitness, LeaderMessage> PARTITIONS = Protocol.of(
             "log-partitions",
-            4,
+            5,
             LogWitness.class,
             LeaderMessage.class,
             Role.WORKER,

@@ -1,5 +1,7 @@
 package dev.wildhearth.cluster.log;
 
+import java.util.List;
+
 /**
  * A committed log position, and the incarnation of the log that assigned it. Each leader begins an incarnation with a
  * random id, so a log that has lost the position and assigned it again has another incarnation there.
@@ -13,6 +15,16 @@ public record LogWitness(long position, long incarnation) {
 
     /** Stands for the incarnations of positions that an accepted rollback has skipped. Stores may have some of them. */
     public static final long LOST_INCARNATION = 1;
+
+    /** {@code incarnationStarts} has the first position of each known incarnation, in ascending order. */
+    public static long findIncarnation(List<LogWitness> incarnationStarts, long position) {
+        for (int index = incarnationStarts.size() - 1; index >= 0; index--) {
+            if (incarnationStarts.get(index).position <= position) {
+                return incarnationStarts.get(index).incarnation;
+            }
+        }
+        return UNKNOWN_INCARNATION;
+    }
 
     public LogWitness selectLater(LogWitness other) {
         return other.position > position ? other : this;

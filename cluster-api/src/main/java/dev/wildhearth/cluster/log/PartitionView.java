@@ -20,6 +20,15 @@ public interface PartitionView {
         return 0;
     }
 
+    default LogHistory getLogHistory() {
+        return LogHistory.UNKNOWN;
+    }
+
+    /** Returns false if {@code position} may belong to a later incarnation than {@link #getLogHistory} has. */
+    default boolean knowsLogHistoryAt(long position) {
+        return true;
+    }
+
     /** Registers {@code listener} to run after each change. */
     void addListener(Runnable listener);
 }

@@ -13,6 +13,7 @@ public final class PartitionViewClient implements PartitionView {
     private final List<Runnable> listeners = new ArrayList<>();
     private List<PartitionMap.Assignment> assignments = List.of();
     private List<PartitionHistory.Entry> histories = List.of();
+    private LogHistory logHistory = LogHistory.UNKNOWN;
     private LogWitness witness = LogWitness.NONE;
 
     public PartitionViewClient(NodeContext context) {
@@ -46,6 +47,16 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     @Override
+    public LogHistory getLogHistory() {
+        return logHistory;
+    }
+
+    @Override
+    public boolean knowsLogHistoryAt(long position) {
+        return position <= witness.position() || leader.findLeader().isPresent();
+    }
+
+    @Override
     public void addListener(Runnable listener) {
         listeners.add(listener);
     }
@@ -65,6 +76,13 @@ public final class PartitionViewClient implements PartitionView {
     private void handleMessage(LeaderMessage message) {
         if (message instanceof LeaderMessage.LeaderPosition(LogWitness received)) {
             witness = witness.selectLater(received);
+        }
+        if (message instanceof LeaderMessage.LogHistoryChanged(LogHistory received)) {
+            boolean isRolledBack = received.rollbackPosition() != logHistory.rollbackPosition();
+            logHistory = received;
+            if (isRolledBack && !assignments.isEmpty()) {
+                List.copyOf(listeners).forEach(Runnable::run);
+            }
         }
         if (message instanceof LeaderMessage.MapChanged(PartitionMap map, var newHistories)
                 && !(map.assignments().equals(assignments) && newHistories.equals(histories))) {

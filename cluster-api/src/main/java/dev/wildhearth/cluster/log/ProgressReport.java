@@ -1,6 +1,7 @@
 package dev.wildhearth.cluster.log;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The state of all of a store's copies. It replaces the store's earlier reports, so a restarted store withdraws
@@ -30,6 +31,21 @@ public record ProgressReport(
 
     /** One copy. {@code position} is 0 unless {@code kind} is {@code FLUSHED} or {@code UNVERIFIED}. */
     public record Entry(int partition, Kind kind, long position) {}
+
+    /** Returns the store's history up to {@code position} at most, unless the store no longer knows that incarnation. */
+    public Optional<LogWitness> findWitnessAt(long position) {
+        if (witness.position() <= position) {
+            return Optional.of(witness);
+        }
+        List<LogWitness> starts = recoveryState.incarnationStarts();
+        boolean isTruncated = starts.isEmpty()
+                || (starts.size() == RecoveryState.MAX_INCARNATION_COUNT
+                        && starts.getFirst().position() > position);
+        long incarnation = LogWitness.findIncarnation(starts, position);
+        return isTruncated || incarnation == LogWitness.LOST_INCARNATION
+                ? Optional.empty()
+                : Optional.of(new LogWitness(position, incarnation));
+    }
 
     /** Returns the highest position that the store knows to be committed. */
     public long getLastPosition() {

@@ -46,6 +46,11 @@ public interface RecordFeed {
     /** Like {@link #reportFlushed}, for a copy that needs the later records but must not count as a confirmation. */
     void reportUnverified(int partition, long position);
 
+    /** Ends the reports, and makes durable what the store knows of the log's history. */
+    default void stopReports(Runnable onStopped) {
+        onStopped.run();
+    }
+
     ComparisonLog getComparisonLog();
 
     /** Withdraws this store's earlier reports for a copy that it has lost. */

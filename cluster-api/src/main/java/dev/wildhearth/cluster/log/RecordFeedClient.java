@@ -121,6 +121,12 @@ public final class RecordFeedClient implements RecordFeed {
         reporter.putEntry(partition, ProgressReport.Kind.COPY_STARTED, 0);
     }
 
+    @Override
+    public void stopReports(Runnable onStopped) {
+        reporter.close();
+        witnessFile.flushContents(onStopped);
+    }
+
     public void close() {
         checkTimer.cancel();
         feed.close();

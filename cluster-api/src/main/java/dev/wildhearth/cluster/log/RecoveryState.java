@@ -11,6 +11,6 @@ import java.util.List;
 public record RecoveryState(List<LogWitness> incarnationStarts, LockWitness lockWitness) {
     public static final RecoveryState NONE = new RecoveryState(List.of(), LockWitness.NONE);
 
-    /** With this many incarnations, a store's copy fits in one disk sector. */
-    public static final int MAX_INCARNATION_COUNT = 8;
+    /** With this many incarnations, a store's copy fits in one 4 KiB page. */
+    public static final int MAX_INCARNATION_COUNT = 192;
 }

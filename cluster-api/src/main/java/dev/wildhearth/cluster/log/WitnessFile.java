@@ -77,6 +77,12 @@ final class WitnessFile {
         scheduleWrite();
     }
 
+    /** Writes at once. {@code onFinished} runs after a failure too. */
+    void flushContents(Runnable onFinished) {
+        Contents submitted = contents;
+        writer.submit(() -> writeContents(context.disk(), submitted), _ -> onFinished.run(), _ -> onFinished.run());
+    }
+
     private void scheduleWrite() {
         if (!isWritePending) {
             isWritePending = true;

@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.cluster.log.LogHistory;
 import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -19,6 +20,9 @@ public interface ViewSource {
          * state and custom data.
          */
         void onSnapshot(ResourceImage image, long position);
+
+        /** Nothing that was read of {@code partition} is valid. {@link #onBranchChosen} follows for each subscription. */
+        default void onDecision(int partition, long position) {}
 
         /** Precedes a snapshot that may differ from what was delivered under the same version, or have a lower one. */
         default void onBranchChosen(ResourceId resourceId) {}
@@ -68,6 +72,15 @@ public interface ViewSource {
 
     default StoreReachability computeReachability() {
         return StoreReachability.COMPLETE;
+    }
+
+    default LogHistory getLogHistory() {
+        return LogHistory.UNKNOWN;
+    }
+
+    /** Returns false if {@code position} may belong to a later incarnation than {@link #getLogHistory} has. */
+    default boolean knowsLogHistoryAt(long position) {
+        return true;
     }
 
     /** Returns the latest known history of the resource's partition. */

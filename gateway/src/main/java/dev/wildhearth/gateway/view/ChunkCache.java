@@ -27,6 +27,7 @@ final class ChunkCache {
 
     private final EventLoop loop;
     private final ViewSource source;
+    private final ViewHistory history;
     private final WorldSettings world;
     private final ContentCache contents;
     private final Long2ObjectMap<ChunkEntry> entries = new Long2ObjectOpenHashMap<>();
@@ -42,7 +43,9 @@ final class ChunkCache {
     private long fetchPeriod;
     private int outstandingFetchCount;
 
-    ChunkCache(NodeContext context, ViewSettings settings, WorldSettings world, ViewSource source) {
+    ChunkCache(
+            NodeContext context, ViewSettings settings, WorldSettings world, ViewSource source, ViewHistory history) {
+        this.history = history;
         this.loop = context.loop();
         this.source = source;
         this.world = world;
@@ -81,6 +84,7 @@ final class ChunkCache {
     /** The cursor rule: returns whether {@code entry} has every change up to {@code minPosition}, and so may be shown. */
     boolean hasReached(ChunkEntry entry, long minPosition) {
         return entry.getBlockVersion() != ChunkEntry.UNKNOWN_VERSION
+                && !history.hasDecisionAfter(entry.chunkId, entry.seenDecisionCount)
                 && source.getWatermark(entry.chunkId) >= minPosition;
     }
 
@@ -133,7 +137,10 @@ final class ChunkCache {
         outstandingFetchCount++;
         fetchCounter.increment();
         entry.fetchPeriod = fetchPeriod;
-        entry.isSubscribed = true;
+        if (!entry.isSubscribed) {
+            entry.isSubscribed = true;
+            entry.seenDecisionCount = history.getDecisionCount();
+        }
         return Math.max(entry.getPosition(), positionFloors[world.getPartition(entry.chunkId)]);
     }
 
@@ -163,7 +170,9 @@ final class ChunkCache {
     }
 
     void discardVersions(ResourceId chunkId) {
-        entries.get(chunkId.value()).discardVersions();
+        ChunkEntry entry = entries.get(chunkId.value());
+        entry.discardVersions();
+        entry.seenDecisionCount = history.getDecisionCount();
     }
 
     void applyDelta(ResourceDelta delta, long position) {

@@ -44,6 +44,9 @@ final class ChunkEntry {
 
     int referenceCount;
     boolean isSubscribed;
+    /** The decisions that precede the subscription, or the last replacement of its contents. */
+    long seenDecisionCount;
+
     /** Until a player opens a container, only the blocks are subscribed. */
     boolean needsContainers;
 

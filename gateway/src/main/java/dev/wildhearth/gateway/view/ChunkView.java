@@ -62,6 +62,7 @@ final class ChunkView {
     private BitSet synchronizedCells = new BitSet();
     private ChunkSquare view;
     private long minPosition;
+    private long seenDecisionCount;
 
     ChunkView(
             ViewService service,
@@ -83,14 +84,15 @@ final class ChunkView {
                 hasPackedDeltas ? ServerFrame.PACKED_CHUNK_DELTAS_FIELD_NUMBER : ServerFrame.CHUNK_DELTAS_FIELD_NUMBER,
                 flushRequester,
                 this::markOutdated);
+        seenDecisionCount = service.getViewHistory().getDecisionCount();
         allocateCells();
     }
 
-    /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
-    void addKnownChunks(List<ChunkVersion> knownChunks, ServerFrame.Builder welcome) {
+    /** Records the client's copies. It adds the distant ones to {@code welcome} as unloaded, or all if {@code areDiscarded}. */
+    void addKnownChunks(List<ChunkVersion> knownChunks, boolean areDiscarded, ServerFrame.Builder welcome) {
         ChunkSquare retained = view.withMargin(MARGIN_CHUNKS);
         for (ChunkVersion known : knownChunks) {
-            if (retained.contains(known.getChunkX(), known.getChunkZ()) && known.getVersion() >= 0) {
+            if (!areDiscarded && retained.contains(known.getChunkX(), known.getChunkZ()) && known.getVersion() >= 0) {
                 clientVersions[getCell(known.getChunkX(), known.getChunkZ())] = known.getVersion();
             } else {
                 welcome.addUnloadedChunks(
@@ -164,11 +166,7 @@ final class ChunkView {
             int cell = getCell(chunkX, chunkZ);
             stopDeltas(cell);
             if (!retained.contains(chunkX, chunkZ)) {
-                if (clientVersions[cell] != NO_COPY) {
-                    writeChunkVersion(frame, ServerFrame.UNLOADED_CHUNKS_FIELD_NUMBER, chunkX, chunkZ, 0);
-                    offeredChecksums.remove(ResourceId.ofChunk(chunkX, chunkZ).value());
-                }
-                clearCell(cell);
+                unloadChunk(chunkX, chunkZ, frame);
             }
         });
         if (retained.radius() != previouslyRetained.radius()) {
@@ -208,6 +206,22 @@ final class ChunkView {
                 }
             }
         }
+    }
+
+    /** Unloads the copies whose versions may now stand for other blocks. Returns false if no decision is new. */
+    boolean applyDecisions(FrameBuilder frame) {
+        ViewHistory history = service.getViewHistory();
+        if (history.getDecisionCount() == seenDecisionCount) {
+            return false;
+        }
+        view.withMargin(MARGIN_CHUNKS).forEachChunk((chunkX, chunkZ) -> {
+            if (history.hasDecisionAfter(ResourceId.ofChunk(chunkX, chunkZ), seenDecisionCount)) {
+                stopDeltas(getCell(chunkX, chunkZ));
+                unloadChunk(chunkX, chunkZ, frame);
+            }
+        });
+        seenDecisionCount = history.getDecisionCount();
+        return true;
     }
 
     void reloadChunks(long newMinPosition) {
@@ -310,6 +324,15 @@ final class ChunkView {
             clientVersions[cell] =
                     reader.unsubscribe(entry.getBlockLog(hasPackedDeltas)) ? entry.getBlockVersion() : OUTDATED_COPY;
         }
+    }
+
+    private void unloadChunk(int chunkX, int chunkZ, FrameBuilder frame) {
+        int cell = getCell(chunkX, chunkZ);
+        if (clientVersions[cell] != NO_COPY) {
+            writeChunkVersion(frame, ServerFrame.UNLOADED_CHUNKS_FIELD_NUMBER, chunkX, chunkZ, 0);
+            offeredChecksums.remove(ResourceId.ofChunk(chunkX, chunkZ).value());
+        }
+        clearCell(cell);
     }
 
     private void clearCell(int cell) {

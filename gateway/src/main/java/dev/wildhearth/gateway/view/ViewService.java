@@ -28,6 +28,7 @@ public final class ViewService {
     private final WorldSettings world;
     private final ViewSource source;
     private final ChunkCache chunkCache;
+    private final ViewHistory viewHistory;
     private final CommitClock commitClock;
     private final ViewMetrics metrics;
     private final SnapshotBudget.Shared snapshotBudget;
@@ -46,7 +47,8 @@ public final class ViewService {
         this.settings = settings;
         this.world = world;
         source = sourceFactory.apply(new EventDispatcher());
-        chunkCache = new ChunkCache(context, settings, world, source);
+        viewHistory = new ViewHistory(world, source);
+        chunkCache = new ChunkCache(context, settings, world, source, viewHistory);
         metrics = ViewMetrics.register(context.metrics());
         snapshotBudget = new SnapshotBudget.Shared((double) settings.totalSnapshotBytesPerSecond());
         loginBacklog = new LoginBacklog(context.loop());
@@ -102,6 +104,10 @@ public final class ViewService {
         return source.getHistory(resourceId);
     }
 
+    public ViewHistory getViewHistory() {
+        return viewHistory;
+    }
+
     public LoginBacklog getLoginBacklog() {
         return loginBacklog;
     }
@@ -140,6 +146,11 @@ public final class ViewService {
                         .get(image.resourceId().getPlayerId())
                         .applySnapshot((PlayerRecord) image.toResource(), position);
             }
+        }
+
+        @Override
+        public void onDecision(int partition, long position) {
+            viewHistory.recordDecision(partition, position);
         }
 
         @Override

@@ -92,9 +92,9 @@ public final class Viewer {
         budget = service.createBudget();
     }
 
-    /** Records the copies that the client already has, and adds the distant ones to {@code welcome} as unloaded. */
-    public void addKnownChunks(List<ChunkVersion> knownChunks, ServerFrame.Builder welcome) {
-        chunks.addKnownChunks(knownChunks, welcome);
+    /** Records the client's copies. It adds the distant ones to {@code welcome} as unloaded, or all if {@code areDiscarded}. */
+    public void addKnownChunks(List<ChunkVersion> knownChunks, boolean areDiscarded, ServerFrame.Builder welcome) {
+        chunks.addKnownChunks(knownChunks, areDiscarded, welcome);
         deferralEndNanos = knownChunks.isEmpty() ? 0 : loginBacklog.computeDeferralEndNanos();
     }
 
@@ -162,6 +162,7 @@ public final class Viewer {
      */
     public void writeChanges(FrameBuilder frame, long queuedBytes, LinkPacer link) {
         boolean isCongested = budget.detectCongestion(queuedBytes);
+        needsChunks |= chunks.applyDecisions(frame);
         needsChunks |= !chunks.writeChanges(frame, isCongested ? 0 : link.getChangeCapacity());
         hasHeldChanges = chunks.hasUnsentChanges();
         if (hasHeldChanges) {
