@@ -129,15 +129,19 @@ class DataUsageTest {
         ShapedPlayer player = createPlayer("1");
         player.isRelease = isReleaseGateway;
         player.logIn(ClientSettings.DEFAULTS.withViewRadiusChunks(2)).waitForChunks(25);
-        fixture.logIn("2 teleport").moveTo(offsetSpawn(100));
+        TestClient neighbor = fixture.logIn("2 teleport");
+        neighbor.moveTo(offsetSpawn(100));
+        // Loading the view takes longer than the gateway's idle timeout.
+        fixture.addClientLoop(100).scheduleRepeating(Duration.ofSeconds(1), () -> neighbor.moveTo(offsetSpawn(100)));
         fixture.runMillis(2000);
         assertThat(player.view.nearbyPlayers).isEmpty();
 
         player.client.setViewRadiusChunks(1000);
         fixture.waitUntil(() -> player.view.nearbyPlayers.containsKey(2L));
         player.waitForChunks(33 * 33);
-        fixture.runMillis(1000);
+        fixture.runMillis(3000);
         assertThat(player.view.received.getChunkSnapshotsCount()).isEqualTo(33 * 33);
+        assertThat(player.view.nearbyPlayers).containsOnlyKeys(2L);
 
         player.client.setViewRadiusChunks(1);
         fixture.runMillis(3000);

@@ -27,6 +27,9 @@ final class FakeWorker {
     /** Returns the reply that replaces running an edit, or null to run it. */
     Function<PlayerRequest.Edit, PlayerReply> interceptor = _ -> null;
 
+    /** Whether the worker cannot commit, and so answers only pings. */
+    boolean isStalled;
+
     int extraCost;
 
     private final FakeLog log;
@@ -42,6 +45,12 @@ final class FakeWorker {
         node.start().network().listen(EditProtocol.PROTOCOL, connection -> new ConnectionHandler<>() {
             @Override
             public void onMessage(EditProtocol.Requests message) {
+                if (isStalled) {
+                    if (message.requests().isEmpty()) {
+                        connection.send(EditProtocol.Replies.STALLED);
+                    }
+                    return;
+                }
                 connection.send(new EditProtocol.Replies(
                         message.requests().stream()
                                 .map(FakeWorker.this::runRequest)

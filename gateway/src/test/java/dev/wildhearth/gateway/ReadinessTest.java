@@ -48,7 +48,34 @@ class ReadinessTest {
 
         for (int sequenceNumber = 1; sequenceNumber <= 20; sequenceNumber++) {
             otherClient.sendEdit(sequenceNumber, SPAWN);
-            fixture.runMillis(1000);
+            assertReadyFor(1000);
+        }
+    }
+
+    @Test
+    void staysReadyWhileOneWorkerIsStalled() {
+        fixture.workers.getFirst().isStalled = true;
+        client.sendEdit(1, SPAWN);
+
+        assertReadyFor(20_000);
+
+        assertThat(client.waitForReplies(1)).containsExactly("1 SAVED");
+    }
+
+    @Test
+    void reportsProblemWhileAllWorkersAreStalled() {
+        fixture.workers.forEach(worker -> worker.isStalled = true);
+        client.sendEdit(1, SPAWN);
+        assertReadyFor(2000);
+
+        fixture.runMillis(4000);
+
+        assertThat(gateway.getProblems()).isNotEmpty();
+    }
+
+    private void assertReadyFor(int durationMillis) {
+        for (int elapsedMillis = 0; elapsedMillis < durationMillis; elapsedMillis += 100) {
+            fixture.runMillis(100);
             assertThat(gateway.getProblems()).isEmpty();
         }
     }

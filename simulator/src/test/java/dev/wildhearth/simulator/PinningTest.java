@@ -164,7 +164,14 @@ class PinningTest {
             int intervalMillis = routing == RoutingMode.RANDOM ? 1000 : 250;
             for (int interval = 0; interval < 4000 / intervalMillis; interval++) {
                 Arrays.fill(savedCounts, 0);
-                cluster.runMillis(intervalMillis);
+                for (int elapsedMillis = 0; elapsedMillis < intervalMillis; elapsedMillis += 250) {
+                    int[] previousCounts = savedCounts.clone();
+                    cluster.runMillis(250);
+                    assertThat(IntStream.range(0, crowd.size())
+                                    .filter(index -> savedCounts[index] > previousCounts[index]))
+                            .as("players with a saved edit in 250 ms")
+                            .hasSizeGreaterThan(crowd.size() / 2);
+                }
                 assertThat(savedCounts).doesNotContain(0);
             }
             isStopped.set(true);

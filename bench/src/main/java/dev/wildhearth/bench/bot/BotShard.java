@@ -36,7 +36,10 @@ public final class BotShard {
     private static final int CONCURRENT_LOGINS_PER_GATEWAY = 256;
 
     private static final Duration LOGIN_PROGRESS_TIMEOUT = Duration.ofSeconds(90);
-    /** The drain continues while the number of pending edits falls within each such period. */
+    /**
+     * A longer drain invalidates the run. It continues while the number of pending edits falls within each such period,
+     * so that convergence can still be checked.
+     */
     private static final Duration DRAIN_PERIOD = Duration.ofSeconds(40);
 
     private static final int MAX_DRAIN_PERIODS = 8;
@@ -167,6 +170,10 @@ public final class BotShard {
                                 "drain timeout: players were offline or had pending edits or incomplete views, so convergence cannot be checked: "
                                         + state));
                 return;
+            }
+            if (period == 1) {
+                loop.execute(() -> fleet.getRecorder()
+                        .recordError("slow drain: edits were still pending after the load: " + state));
             }
             LOGGER.warn("still draining: {}", state);
         }
