@@ -16,18 +16,34 @@ final class ReadService implements PartitionTable.Listener {
     /** Every worker gets every notification. A change after a quiet period is sent at once. */
     private static final Duration NOTIFICATION_INTERVAL = Duration.ofMillis(100);
 
+    private static final Duration LOG_CHECK_PERIOD = Duration.ofMillis(500);
+
+    /** Longer than a failover. */
+    private static final int MAX_LEADERLESS_CHECKS = 4;
+
     private final StoreContext context;
     private final Pacer notificationPacer;
+    private final Set<Connection<ReadProtocol.Response>> connections = new LinkedHashSet<>();
     private final Set<Connection<ReadProtocol.Response>> watchers = new LinkedHashSet<>();
     private final Map<Partition, LongOpenHashSet> changedAreas = new LinkedHashMap<>();
+    private long leaderlessCheckCount;
 
     ReadService(StoreContext context, ResourceLoader loader) {
         this.context = context;
         notificationPacer = new Pacer(context.getLoop(), NOTIFICATION_INTERVAL, this::sendChanges);
+        context.getLoop().scheduleRepeating(LOG_CHECK_PERIOD, this::checkLogLeader);
         context.partitions().addListener(this);
         context.node()
                 .network()
                 .listen(ReadProtocol.PROTOCOL, connection -> new ReadSession(context, loader, this, connection));
+    }
+
+    void addConnection(Connection<ReadProtocol.Response> connection) {
+        connections.add(connection);
+    }
+
+    void removeConnection(Connection<ReadProtocol.Response> connection) {
+        connections.remove(connection);
     }
 
     void addWatcher(Connection<ReadProtocol.Response> connection) {
@@ -63,12 +79,20 @@ final class ReadService implements PartitionTable.Listener {
         changedAreas.clear();
     }
 
-    private void sendToWatchers(ReadProtocol.AreasChanged message) {
+    private void sendToWatchers(ReadProtocol.Response message) {
         watchers.forEach(watcher -> watcher.send(message));
     }
 
     private static ReadProtocol.AreasChanged listAreas(Partition partition) {
         return new ReadProtocol.AreasChanged(
                 partition.index, partition.getPosition(), true, partition.machines.listAreas());
+    }
+
+    private void checkLogLeader() {
+        boolean hasLeader = context.partitionView().hasLeader();
+        if (leaderlessCheckCount >= MAX_LEADERLESS_CHECKS) {
+            connections.forEach(connection -> connection.send(new ReadProtocol.LogReachability(hasLeader)));
+        }
+        leaderlessCheckCount = hasLeader ? 0 : leaderlessCheckCount + 1;
     }
 }

@@ -67,6 +67,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         admissionQueue = new AdmissionQueue<>(MAX_LOADING_CALLS, connection::isWritable, this::startCall);
         sendPacer = new Pacer(context.getLoop(), Duration.ZERO, this::sendReplies);
         reads = context.getMetrics().getCounter("store_reads_total", "Reads and machine listings requested by workers");
+        service.addConnection(connection);
         connection.send(new ReadProtocol.Replies(List.of()));
     }
 
@@ -91,6 +92,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     @Override
     public void onClose() {
+        service.removeConnection(connection);
         service.removeWatcher(connection);
         for (PendingCall pending : pendingCalls) {
             pending.partition.cancelWaiter(requireNonNull(pending.waiter));
@@ -178,6 +180,10 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
     }
 
     private void finishLoad(PendingCall pending, Supplier<ReadProtocol.Vote> voteSupplier) {
+        if (!connection.isWritable()) {
+            admissionQueue.deferRequest(pending);
+            return;
+        }
         ReadProtocol.Result result = new ReadProtocol.Unavailable();
         try {
             if (pending.partition.isServed()) {

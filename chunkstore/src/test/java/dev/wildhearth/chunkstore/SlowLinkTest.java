@@ -43,6 +43,32 @@ class SlowLinkTest {
     }
 
     @Test
+    void answersReadsBeyondSendQueueLimitOnOneConnection() {
+        List<ResourceId> ids = storeLargeRecords(30, 3);
+        cluster.clientView.setStores(0);
+        limitBandwidth(3 * VALUE_BYTES);
+
+        ids.stream()
+                .map(id -> cluster.readLatest(id).thenApply(_ -> id))
+                .toList()
+                .forEach(cluster::awaitResult);
+
+        assertThat(cluster.stores.getFirst().getMetric("store_reads_total")).isEqualTo(ids.size());
+    }
+
+    @Test
+    void hedgesNoReadWhileItsReplyArrives() {
+        ResourceId id = storeLargeRecords(1, 1).getFirst();
+        limitBandwidth(10 * VALUE_BYTES);
+
+        cluster.awaitResult(cluster.readLatest(id));
+
+        assertThat(cluster.stores)
+                .filteredOn(store -> store.getMetric("store_reads_total") > 0)
+                .hasSize(2);
+    }
+
+    @Test
     void replaysRecordThatTakesLongerThanResponseTimeout() {
         StoreCluster.Store store = cluster.stores.getFirst();
         cluster.commitRandomEdits(10);

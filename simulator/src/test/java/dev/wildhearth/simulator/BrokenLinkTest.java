@@ -16,7 +16,6 @@ import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Preconditions;
@@ -100,7 +99,6 @@ class BrokenLinkTest {
     }
 
     @Test
-    @KnownBug(id = "hang-4", failure = "area of the worker without a partition")
     void workerWithoutOnePartitionLosesItsAreas() {
         try (var cluster = new TestCluster()) {
             cluster.links.blockBothWays(List.of(FIRST_WORKER), cluster.listInitialStores(ResourceId.ofPlayer(1)));
@@ -146,6 +144,45 @@ class BrokenLinkTest {
             cluster.runMillis(1500);
 
             assertThat(answers).containsOnly(EditProtocol.Replies.READY);
+        }
+    }
+
+    @Test
+    void workerWithOneCurrentCopyLosesItsAreas() {
+        try (var cluster = new TestCluster()) {
+            List<NodeId> stores = cluster.listInitialStores(ResourceId.ofPlayer(1));
+            cluster.links.blockBothWays(stores.subList(0, 1), cluster.servers.getNodeIds(Role.COMMITLOG));
+            Fault cut = cluster.links.blockBothWays(stores.subList(1, 2), List.of(FIRST_WORKER));
+            cluster.runMillis(RECOVERY_MILLIS);
+
+            assertThat(cluster.findOwnedPosition(FIRST_WORKER)).isEmpty();
+            assertThat(cluster.getWorker(0).getProblems())
+                    .singleElement()
+                    .asString()
+                    .contains(stores.get(1).toString());
+            cut.reversal().run();
+            cluster.waitUntilOwningAreas(FIRST_WORKER);
+        }
+    }
+
+    @Test
+    void outageOfOnePartitionKeepsPlayersAndAdmitsRestartedWorkers() {
+        try (var cluster = new TestCluster()) {
+            List<NodeId> stores = cluster.listInitialStores(ResourceId.ofPlayer(1));
+            PlayerClient player = cluster.logIn(1);
+            stores.forEach(store -> cluster.servers.getNode(store).pauseProcess());
+            cluster.runMillis(RECOVERY_MILLIS);
+            // This store is alone in its zone and has every partition, so some partitions have two copies again.
+            cluster.servers.getNode(new NodeId(Role.CHUNKSTORE, 1)).ensureRunning();
+            cluster.getWorker(0).crashProcess();
+            cluster.getWorker(0).ensureRunning();
+            cluster.waitUntil(cluster.getWorker(0)::isServing);
+            stores.forEach(store -> cluster.servers.getNode(store).ensureRunning());
+            cluster.runMillis(10_000);
+
+            assertEditSaved(cluster, player, GRANT);
+            assertThat(countLogins(cluster)).isEqualTo(1);
+            assertThat(cluster.servers.sumMetric("lock_expired_sessions_total")).isZero();
         }
     }
 

@@ -110,7 +110,7 @@ public final class Worker implements Server {
             return rollout.findProblem().stream().toList();
         }
         return session == null
-                ? StoreReachability.of(worker.resourceReader()).findProblem().stream()
+                ? worker.resourceReader().getReachability().findProblem().stream()
                         .toList()
                 : session.pipeline.findProblem(worker.loop().getMonotonicNanos()).stream()
                         .toList();
@@ -199,7 +199,7 @@ public final class Worker implements Server {
 
     /** A worker that cannot commit, read or run rules must not keep areas and leases from workers that can. */
     private void reportStorageReachability() {
-        StoreReachability stores = StoreReachability.of(worker.resourceReader());
+        StoreReachability stores = worker.resourceReader().getReachability();
         boolean canEdit = clock.isSynchronized()
                 && !rollout.lacksRules()
                 && worker.commitStream().isConnected()

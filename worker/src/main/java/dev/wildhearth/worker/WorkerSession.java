@@ -4,7 +4,6 @@ import dev.wildhearth.cluster.edit.EditProtocol;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.UndoProtocol;
 import dev.wildhearth.cluster.lock.SessionId;
-import dev.wildhearth.cluster.store.StoreReachability;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.SessionLeases;
@@ -118,7 +117,7 @@ final class WorkerSession implements SliceListener {
         if (!worker.lockSession().isValid() || pipeline.isStalled(nowNanos)) {
             return EditProtocol.Replies.STALLED;
         }
-        return StoreReachability.of(worker.resourceReader()).isComplete()
+        return worker.resourceReader().getReachability().isComplete()
                 ? EditProtocol.Replies.READY
                 : EditProtocol.Replies.PARTLY_READY;
     }

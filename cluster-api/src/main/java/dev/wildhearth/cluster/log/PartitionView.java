@@ -15,9 +15,9 @@ public interface PartitionView {
         return PartitionHistory.INITIAL;
     }
 
-    /** Returns the highest position that a leader has announced. */
-    default long getLogPosition() {
-        return 0;
+    /** Returns whether this node is connected to a leader of the commit log. */
+    default boolean hasLeader() {
+        return true;
     }
 
     default LogHistory getLogHistory() {

@@ -42,8 +42,8 @@ public final class PartitionViewClient implements PartitionView {
     }
 
     @Override
-    public long getLogPosition() {
-        return witness.position();
+    public boolean hasLeader() {
+        return leader.findLeader().isPresent();
     }
 
     @Override

@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Reads and machine listings, from a worker or gateway to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 5, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 6, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -104,6 +104,10 @@ public final class ReadProtocol {
     @Tag(2)
     public record AreasChanged(int partition, long position, boolean isComplete, long[] mortonCodes)
             implements Response {}
+
+    /** Sent while the store has no log leader, so that its copies may be stale, and once when that ends. */
+    @Tag(3)
+    public record LogReachability(boolean hasLeader) implements Response {}
 
     /** The reply to one call. */
     public record Reply(long callId, Result result) {}

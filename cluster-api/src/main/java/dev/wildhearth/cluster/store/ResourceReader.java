@@ -22,6 +22,10 @@ public interface ResourceReader {
                 result -> callback.onRead(result.image(), result.position()));
     }
 
-    /** Returns whether a connection to any chunk store is open. */
+    /** Counts the partitions of which enough copies are connected for a read. */
+    default StoreReachability getReachability() {
+        return StoreReachability.COMPLETE;
+    }
+
     boolean isConnected();
 }

@@ -83,14 +83,19 @@ final class StoreLinks<Q, R, S> {
         return links.values().stream().anyMatch(link -> link.state != null);
     }
 
-    /** A partition is reachable if most of its copies are connected, or one that matches {@code isSufficient}. */
-    StoreReachability computeReachability(Predicate<S> isSufficient) {
+    /** A partition is reachable if enough connected copies match {@code isCurrent}, or if all its copies are connected. */
+    StoreReachability computeReachability(Predicate<S> isCurrent) {
         int reachableCount = 0;
-        for (int partition = 0; partition < linksByPartition.size(); partition++) {
-            List<Link> copies = linksByPartition.get(partition);
-            long connectedCount =
-                    copies.stream().filter(link -> link.state != null).count();
-            reachableCount += 2 * connectedCount > copies.size() || findStore(partition, isSufficient) != null ? 1 : 0;
+        for (List<Link> copies : linksByPartition) {
+            long voterCount = copies.stream()
+                    .filter(link -> link.state != null && isCurrent.test(link.state))
+                    .count();
+            boolean areAllConnected = !copies.isEmpty() && copies.stream().allMatch(link -> link.state != null);
+            if (areAllConnected
+                    || 2 * voterCount > copies.size()
+                    || (voterCount > 0 && ReadQuorum.allowsFallback(copies.size()))) {
+                reachableCount++;
+            }
         }
         return new StoreReachability(
                 reachableCount,

@@ -10,10 +10,6 @@ public record StoreReachability(
     /** For a source that needs no network. */
     public static final StoreReachability COMPLETE = new StoreReachability(1, 0, List.of());
 
-    public static StoreReachability of(ResourceReader reader) {
-        return reader.isConnected() ? COMPLETE : new StoreReachability(0, 1, List.of());
-    }
-
     public boolean isComplete() {
         return unreachablePartitionCount == 0;
     }

@@ -146,6 +146,11 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         return links.hasConnectedStore();
     }
 
+    @Override
+    public StoreReachability getReachability() {
+        return links.computeReachability(store -> store.hasLogLeader);
+    }
+
     /** Disconnects and abandons all calls. */
     public void close() {
         links.close();
@@ -270,6 +275,11 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void hedgeSlowCalls() {
         long nowNanos = loop.getMonotonicNanos();
         addHedgeBudget(1);
+        links.forEachStore(store -> {
+            if (store.connection.pollPartialMessage()) {
+                store.receivingUntilNanos = nowNanos + MIN_HEDGE_DELAY_NANOS;
+            }
+        });
         for (PendingCall pending : List.copyOf(activeCalls.values())) {
             if (!activeCalls.containsKey(pending.callId)) {
                 continue;
@@ -297,6 +307,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     /** The delay follows recent latency while {@code store} replies, so that hedging does not multiply an overload. */
     private long computeHedgeDelayNanos(Store store, long nowNanos) {
+        if (nowNanos < store.receivingUntilNanos) {
+            return MAX_HEDGE_DELAY_NANOS;
+        }
         return nowNanos - store.lastReplyNanos >= MIN_HEDGE_DELAY_NANOS
                 ? MIN_HEDGE_DELAY_NANOS
                 : Math.clamp(
@@ -451,8 +464,12 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         final Long2ObjectOpenHashMap<AgreedRead> agreedReads = new Long2ObjectOpenHashMap<>();
 
         final long openNanos;
+        boolean hasLogLeader = true;
         long lastReplyNanos;
         long suspectedUntilNanos;
+
+        /** Until then, a partly received reply counts as advancing. */
+        long receivingUntilNanos = Long.MIN_VALUE;
 
         Store(Connection<ReadProtocol.Request> connection, long openNanos) {
             this.openNanos = openNanos;
@@ -533,8 +550,10 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
                 case ReadProtocol.Replies(List<ReadProtocol.Reply> replies) -> {
                     long nowNanos = loop.getMonotonicNanos();
                     store.lastReplyNanos = nowNanos;
+                    store.receivingUntilNanos = Long.MIN_VALUE;
                     replies.forEach(reply -> handleReply(store, reply, nowNanos));
                 }
+                case ReadProtocol.LogReachability(boolean hasLeader) -> store.hasLogLeader = hasLeader;
                 case ReadProtocol.AreasChanged change -> handleAreaChange(store, change);
             }
         }

@@ -56,7 +56,6 @@ public final class StoreViewClient implements ViewSource {
     private final LongArrayList recentPositions = new LongArrayList(new long[ViewLink.FAILURE_CHECK_COUNT]);
 
     private long highestPosition;
-    private long offeredPosition;
     private long checkCount;
 
     /** Subscriptions moved since the last check. */
@@ -111,7 +110,6 @@ public final class StoreViewClient implements ViewSource {
 
     @Override
     public void offerEdit(List<CommittedDelta> deltas, long position) {
-        offeredPosition = Math.max(offeredPosition, position);
         for (CommittedDelta committed : deltas) {
             if (getRoute(committed.delta().resourceId()).mustWaitForStore(committed)) {
                 refusedOffers.increment();
@@ -143,7 +141,7 @@ public final class StoreViewClient implements ViewSource {
 
     @Override
     public StoreReachability computeReachability() {
-        return links.computeReachability(ViewLink::isFollowingLog);
+        return reader.getReachability();
     }
 
     public void close() {
@@ -180,8 +178,7 @@ public final class StoreViewClient implements ViewSource {
     private void checkStores() {
         long expectedPosition = recentPositions.removeLong(0);
         recentPositions.add(highestPosition);
-        long logPosition = Math.max(offeredPosition, partitionView.getLogPosition());
-        links.forEachStore(link -> link.checkHealth(expectedPosition, logPosition, slowNodes));
+        links.forEachStore(link -> link.checkHealth(expectedPosition, slowNodes));
         boolean isFailbackDue = ++checkCount % FAILBACK_INTERVAL_CHECKS == 0;
         routesToMove.clear();
         movedCount = 0;

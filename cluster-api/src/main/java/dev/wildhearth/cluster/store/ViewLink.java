@@ -28,9 +28,6 @@ final class ViewLink {
     private int healthyCheckCount = RELIABLE_CHECK_COUNT;
     private int unhealthyCheckCount;
 
-    /** Consecutive checks in which the store was behind the log and did not advance. */
-    private int stalledCheckCount;
-
     /** Whether an earlier check has seen part of the next update, so that {@code minPosition} is outdated. */
     private boolean hasPartialUpdate;
 
@@ -70,16 +67,12 @@ final class ViewLink {
     void recordUpdate(ViewProtocol.Update update) {
         silentCheckCount = 0;
         hasPartialUpdate = false;
-        if (update.minPosition() != minPosition) {
-            stalledCheckCount = 0;
-        }
         minPosition = update.minPosition();
     }
 
-    void checkHealth(long expectedPosition, long logPosition, SlowNodes slowNodes) {
+    void checkHealth(long expectedPosition, SlowNodes slowNodes) {
         if (!hasPartialUpdate) {
             isCurrent = minPosition >= expectedPosition;
-            stalledCheckCount = minPosition < logPosition ? Math.min(stalledCheckCount + 1, RELIABLE_CHECK_COUNT) : 0;
         }
         if (connection.pollPartialMessage()) {
             silentCheckCount = 0;
@@ -101,10 +94,6 @@ final class ViewLink {
 
     void resetStability() {
         healthyCheckCount = Math.min(healthyCheckCount, 1);
-    }
-
-    boolean isFollowingLog() {
-        return stalledCheckCount < RELIABLE_CHECK_COUNT;
     }
 
     boolean isHealthy() {
