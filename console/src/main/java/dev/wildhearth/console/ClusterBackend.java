@@ -9,6 +9,7 @@ import dev.wildhearth.console.http.QueryParameters;
 import dev.wildhearth.console.map.CurrentTerrain;
 import dev.wildhearth.console.map.GeneratedTerrain;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.protocol.auth.GuestIds;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
@@ -48,11 +49,6 @@ public final class ClusterBackend implements Backend, Closeable {
     private static final int HISTORY_TIMEOUT_SECONDS = 120;
     private static final int CENSUS_TIMEOUT_SECONDS = 540;
     private static final Duration TOKEN_VALIDITY = Duration.ofMinutes(2);
-
-    /** Tokens are issued only for ids just above this one, so the console cannot log in as an actual player. */
-    private static final long GUEST_ID_BASE = 4_000_000_000_000_000_000L;
-
-    private static final int MAX_GUEST_NUMBER = 999;
 
     /** Used only for configuration and keys, so it opens no connection. */
     private final Cluster cluster;
@@ -114,7 +110,7 @@ public final class ClusterBackend implements Backend, Closeable {
                 case "GET /api/undo" -> Content.ofJson(observer.moderation.previewUndo(query));
                 case "POST /api/undo" -> Content.ofJson(observer.moderation.undoEdits(query));
                 case "POST /api/guest-token" ->
-                    Content.ofJson(issueGuestToken(query.getInt("number", 1, MAX_GUEST_NUMBER)));
+                    Content.ofJson(issueGuestToken(query.getInt("number", 1, GuestIds.MAX_GUEST_NUMBER)));
                 default -> throw new HttpException(HttpResponseStatus.NOT_FOUND, "unknown route: route=" + route);
             };
         } catch (IllegalArgumentException e) {
@@ -140,10 +136,11 @@ public final class ClusterBackend implements Backend, Closeable {
         cluster.close();
     }
 
+    /** Tokens are issued only for guest ids, so the console cannot log in as an actual player. */
     private String issueGuestToken(int guestNumber) {
         return cluster.createTokenIssuer()
                 .issueToken(
-                        GUEST_ID_BASE + guestNumber,
+                        GuestIds.getPlayerId(guestNumber),
                         List.of(Actor.ADMIN_PERMISSION, Actor.TELEPORT_PERMISSION),
                         Instant.now().plus(TOKEN_VALIDITY));
     }

@@ -20,7 +20,6 @@ import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.FileMonitor;
 import dev.wildhearth.runtime.disk.DurableFiles;
-import dev.wildhearth.testing.KnownBug;
 import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
@@ -150,26 +149,43 @@ class TokenVerifierFactoryTest {
         assertThat(identity.revocationCheck().getAsBoolean()).isTrue();
     }
 
-    @Test
-    @KnownBug(id = "access-7", failure = "Expecting code to raise a throwable")
-    void refusesGuestIdFromAnotherIssuer() throws Exception {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"{a: a.json}", "{a: {key_set: a.json, player_ids: 4000000000000000000..4000000000000001000}}"})
+    void acceptsGuestIdsOnlyFromBuiltInIssuer(String issuers) throws Exception {
         RSAKey key = new RSAKeyGenerator(2048).generate();
         DurableFiles.replaceFile(directory.root().resolve("a.json"), new JWKSet(key).toString());
         var studioVerifier = new TokenVerifierFactory(directory, monitor)
-                .createVerifier(new TokenSettings(bindIssuers("{a: a.json}")), INSTANCE_ID);
-        var guestClaims = SignedJWT.parse(new TokenIssuer(OLD_KEYS, INSTANCE_ID)
-                        .issueToken(
-                                4_000_000_000_000_000_001L,
-                                List.of(),
-                                Instant.now().plusSeconds(600)))
-                .getJWTClaimsSet();
+                .createVerifier(new TokenSettings(bindIssuers(issuers)), INSTANCE_ID);
+
+        for (long guestId : List.of(4_000_000_000_000_000_001L, 4_000_000_000_000_000_999L)) {
+            String token = issueStudioToken(key, guestId);
+            assertThatThrownBy(() -> studioVerifier.verifyToken(token))
+                    .isInstanceOf(InvalidTokenException.class)
+                    .hasMessageContainingAll("reserved", "sub=" + guestId);
+            assertThat(studioVerifier.verifyToken(issueBuiltInToken(guestId)).playerId())
+                    .isEqualTo(guestId);
+        }
+        for (long playerId : List.of(4_000_000_000_000_000_000L, 4_000_000_000_000_001_000L)) {
+            assertThat(studioVerifier
+                            .verifyToken(issueStudioToken(key, playerId))
+                            .playerId())
+                    .isEqualTo(playerId);
+        }
+    }
+
+    private static String issueBuiltInToken(long playerId) {
+        return new TokenIssuer(OLD_KEYS, INSTANCE_ID)
+                .issueToken(playerId, List.of(), Instant.now().plusSeconds(600));
+    }
+
+    private static String issueStudioToken(RSAKey key, long playerId) throws Exception {
+        JWTClaimsSet claims = SignedJWT.parse(issueBuiltInToken(playerId)).getJWTClaimsSet();
         var token = new SignedJWT(
                 new JWSHeader(JWSAlgorithm.RS256),
-                new JWTClaimsSet.Builder(guestClaims).issuer("a").build());
+                new JWTClaimsSet.Builder(claims).issuer("a").build());
         token.sign(new RSASSASigner(key));
-
-        assertThatThrownBy(() -> studioVerifier.verifyToken(token.serialize()))
-                .isInstanceOf(InvalidTokenException.class);
+        return token.serialize();
     }
 
     private Map<String, TokenSettings.Issuer> bindIssuers(String issuers) {

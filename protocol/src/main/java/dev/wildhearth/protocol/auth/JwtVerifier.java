@@ -85,6 +85,11 @@ public final class JwtVerifier implements TokenVerifier {
                     claims.getExpirationTime().toInstant().toEpochMilli(),
                     () -> !issuer.loadedKeySource().get().containsKeys(keys));
             issuer.scope().validateIdentity(identity);
+            if (GuestIds.isGuestId(identity.playerId()) && !TokenIssuer.ISSUER.equals(claims.getIssuer())) {
+                throw new InvalidTokenException(
+                        "invalid token: the player id is reserved for the console's guests: sub="
+                                + identity.playerId());
+            }
             return identity;
         } catch (ParseException | BadJOSEException | JOSEException | IllegalArgumentException e) {
             throw new InvalidTokenException("invalid token: " + e.getMessage(), e);
