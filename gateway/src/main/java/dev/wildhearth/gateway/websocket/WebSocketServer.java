@@ -1,5 +1,7 @@
 package dev.wildhearth.gateway.websocket;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.wildhearth.gateway.GatewaySettings;
 import dev.wildhearth.gateway.PlayerConnection;
 import dev.wildhearth.runtime.ConnectionHandler;
@@ -16,6 +18,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollChannelOption;
 import io.netty.channel.unix.IntegerUnixChannelOption;
@@ -27,6 +30,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.Closeable;
 import java.io.IOException;
@@ -34,11 +38,14 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -53,6 +60,14 @@ public final class WebSocketServer implements Closeable {
 
     /** Sockets beyond {@code maxConnections} that still get a handshake, so that they can be told of the limit. */
     private static final int EXTRA_SOCKET_COUNT = 1024;
+
+    /** Per handshake thread. It equals the default length of the kernel's accept queue. */
+    private static final int MAX_QUEUED_HANDSHAKES = 4096;
+
+    /** Applies above the socket limit, so that queued sockets cannot exhaust the file descriptors. */
+    private static final int MAX_QUEUED_HANDSHAKES_ABOVE_LIMIT = 32;
+
+    private static final int ACCEPTS_PER_ITERATION = 256;
 
     /** Keeps a slow client's backlog out of the kernel, where the gateway could not see it. */
     private static final long MAX_UNSENT_KERNEL_BYTES = 16 << 10;
@@ -84,6 +99,7 @@ public final class WebSocketServer implements Closeable {
     /** A handshake costs as much as dozens of frames, so many logins at once would delay the I/O threads' replies. */
     private final EventLoopGroup handshakeThreads;
 
+    private final Map<EventExecutor, HandshakeScheduler> schedulersByThread = new HashMap<>();
     private final AtomicInteger socketCount = new AtomicInteger();
     private int port;
 
@@ -107,6 +123,8 @@ public final class WebSocketServer implements Closeable {
                 settings.ioThreadCount(),
                 new DefaultThreadFactory("player-handshake", true),
                 NativeTransport.createIoHandlerFactory());
+        handshakeThreads.forEach(thread -> schedulersByThread.put(
+                thread, new HandshakeScheduler(thread, createInitializer(this::initializeChannel))));
     }
 
     /**
@@ -154,12 +172,13 @@ public final class WebSocketServer implements Closeable {
                 .group(handshakeThreads)
                 .channel(NativeTransport.getServerChannelClass())
                 .option(ChannelOption.SO_REUSEADDR, true)
-                .childHandler(new ChannelInitializer<>() {
-                    @Override
-                    protected void initChannel(Channel channel) {
-                        initializeChannel(channel);
-                    }
-                });
+                .option(
+                        ChannelOption.RECVBUF_ALLOCATOR,
+                        // With respectMaybeMoreData, the epoll transport accepts one socket per iteration.
+                        new ServerChannelRecvByteBufAllocator()
+                                .respectMaybeMoreData(false)
+                                .maxMessagesPerRead(ACCEPTS_PER_ITERATION))
+                .childHandler(createInitializer(this::enqueueChannel));
         if (Epoll.isAvailable()) {
             bootstrap.option(TCP_MAXSEG, MAX_SEGMENT_BYTES);
             bootstrap.childOption(EpollChannelOption.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES);
@@ -192,15 +211,34 @@ public final class WebSocketServer implements Closeable {
         var _ = firstContext == null ? channel.close() : firstContext.close();
     }
 
+    /** If {@code action} throws, Netty logs the exception and closes the channel. */
+    static ChannelInitializer<Channel> createInitializer(Consumer<Channel> action) {
+        return new ChannelInitializer<>() {
+            @Override
+            protected void initChannel(Channel channel) {
+                action.accept(channel);
+            }
+        };
+    }
+
+    private boolean exceedsSocketLimit() {
+        return socketCount.get() > settings.maxConnections() + EXTRA_SOCKET_COUNT;
+    }
+
+    private void enqueueChannel(Channel channel) {
+        socketCount.incrementAndGet();
+        var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
+        int maxQueuedCount = exceedsSocketLimit() ? MAX_QUEUED_HANDSHAKES_ABOVE_LIMIT : MAX_QUEUED_HANDSHAKES;
+        requireNonNull(schedulersByThread.get(channel.eventLoop()))
+                .enqueueChannel(formatSourceAddress(channel), channel, maxQueuedCount);
+    }
+
     private void initializeChannel(Channel channel) {
         String sourceAddress = formatSourceAddress(channel);
         UnauthenticatedConnections.Reservation reservation =
                 unauthenticatedConnections.addConnection(sourceAddress, () -> closeImmediately(channel));
-        var _ = channel.closeFuture().addListener(_ -> {
-            socketCount.decrementAndGet();
-            reservation.release();
-        });
-        if (socketCount.incrementAndGet() > settings.maxConnections() + EXTRA_SOCKET_COUNT) {
+        var _ = channel.closeFuture().addListener(_ -> reservation.release());
+        if (exceedsSocketLimit()) {
             unauthenticatedConnections.evictConnection();
         }
         if (!channel.isOpen()) {

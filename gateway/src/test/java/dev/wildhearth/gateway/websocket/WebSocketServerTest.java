@@ -42,6 +42,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -61,6 +63,7 @@ class WebSocketServerTest {
     private final BlockingQueue<PlayerConnection> openedConnections = new LinkedBlockingQueue<>();
     private final BlockingQueue<PlayerConnection> closedConnections = new LinkedBlockingQueue<>();
     private final BlockingQueue<byte[]> receivedFrames = new LinkedBlockingQueue<>();
+    private volatile Runnable onHandshakeStart = () -> {};
     private WebSocketServer server;
     private HttpClient httpClient;
 
@@ -71,9 +74,13 @@ class WebSocketServerTest {
         authority.issueCredential("gateway-0", List.of("127.0.0.1")).save(tls.credentialFile());
         Credential.saveCertificates(
                 tls.trustedCertificatesFile(), List.of(authority.credential().getCertificate()));
+        var contexts = tls.createPlayerContexts();
         server = WebSocketServer.start(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                tls.createPlayerContexts(),
+                () -> {
+                    onHandshakeStart.run();
+                    return contexts.get();
+                },
                 loop,
                 GatewaySettings.DEFAULTS,
                 this::createEchoHandler);
@@ -313,6 +320,38 @@ class WebSocketServerTest {
 
             assertThat(new String(socket.getInputStream().readAllBytes(), StandardCharsets.US_ASCII))
                     .containsOnlyOnce("HTTP/1.1 413");
+        }
+    }
+
+    @Test
+    void startsHandshakeBeforeBacklogOfAnotherAddress() throws Exception {
+        int backlogCount = 1000;
+        var startedCount = new AtomicInteger();
+        onHandshakeStart = () -> {
+            startedCount.incrementAndGet();
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(40));
+        };
+        var sockets = new ArrayList<Socket>();
+        try {
+            while (sockets.size() < backlogCount) {
+                sockets.add(new Socket(
+                        InetAddress.getLoopbackAddress(), server.getPort(), InetAddress.ofLiteral("127.0.0.2"), 0));
+            }
+
+            try (Socket socket = sendUpgradeRequest()) {
+                readUpgradeResponse(socket);
+            }
+
+            assertThat(startedCount).hasValueLessThan(backlogCount * 3 / 4);
+            // The idle connections that have started must not block the rest of the backlog.
+            onHandshakeStart = startedCount::incrementAndGet;
+            while (startedCount.get() <= backlogCount) {
+                Thread.sleep(10);
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
         }
     }
 

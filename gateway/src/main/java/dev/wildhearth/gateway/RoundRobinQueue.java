@@ -1,0 +1,61 @@
+package dev.wildhearth.gateway;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+
+/** One FIFO queue per source address, dequeued in round-robin order. Not thread-safe. */
+public final class RoundRobinQueue<T> {
+    /** The first source is dequeued next. No set is empty. */
+    private final SequencedMap<String, SequencedSet<T>> elementsBySource = new LinkedHashMap<>();
+
+    private int elementCount;
+
+    public int getElementCount() {
+        return elementCount;
+    }
+
+    public void addElement(String sourceAddress, T element) {
+        if (elementsBySource
+                .computeIfAbsent(sourceAddress, _ -> new LinkedHashSet<>())
+                .add(element)) {
+            elementCount++;
+        }
+    }
+
+    /** Does nothing if {@code element} is not queued for {@code sourceAddress}. */
+    public void removeElement(String sourceAddress, T element) {
+        SequencedSet<T> elements = elementsBySource.get(sourceAddress);
+        if (elements != null && elements.remove(element)) {
+            elementCount--;
+            if (elements.isEmpty()) {
+                elementsBySource.remove(sourceAddress);
+            }
+        }
+    }
+
+    /** Removes the oldest element of the next source. */
+    public Optional<T> pollNextElement() {
+        return Optional.ofNullable(elementsBySource.firstEntry()).map(source -> {
+            T element = source.getValue().getFirst();
+            elementsBySource.putLast(source.getKey(), source.getValue());
+            removeElement(source.getKey(), element);
+            return element;
+        });
+    }
+
+    /** Removes the newest element of the source that has most. Among equal sources, it selects the last in order. */
+    public Optional<T> evictElement() {
+        return elementsBySource.reversed().entrySet().stream()
+                .max(Map.Entry.comparingByValue(Comparator.comparingInt(SequencedSet::size)))
+                .map(source -> {
+                    T element = source.getValue().getLast();
+                    removeElement(source.getKey(), element);
+                    return element;
+                });
+    }
+}

@@ -1,0 +1,61 @@
+package dev.wildhearth.gateway.websocket;
+
+import dev.wildhearth.gateway.RoundRobinQueue;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelInitializer;
+import io.netty.util.concurrent.EventExecutor;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Starts the handshakes of one thread's accepted sockets, in round-robin order of their source addresses. The kernel's
+ * accept queue is FIFO, so a backlog there would delay every address. A queued socket is not read and has no TLS state.
+ * Confined to that thread.
+ */
+final class HandshakeScheduler {
+    /** Far fewer than the server accepts per event loop iteration, so that a backlog moves here from the kernel. */
+    private static final int STARTS_PER_ITERATION = 4;
+
+    private final EventExecutor executor;
+    private final ChannelInitializer<Channel> initializer;
+    private final RoundRobinQueue<Channel> queue = new RoundRobinQueue<>();
+    private boolean isScheduled;
+
+    /** {@code initializer} adds a channel's handlers, before its first read. It may close the channel. */
+    HandshakeScheduler(EventExecutor executor, ChannelInitializer<Channel> initializer) {
+        this.executor = executor;
+        this.initializer = initializer;
+    }
+
+    /** If more than {@code maxQueuedCount} channels are then queued, it closes one of the address that has most. */
+    void enqueueChannel(String sourceAddress, Channel channel, int maxQueuedCount) {
+        channel.config().setAutoRead(false);
+        queue.addElement(sourceAddress, channel);
+        var _ = channel.closeFuture().addListener(_ -> queue.removeElement(sourceAddress, channel));
+        if (queue.getElementCount() > maxQueuedCount) {
+            var _ = queue.evictElement().orElseThrow().close();
+        }
+        scheduleHandshakes();
+    }
+
+    private void scheduleHandshakes() {
+        if (!isScheduled && queue.getElementCount() > 0) {
+            isScheduled = true;
+            // Unlike a task passed to execute, a scheduled task runs only after the thread has polled its sockets
+            // again.
+            var _ = executor.schedule(this::startHandshakes, 0, TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void startHandshakes() {
+        isScheduled = false;
+        for (int count = 0; count < STARTS_PER_ITERATION; count++) {
+            queue.pollNextElement().ifPresent(this::startHandshake);
+        }
+        scheduleHandshakes();
+    }
+
+    private void startHandshake(Channel channel) {
+        channel.pipeline().addLast(initializer);
+        channel.config().setAutoRead(channel.isOpen());
+    }
+}

@@ -1,0 +1,85 @@
+package dev.wildhearth.gateway.websocket;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.channel.Channel;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class HandshakeSchedulerTest {
+    private static final int CAPACITY = 10;
+
+    private final EmbeddedChannel serverChannel = new EmbeddedChannel();
+    private final List<Channel> startedChannels = new ArrayList<>();
+    private final List<Channel> failingChannels = new ArrayList<>();
+    private final HandshakeScheduler scheduler =
+            new HandshakeScheduler(serverChannel.eventLoop(), WebSocketServer.createInitializer(channel -> {
+                if (failingChannels.contains(channel)) {
+                    throw new IllegalStateException("injected initializer failure");
+                }
+                startedChannels.add(channel);
+            }));
+
+    @Test
+    void alternatesBetweenAddressesAndReadsOnlyAfterStart() {
+        List<Channel> proxy = enqueueChannels("proxy", 3);
+        List<Channel> player = enqueueChannels("player", 2);
+        assertThat(proxy).noneMatch(channel -> channel.config().isAutoRead());
+
+        drainQueue();
+
+        assertThat(startedChannels)
+                .containsExactly(proxy.get(0), player.get(0), proxy.get(1), player.get(1), proxy.get(2))
+                .allMatch(channel -> channel.config().isAutoRead());
+    }
+
+    @Test
+    void closesNewestChannelsOfLargestSourceAboveCapacity() {
+        List<Channel> early = enqueueChannels("early", 1);
+        List<Channel> flood = enqueueChannels("flood", 100);
+        List<Channel> late = enqueueChannels("late", 2);
+
+        drainQueue();
+
+        assertThat(flood).filteredOn(Channel::isOpen).isEqualTo(flood.subList(0, CAPACITY - 3));
+        assertThat(startedChannels).hasSize(CAPACITY).containsAll(early).containsAll(late);
+    }
+
+    @Test
+    void releasesCapacityOfClosedChannels() {
+        enqueueChannels("proxy", CAPACITY).forEach(channel -> channel.close().syncUninterruptibly());
+        List<Channel> openChannels = enqueueChannels("proxy", CAPACITY);
+
+        drainQueue();
+
+        assertThat(startedChannels).isEqualTo(openChannels);
+    }
+
+    @Test
+    void continuesAfterInitializerFailure() {
+        List<Channel> channels = enqueueChannels("proxy", CAPACITY);
+        failingChannels.add(channels.getFirst());
+
+        drainQueue();
+
+        assertThat(channels.getFirst().isOpen()).isFalse();
+        assertThat(startedChannels).isEqualTo(channels.subList(1, CAPACITY));
+    }
+
+    private List<Channel> enqueueChannels(String sourceAddress, int channelCount) {
+        List<Channel> channels = Stream.<Channel>generate(EmbeddedChannel::new)
+                .limit(channelCount)
+                .toList();
+        channels.forEach(channel -> scheduler.enqueueChannel(sourceAddress, channel, CAPACITY));
+        return channels;
+    }
+
+    private void drainQueue() {
+        for (int count = 0; count < CAPACITY; count++) {
+            serverChannel.runPendingTasks();
+        }
+    }
+}
