@@ -8,6 +8,7 @@ import dev.wildhearth.cluster.store.StoreAdminClient;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -45,12 +46,18 @@ record ChunkHistory(StoreAdminClient stores) {
                 .thenApply(_ -> List.copyOf(entries));
     }
 
-    private static Entry createEntry(long timeMillis, ResourceDelta delta) {
+    static Entry createEntry(long timeMillis, ResourceDelta delta) {
         ResourceDelta.Cause cause = delta.cause();
-        List<Integer> blockTypes = delta.mutations().stream()
-                .filter(Mutation.SetBlock.class::isInstance)
-                .map(mutation -> ((Mutation.SetBlock) mutation).blockType())
-                .toList();
+        List<Mutation.Reversible> mutations = delta.listReversibleMutations();
+        List<Mutation.Reversible> inverses = delta.decodeInverses();
+        var blockTypes = new ArrayList<Integer>();
+        for (int index = 0; index < mutations.size(); index++) {
+            // A write of public block data sets its block to the same type.
+            if (mutations.get(index) instanceof Mutation.SetBlock set
+                    && (inverses.isEmpty() || !set.equals(inverses.get(index)))) {
+                blockTypes.add(set.blockType());
+            }
+        }
         return new Entry(
                 timeMillis,
                 Long.toString(cause.getAuthorId()),

@@ -13,6 +13,7 @@ import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.world.Ban;
 import dev.wildhearth.world.PlayerRecord;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.Teleport;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import java.time.Duration;
 import java.time.Instant;
@@ -52,12 +53,18 @@ final class Moderation {
                 .readResources(
                         List.of(ResourceId.ofPlayer(parsePlayerId(query))),
                         resource -> records.add((PlayerRecord) resource));
-        PlayerRecord player = records.getFirst();
+        return summarizePlayer(records.getFirst());
+    }
+
+    static PlayerSummary summarizePlayer(PlayerRecord player) {
         Optional<Ban> ban = Ban.readFrom(player).filter(stored -> stored.isActiveAt(System.currentTimeMillis()));
         return new PlayerSummary(
-                player.getVersion() > 0,
-                player.getPosition()
-                        .map(position -> new PlayerLayer.Player(query.getText("player"), position.x(), position.z()))
+                player.hasLoggedIn(),
+                Optional.ofNullable(player.findPendingTeleport())
+                        .map(Teleport::destination)
+                        .or(player::getPosition)
+                        .map(position -> new PlayerLayer.Player(
+                                Long.toString(player.getId().getPlayerId()), position.x(), position.z()))
                         .orElse(null),
                 ban.map(Ban::endUnixMillis)
                         .map(end -> end == Ban.PERMANENT
