@@ -15,3 +15,6 @@ generated blocks.
 **Cost.** New versions of the read and view protocols.
 
 **Tests.** `TerrainFailureTest`.
+
+The model-run tester `u1` read that a plain `Error` still passed the guard. It now catches all but `OutOfMemoryError`.
+`TerrainFailureTest.rejectsEditIfGeneratorThrowsError` failed before that.

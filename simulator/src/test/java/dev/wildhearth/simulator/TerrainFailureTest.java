@@ -21,6 +21,7 @@ class TerrainFailureTest {
     private static final int CENTER_CHUNK = SimulationSettings.WORLD_SIDE_CHUNKS / 2;
     private static final int CENTER_BLOCK = CENTER_CHUNK * BlockPosition.CHUNK_SIDE;
     private static final Position FAILING_BLOCK = Actions.createPosition(CENTER_BLOCK, 63, CENTER_BLOCK);
+    private static final Position ERROR_BLOCK = Actions.createPosition(CENTER_BLOCK + 48, 63, CENTER_BLOCK);
     private static final Position NEIGHBOR_BLOCK = Actions.createPosition(CENTER_BLOCK - 1, 63, CENTER_BLOCK);
 
     private static final class FailingTerrain implements TerrainPlugin {
@@ -34,12 +35,22 @@ class TerrainFailureTest {
             if (x / BlockPosition.CHUNK_SIDE == CENTER_CHUNK && z / BlockPosition.CHUNK_SIDE == CENTER_CHUNK) {
                 throw new IllegalStateException("injected failure");
             }
+            if (x == ERROR_BLOCK.getX() && z == ERROR_BLOCK.getZ()) {
+                throw new Error("injected error");
+            }
             Arrays.fill(blockTypes, 0, 64, NaturalBlocks.STONE);
         }
     }
 
     @AutoClose
     private final TestCluster cluster = new TestCluster(createSettings());
+
+    @Test
+    void rejectsEditIfGeneratorThrowsError() {
+        EditResult result = cluster.runEdit(cluster.logIn(1), Actions.breakBlock(ERROR_BLOCK));
+
+        assertThat(result.reason()).contains("the terrain generator failed");
+    }
 
     @Test
     void failsOnlyRequestsThatNeedTheChunk() {

@@ -39,7 +39,9 @@ public final class TerrainGenerator {
         int[] blockTypes;
         try {
             blockTypes = TerrainPlugins.generateBlocks(plugin, seed, chunkId);
-        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+        } catch (OutOfMemoryError e) {
+            throw e;
+        } catch (Throwable e) {
             throw new TerrainException("chunkId=" + chunkId, e);
         }
         return Terrain.ofEncodedSections(sectionIndex -> {
@@ -63,7 +65,9 @@ public final class TerrainGenerator {
         int[] column = new int[BlockPosition.WORLD_HEIGHT];
         try {
             plugin.generateColumn(seed, blockX, blockZ, column);
-        } catch (Exception | LinkageError | AssertionError | StackOverflowError e) {
+        } catch (OutOfMemoryError e) {
+            throw e;
+        } catch (Throwable e) {
             throw new TerrainException("x=" + blockX + " z=" + blockZ, e);
         }
         int y = column.length - 1;
