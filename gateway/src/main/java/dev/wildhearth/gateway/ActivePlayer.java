@@ -181,8 +181,21 @@ final class ActivePlayer implements DeferredFrames.Handler {
     @Override
     public boolean mustWait(DeferredFrames.Arrival arrival) {
         return arrival.frame().hasMove()
-                && (edits.hasEditsInProgress() || !movement.hasBlocksAt(sender.getReplyPosition()))
+                && (edits.hasUnansweredEdits() || !movement.hasBlocksAt(sender.getReplyPosition()))
                 && movement.isMoveBlocked(services.clampPosition(arrival.frame().getMove()), arrival.arrivalNanos());
+    }
+
+    @Override
+    public ClientFrame handleResends(ClientFrame frame) throws RefusalException {
+        ClientFrame.Builder rest = frame.toBuilder().clearEdits();
+        for (Edit edit : frame.getEditsList()) {
+            if (edits.awaitsResend(edit.getSequenceNumber())) {
+                handleEdit(edit, services.loop().getMonotonicNanos());
+            } else {
+                rest.addEdits(edit);
+            }
+        }
+        return rest.build();
     }
 
     @Override
@@ -224,10 +237,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
             openContainer(position);
         }
         for (Edit edit : frame.getEditsList()) {
-            BlockPosition position = edits.handleEdit(edit, movement, nowNanos);
-            if (position != null) {
-                positionSaver.recordEdit(position);
-            }
+            handleEdit(edit, nowNanos);
         }
         for (int index = 0; index < frame.getQueriesCount(); index++) {
             queries.handleQuery(frame.getQueries(index), movement.getActor(), nowNanos);
@@ -273,6 +283,13 @@ final class ActivePlayer implements DeferredFrames.Handler {
                 sender.startDelayedReply().setStampUnixMillis(services.loop().getWallClockMillis());
         sendStamp.run();
         return services.loop().scheduleRepeating(STAMP_INTERVAL, sendStamp);
+    }
+
+    private void handleEdit(Edit edit, long nowNanos) throws RefusalException {
+        BlockPosition position = edits.handleEdit(edit, movement, nowNanos);
+        if (position != null) {
+            positionSaver.recordEdit(position);
+        }
     }
 
     private void handleMove(Position target, long arrivalNanos) {

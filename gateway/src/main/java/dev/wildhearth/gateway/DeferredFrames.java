@@ -15,6 +15,9 @@ final class DeferredFrames {
         boolean mustWait(Arrival arrival);
 
         void handleRequests(Arrival arrival) throws RefusalException;
+
+        /** Handles the edits of a waiting {@code frame} that are resends after {@code RETRY}, and returns the rest. */
+        ClientFrame handleResends(ClientFrame frame) throws RefusalException;
     }
 
     private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
@@ -42,6 +45,13 @@ final class DeferredFrames {
         sizeBytes += frame.getSerializedSize();
         if (pollTimer == null || exceedsLimit()) {
             drainFrames();
+        }
+        if (!arrivals.isEmpty()) {
+            // The first move may wait for these edits, so they must not wait for it.
+            arrivals.removeLast();
+            ClientFrame rest = handler.handleResends(frame);
+            sizeBytes += rest.getSerializedSize() - frame.getSerializedSize();
+            arrivals.add(new Arrival(rest, nowNanos));
         }
     }
 

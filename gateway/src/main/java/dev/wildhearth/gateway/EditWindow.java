@@ -100,6 +100,10 @@ final class EditWindow {
         return hasEditsInProgress() || !retriedEdits.isEmpty();
     }
 
+    boolean awaitsResend(long sequenceNumber) {
+        return retriedEdits.hasEdit(sequenceNumber);
+    }
+
     /** Returns the position at which {@code edit} is judged and which it saves, or null unless this call admits it. */
     @Nullable
     BlockPosition handleEdit(Edit edit, Movement movement, long nowNanos) throws RefusalException {

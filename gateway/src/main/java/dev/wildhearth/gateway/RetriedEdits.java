@@ -30,6 +30,10 @@ final class RetriedEdits {
         }
     }
 
+    boolean hasEdit(long sequenceNumber) {
+        return firstArrivals.containsKey(sequenceNumber);
+    }
+
     boolean isEmpty() {
         return firstArrivals.isEmpty();
     }

@@ -82,6 +82,30 @@ class MovementCheckTest {
     }
 
     @Test
+    void acceptsMoveThroughBlocksThatRetriedEditRemoves() {
+        WildhearthClient player = logInBeforeWall();
+        // The cost of these bytes exhausts the player's edit rate.
+        actionBody = transaction ->
+                transaction.getBlockData(new BlockPosition(103, 210, 40)).setValue("padding", new byte[500 << 10]);
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 1);
+        actionBody = transaction -> {
+            transaction.setBlock(new BlockPosition(103, 220, 40), 0);
+            transaction.setBlock(new BlockPosition(103, 221, 40), 0);
+        };
+
+        submitEdit(player);
+        cluster.runMillis(300);
+        assertThat(results).as("results while the rate is exhausted").hasSize(1);
+        player.moveTo(createPosition(103, 220, 40));
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 3);
+
+        assertThat(results).map(EditResult::reason).containsOnly("");
+        assertThat(player.getPosition()).contains(createPosition(103, 220, 40));
+    }
+
+    @Test
     void rejectsEditBehindWall() {
         WildhearthClient player = logInBeforeWall();
 
