@@ -16,6 +16,7 @@ import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Preconditions;
@@ -183,6 +184,23 @@ class BrokenLinkTest {
             assertEditSaved(cluster, player, GRANT);
             assertThat(countLogins(cluster)).isEqualTo(1);
             assertThat(cluster.servers.sumMetric("lock_expired_sessions_total")).isZero();
+        }
+    }
+
+    /** The followers, the stores and two workers reach one another, but every replica lacks one worker. */
+    @Test
+    @KnownBug(id = "hang-15", failure = "edit is saved")
+    void savesEditsWhileLeadersShareNoUsableWorker() {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            List<NodeId> workers = cluster.servers.getNodeIds(Role.WORKER);
+            List<ClusterNode> leaders = List.of(cluster.findLeader(Role.LOCK), cluster.findLeader(Role.COMMITLOG));
+            for (ClusterNode leader : leaders) {
+                cluster.links.blockBothWays(List.of(leader.getId()), List.of(workers.get(leaders.indexOf(leader))));
+                cluster.links.blockBothWays(listOtherReplicas(cluster, leader), List.of(workers.getLast()));
+            }
+
+            assertEditSaved(cluster, player, GRANT);
         }
     }
 
