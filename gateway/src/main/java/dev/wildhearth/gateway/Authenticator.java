@@ -1,7 +1,5 @@
 package dev.wildhearth.gateway;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.auth.InvalidTokenException;
@@ -11,11 +9,7 @@ import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.WorldSettings;
-import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.Optional;
-import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.function.Consumer;
 
 /**
@@ -54,10 +48,7 @@ final class Authenticator {
 
         /** Drops this request, unless its verification has started. */
         void cancel() {
-            SequencedSet<Request> requests = requestsBySource.get(sourceAddress);
-            if (requests != null && requests.remove(this) && requests.isEmpty()) {
-                requestsBySource.remove(sourceAddress);
-            }
+            queuedRequests.removeElement(sourceAddress, this);
         }
     }
 
@@ -68,9 +59,7 @@ final class Authenticator {
     /** Separate, so that tokens which expire together delay no login. */
     private final BlockingExecutor renewalExecutor;
 
-    /** The first source has the next turn. No set is empty. */
-    private final SequencedMap<String, SequencedSet<Request>> requestsBySource = new LinkedHashMap<>();
-
+    private final RoundRobinQueue<Request> queuedRequests = new RoundRobinQueue<>();
     private int submittedCount;
 
     Authenticator(EventLoop loop, WorldSettings world, TokenVerifier verifier) {
@@ -84,9 +73,7 @@ final class Authenticator {
     Request startVerification(
             String sourceAddress, byte[] message, Consumer<Result> onVerified, Consumer<RefusalException> onRefused) {
         var request = new Request(sourceAddress, message, onVerified, onRefused);
-        requestsBySource
-                .computeIfAbsent(sourceAddress, _ -> new LinkedHashSet<>())
-                .add(request);
+        queuedRequests.addElement(sourceAddress, request);
         submitRequests();
         return request;
     }
@@ -102,13 +89,8 @@ final class Authenticator {
     }
 
     private void submitRequests() {
-        while (submittedCount < MAX_SUBMITTED_REQUESTS && !requestsBySource.isEmpty()) {
-            SequencedSet<Request> requests =
-                    requireNonNull(requestsBySource.pollFirstEntry()).getValue();
-            Request request = requests.removeFirst();
-            if (!requests.isEmpty()) {
-                requestsBySource.putLast(request.sourceAddress, requests);
-            }
+        while (submittedCount < MAX_SUBMITTED_REQUESTS && queuedRequests.getElementCount() > 0) {
+            Request request = queuedRequests.pollNextElement().orElseThrow();
             submittedCount++;
             executor.submit(
                     () -> verifyFirstFrame(request.message),
