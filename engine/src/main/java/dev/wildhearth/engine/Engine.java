@@ -312,6 +312,15 @@ public final class Engine {
     }
 
     private ExecutionResult.Rejected describeFailure(Throwable failure) {
+        try {
+            return createRejection(failure);
+        } catch (RuntimeException | StackOverflowError _) {
+            // A plug-in's exception can override getMessage, getCause and getStackTrace.
+            return new ExecutionResult.Rejected("rule failed: its exception cannot be read", true);
+        }
+    }
+
+    private ExecutionResult.Rejected createRejection(Throwable failure) {
         boolean isExpected = failure instanceof RejectionException || failure instanceof IllegalArgumentException;
         if (!isExpected
                 && loggedFailureSites.add(

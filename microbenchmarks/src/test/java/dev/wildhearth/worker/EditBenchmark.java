@@ -14,6 +14,7 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Connection;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.operations.PrometheusMetrics;
+import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.context.WorkerMetrics;
@@ -108,6 +109,9 @@ public class EditBenchmark extends Microbenchmark {
                 cluster,
                 (source, commitPosition, messages) -> {},
                 new SuspendedOwners(loop, cluster),
+                new EditFailures(loop, new PrometheusMetrics(), () -> {
+                    throw new IllegalStateException("an edit has failed");
+                }),
                 metrics);
         return new WorkerSession(
                 worker,

@@ -22,7 +22,7 @@ import java.util.function.BiConsumer;
 final class PluginAssembly extends ServerAssembly {
     private final GamePlugin plugin;
 
-    private PluginAssembly(NodeContext context, WorldSettings world, GamePlugin plugin) {
+    PluginAssembly(NodeContext context, WorldSettings world, GamePlugin plugin) {
         super(context, world);
         this.plugin = plugin;
     }

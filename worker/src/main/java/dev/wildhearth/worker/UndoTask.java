@@ -14,6 +14,7 @@ import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.undo.EditEffect;
 import dev.wildhearth.world.undo.JournalEntry;
 import dev.wildhearth.world.undo.UndoStep;
 import java.util.List;
@@ -25,14 +26,17 @@ final class UndoTask extends PendingEdit implements BatchedEdit {
     private final RuleRunner rules;
     private final CommitPipeline pipeline;
     private final ResourceId anchorChunk;
+    private final UndoStep step;
     private final PreparedEdit edit;
     private final Consumer<UndoProtocol.Reply> responder;
     private UndoProtocol.Reply abortReply = new UndoProtocol.Retry("step was aborted");
     private UndoProtocol.@Nullable Reply commitReply;
+    private boolean hasReplied;
 
     UndoTask(RuleRunner rules, CommitPipeline pipeline, UndoStep step, Consumer<UndoProtocol.Reply> responder) {
         this.rules = rules;
         this.pipeline = pipeline;
+        this.step = step;
         this.responder = responder;
         anchorChunk = step.selectAnchorChunk();
         edit = rules.getEngine().prepareUndoStep(step);
@@ -44,10 +48,18 @@ final class UndoTask extends PendingEdit implements BatchedEdit {
     }
 
     @Override
+    protected Object createFailureKey() {
+        return List.of(
+                UndoTask.class,
+                step.runId(),
+                step.effects().stream().map(EditEffect::id).toList());
+    }
+
+    @Override
     protected boolean tryExecute() {
         switch (rules.executeEdit(edit, anchorChunk)) {
             case ExecutionResult.Applied applied -> commitChanges(applied.changes());
-            case ExecutionResult.Rejected rejected -> responder.accept(new UndoProtocol.Rejected(rejected.reason()));
+            case ExecutionResult.Rejected rejected -> sendReply(new UndoProtocol.Rejected(rejected.reason()));
             case ExecutionResult.Deferred() -> onAborted();
             case ExecutionResult.Incomplete() -> {
                 return false;
@@ -72,12 +84,20 @@ final class UndoTask extends PendingEdit implements BatchedEdit {
 
     @Override
     public void onCommitted(Commit commit) {
-        responder.accept(requireNonNull(commitReply));
+        sendReply(requireNonNull(commitReply));
     }
 
     @Override
     public void onAborted() {
-        responder.accept(abortReply);
+        sendReply(abortReply);
+    }
+
+    /** A step that fails after it has joined a batch is aborted twice. */
+    private void sendReply(UndoProtocol.Reply reply) {
+        if (!hasReplied) {
+            hasReplied = true;
+            responder.accept(reply);
+        }
     }
 
     /** A repeated step has no changes, but its reply also waits until the entry that it has read is committed. */

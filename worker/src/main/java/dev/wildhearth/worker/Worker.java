@@ -12,6 +12,7 @@ import dev.wildhearth.engine.Engine;
 import dev.wildhearth.engine.RuleRegistry;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.Server;
+import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.MessagePublisher;
 import dev.wildhearth.worker.context.SuspendedOwners;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -69,6 +70,7 @@ public final class Worker implements Server {
                 clients.placement(),
                 new MessagePublisher(context),
                 new SuspendedOwners(context.loop(), clients.resourceReader()),
+                new EditFailures(context.loop(), context.metrics(), this::replaceSession),
                 new WorkerMetrics(context.metrics()));
         rollout = new RolloutFollower(worker, ruleSource);
         QueryService.startServing(context, worker, rollout::lacksRules, () -> rollout.mayHaveOutdatedRules(session));
@@ -179,7 +181,7 @@ public final class Worker implements Server {
             blockUpdates.startDueVisits(tick, session.stepContext);
         }
         session.runTick();
-        if (tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
+        if (session != null && tick - lastReportTick >= TICKS_PER_LOAD_REPORT) {
             session.reportLoad(Machine.Schedule.TICK_DURATION.multipliedBy(tick - lastReportTick));
             lastReportTick = tick;
         }

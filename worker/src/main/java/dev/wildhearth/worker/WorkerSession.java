@@ -75,8 +75,13 @@ final class WorkerSession implements SliceListener {
         long nowNanos = worker.loop().getMonotonicNanos();
         largeEdits.finishTick(scheduler.hasBacklog());
         lookahead.onTick();
-        players.scheduleDeferredRequests();
-        scheduler.checkDeadlines(nowNanos);
+        try {
+            players.scheduleDeferredRequests();
+            scheduler.checkDeadlines(nowNanos);
+        } catch (Throwable e) {
+            worker.failures().replaceSession(e);
+            return;
+        }
         leases.getCache().evictResources(nowNanos);
         scheduler.resumeExecution();
     }

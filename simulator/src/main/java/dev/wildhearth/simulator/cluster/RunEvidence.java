@@ -76,5 +76,9 @@ public final class RunEvidence implements AutoCloseable {
     public void close() {
         history.close();
         DurableFiles.deleteRecursively(directory);
+        long exceptionCount = cluster.sumMetric("worker_unexpected_exceptions_total");
+        if (exceptionCount > 0) {
+            throw new AssertionError("a worker has caught an unexpected exception: exceptionCount=" + exceptionCount);
+        }
     }
 }

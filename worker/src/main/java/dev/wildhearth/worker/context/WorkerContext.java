@@ -22,4 +22,5 @@ public record WorkerContext(
         PlacementView placement,
         MessageSink messages,
         SuspendedOwners suspendedOwners,
+        EditFailures failures,
         WorkerMetrics metrics) {}

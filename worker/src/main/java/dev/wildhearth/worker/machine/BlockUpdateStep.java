@@ -12,6 +12,7 @@ import dev.wildhearth.worker.scheduling.PendingEdit;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceDelta;
+import java.util.List;
 
 /** One run of a block's rule. If that is rejected, the step commits only the removal or postponement of the update. */
 final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
@@ -36,6 +37,11 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
     @Override
     public ResourceSet getResources() {
         return edit.getResources();
+    }
+
+    @Override
+    protected Object createFailureKey() {
+        return List.of(BlockUpdateStep.class, visit.getChunkId(), update.getRuleId(), isRejected);
     }
 
     @Override

@@ -44,6 +44,11 @@ final class ChunkVisit extends PendingEdit {
     }
 
     @Override
+    protected Object createFailureKey() {
+        return List.of(ChunkVisit.class, chunkId);
+    }
+
+    @Override
     protected boolean tryExecute() {
         var chunk = (Chunk) requireNonNull(context.rules().findResource(chunkId));
         long currentTick = scheduler.getCurrentTick();

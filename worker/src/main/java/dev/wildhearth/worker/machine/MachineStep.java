@@ -20,6 +20,7 @@ import dev.wildhearth.world.Machine;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Outcome;
 import dev.wildhearth.world.ResourceDelta;
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,16 @@ final class MachineStep extends PendingEdit implements BatchedEdit {
     @Override
     public ResourceSet getResources() {
         return edit.getResources();
+    }
+
+    @Override
+    protected Object createFailureKey() {
+        return preparedMachine == null
+                ? scheduled.getPosition()
+                : List.of(
+                        scheduled.getPosition(),
+                        preparedMachine.ruleId(),
+                        ByteBuffer.wrap(preparedMachine.configuration()));
     }
 
     @Override

@@ -6,8 +6,11 @@ import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.scheduling.RuleRunner;
 import dev.wildhearth.world.ResourceId;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A player's edit as a call of its rule, with the resources that it needs and what it has cost. */
@@ -23,6 +26,7 @@ final class Action {
     private final RuleRunner rules;
     private final EventLoop loop;
     private final RuleTimeBudget timeBudget;
+    private final EditFailures failures;
 
     /** Decoded on first use, so that a refused request costs little. */
     private @Nullable PreparedEdit declaredEdit;
@@ -40,12 +44,14 @@ final class Action {
             RuleRunner rules,
             EventLoop loop,
             RuleTimeBudget timeBudget,
+            EditFailures failures,
             PlayerRequest.Edit request,
             long arrivalNanos,
             boolean isInHotArea) {
         this.rules = rules;
         this.loop = loop;
         this.timeBudget = timeBudget;
+        this.failures = failures;
         this.request = request;
         this.arrivalNanos = arrivalNanos;
         this.isInHotArea = isInHotArea;
@@ -64,6 +70,10 @@ final class Action {
     /** Like {@link #mayCallRuleEarly}, for {@link #getResources}, which calls the rule only once. */
     boolean mayGetResourcesEarly() {
         return declaredEdit != null || mayCallRuleEarly();
+    }
+
+    Object createFailureKey() {
+        return List.of(request.playerId(), request.clientId(), request.sequenceNumber(), isRuleSkipped());
     }
 
     boolean isPastDeadline() {
@@ -102,9 +112,7 @@ final class Action {
      */
     boolean checkDeclarations() {
         if (!mayLoadDeclarations && undeclaredEdit == null && getResources().size() > 1) {
-            long startNanos = loop.getMonotonicNanos();
-            mayLoadDeclarations = rules.needsOtherResources(getEdit());
-            recordRuleCall(startNanos);
+            mayLoadDeclarations = callRuleEarly(() -> rules.needsOtherResources(getEdit()));
         }
         return mayLoadDeclarations;
     }
@@ -135,6 +143,19 @@ final class Action {
         return endNanos;
     }
 
+    /** The call may be part of the admission or of another edit's dispatch, so it records its own failure. */
+    private <T> T callRuleEarly(Supplier<T> call) {
+        try {
+            long startNanos = loop.getMonotonicNanos();
+            T result = call.get();
+            recordRuleCall(startNanos);
+            return result;
+        } catch (Throwable e) {
+            failures.recordFailedEdit(createFailureKey());
+            throw e;
+        }
+    }
+
     private void recordRuleCall(long startNanos) {
         endNanos = loop.getMonotonicNanos();
         cost.addRuleTime(endNanos - startNanos);
@@ -146,16 +167,14 @@ final class Action {
             return undeclaredEdit;
         }
         if (declaredEdit == null) {
-            long startNanos = loop.getMonotonicNanos();
-            declaredEdit = rules.getEngine()
+            declaredEdit = callRuleEarly(() -> rules.getEngine()
                     .prepareAction(
                             request.actor(),
                             request.sequenceNumber(),
                             request.actionId(),
                             request.payload(),
                             request.preconditions().blocks(),
-                            request.wasUnanswered());
-            recordRuleCall(startNanos);
+                            request.wasUnanswered()));
         }
         return declaredEdit;
     }

@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.store.CommittedDelta;
 import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.ResourceChange;
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.scheduling.Refusals;
 import dev.wildhearth.world.BlockPosition;
@@ -42,6 +43,11 @@ final class ActionTask extends PlayerTask {
         this.admission = admission;
         this.accounting = accounting;
         this.action = action;
+        // Its rule would otherwise be called before the scheduler refuses it.
+        if (context.worker().failures().hasEditFailed(action, Action::createFailureKey)) {
+            refusal = EditFailures.REFUSAL;
+            action.skipRule();
+        }
     }
 
     @Override
@@ -126,12 +132,18 @@ final class ActionTask extends PlayerTask {
 
     @Override
     protected boolean tryRefuse(Outcome outcome) {
-        if (refusal != null || getResources().size() == 1) {
+        if (refusal != null
+                || (!outcome.equals(EditFailures.REFUSAL) && getResources().size() == 1)) {
             return false;
         }
         refusal = outcome;
         action.skipRule();
         return true;
+    }
+
+    @Override
+    protected Object createFailureKey() {
+        return action.createFailureKey();
     }
 
     @Override

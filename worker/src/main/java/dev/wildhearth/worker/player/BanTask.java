@@ -36,6 +36,11 @@ final class BanTask extends PlayerTask {
     }
 
     @Override
+    protected Object createFailureKey() {
+        return List.of(BanTask.class, getPlayerId());
+    }
+
+    @Override
     protected boolean tryExecute() {
         PlayerRecord player = getPlayerRecord();
         long epoch = player.getEpoch();

@@ -70,6 +70,11 @@ final class ConnectionTask extends PlayerTask {
     }
 
     @Override
+    protected Object createFailureKey() {
+        return List.of(request.getClass(), getPlayerId(), spawn != null, spawnOrigin != null);
+    }
+
+    @Override
     protected boolean tryExecute() {
         if (request instanceof PlayerRequest.Login login) {
             return tryExecuteLogin(login, getPlayerRecord());

@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.player;
 
+import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -51,6 +52,16 @@ public final class PlayerService {
     }
 
     public void admitRequests(List<PlayerRequest> requests, GatewayConnection gateway) {
+        try {
+            admitMessage(requests, gateway);
+        } catch (Throwable e) {
+            worker.failures().replaceSession(e);
+            // The gateway ignores a second reply to those that were admitted.
+            requests.forEach(request -> gateway.sendReply(new PlayerReply.Retry(request.requestId())));
+        }
+    }
+
+    private void admitMessage(List<PlayerRequest> requests, GatewayConnection gateway) {
         if (advisor.recordMessage(gateway, requests.size())) {
             gateway.setAdvice(advisor.createAdvice(pipeline.getBatchInterval()));
             pipeline.closeAfterBacklog();
@@ -94,8 +105,14 @@ public final class PlayerService {
 
     private PlayerTask createTask(PlayerRequest request, GatewayConnection gateway, long arrivalNanos) {
         if (request instanceof PlayerRequest.Edit edit) {
-            var action =
-                    new Action(rules, worker.loop(), timeBudget, edit, arrivalNanos, router.isHot(edit.anchorChunk()));
+            var action = new Action(
+                    rules,
+                    worker.loop(),
+                    timeBudget,
+                    worker.failures(),
+                    edit,
+                    arrivalNanos,
+                    router.isHot(edit.anchorChunk()));
             return new ActionTask(taskContext, admission, accounting, action, gateway);
         }
         if (request instanceof PlayerRequest.SetBan ban) {

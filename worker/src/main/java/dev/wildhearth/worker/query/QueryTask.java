@@ -7,6 +7,7 @@ import dev.wildhearth.engine.ExecutionResult;
 import dev.wildhearth.engine.PreparedEdit;
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.runtime.EventLoop;
+import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.PlayerRecord;
@@ -61,9 +62,25 @@ final class QueryTask implements Environment {
     }
 
     void runRule() {
+        runUnlessFinished(this::executeRule);
+    }
+
+    /** A query uses only its own copies, so its failure does not affect the session. */
+    private void runUnlessFinished(Runnable step) {
         if (isFinished) {
             return;
         }
+        try {
+            step.run();
+        } catch (Throwable e) {
+            worker.failures().reportFailure(e);
+            if (!isFinished) {
+                answerQuery(QueryProtocol.Status.REJECTED, EditFailures.REFUSAL.reason(), PlayerRecord.NO_REPLY);
+            }
+        }
+    }
+
+    private void executeRule() {
         long startNanos = worker.loop().getMonotonicNanos();
         if (edit == null) {
             edit = worker.engine()
@@ -102,7 +119,8 @@ final class QueryTask implements Environment {
             var read = new ReadProtocol.ReadResource(
                     resources.getResourceId(index), resources.needsBlocks(index), resources.needsCustomData());
             if (isMissing(read)) {
-                if (!service.tryRead(read, snapshot.getPosition(), image -> handleRead(read, image))) {
+                if (!service.tryRead(
+                        read, snapshot.getPosition(), image -> runUnlessFinished(() -> handleRead(read, image)))) {
                     failQuery("too many reads wait for a partition");
                     return;
                 }
@@ -122,9 +140,6 @@ final class QueryTask implements Environment {
     }
 
     private void handleRead(ReadProtocol.ReadResource read, ReadProtocol.Image image) {
-        if (isFinished) {
-            return;
-        }
         Optional<String> terrainFailure = image.findTerrainFailure(read);
         if (terrainFailure.isPresent()) {
             answerQuery(QueryProtocol.Status.REJECTED, terrainFailure.get(), PlayerRecord.NO_REPLY);

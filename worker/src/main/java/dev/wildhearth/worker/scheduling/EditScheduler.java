@@ -3,6 +3,7 @@ package dev.wildhearth.worker.scheduling;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.engine.ResourceSet;
+import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.WorkerContext;
 import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.lease.SessionLeases;
@@ -33,7 +34,7 @@ public final class EditScheduler implements SessionLeases.Listener {
     public EditScheduler(WorkerContext worker, SliceListener sliceListener, LargeEditLimiter largeEdits) {
         this.worker = worker;
         leases = new SessionLeases(worker, this);
-        runQueue = new RunQueue(worker.loop(), sliceListener, largeEdits, this::advanceEdit);
+        runQueue = new RunQueue(worker.loop(), sliceListener, largeEdits, this::dispatchEdit);
         memory = new MemoryLimiter(
                 leases, waitingEdits, worker.settings().limits().editBytes(), this::preemptEdit);
     }
@@ -113,7 +114,27 @@ public final class EditScheduler implements SessionLeases.Listener {
         waitingEdits.stream().filter(edit -> edit.pins.contains(lease)).toList().forEach(edit -> restartEdit(edit, 0));
     }
 
+    private void dispatchEdit(PendingEdit edit) {
+        try {
+            advanceEdit(edit);
+        } catch (Throwable e) {
+            worker.failures().recordFailedEdit(edit.createFailureKey());
+            // The edit has left the run queue, and must be aborted with the others.
+            waitingEdits.add(edit);
+            worker.failures().replaceSession(e);
+        }
+    }
+
+    private boolean hasEditFailed(PendingEdit edit) {
+        return worker.failures().hasEditFailed(edit, PendingEdit::createFailureKey);
+    }
+
     private void advanceEdit(PendingEdit edit) {
+        if (hasEditFailed(edit)) {
+            edit.pendingRefusal = null;
+            refuseEdit(edit, EditFailures.REFUSAL);
+            return;
+        }
         if (!edit.hasWaited()) {
             edit.onFirstDispatch();
         }
@@ -137,6 +158,10 @@ public final class EditScheduler implements SessionLeases.Listener {
             }
             if (edit.tryExecute()) {
                 unscheduleEdit(edit);
+                return;
+            }
+            if (hasEditFailed(edit)) {
+                refuseEdit(edit, EditFailures.REFUSAL);
                 return;
             }
             unpinFrom(edit, countOrderedPins(edit));

@@ -59,6 +59,9 @@ public abstract class PendingEdit {
 
     public abstract ResourceSet getResources();
 
+    /** Returns a value that is equal for each attempt at this stage of the edit, in any session. */
+    protected abstract Object createFailureKey();
+
     /** Returns the class in which the edit continues after a wait. */
     protected Priority getResumptionPriority() {
         return Priority.RESUMED;
