@@ -2,6 +2,8 @@ package dev.wildhearth.gateway.websocket;
 
 import dev.wildhearth.gateway.RoundRobinQueue;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelInitializer;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.concurrent.TimeUnit;
@@ -12,6 +14,14 @@ import java.util.concurrent.TimeUnit;
  * Confined to that thread.
  */
 final class HandshakeScheduler {
+    /** Without it, Netty would log a stack trace for each queued socket that its client resets. */
+    private static final class ResetHandler extends ChannelInboundHandlerAdapter {
+        @Override
+        public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+            var _ = context.close();
+        }
+    }
+
     /** Far fewer than the server accepts per event loop iteration, so that a backlog moves here from the kernel. */
     private static final int STARTS_PER_ITERATION = 4;
 
@@ -29,6 +39,7 @@ final class HandshakeScheduler {
     /** If more than {@code maxQueuedCount} channels are then queued, it closes one of the address that has most. */
     void enqueueChannel(String sourceAddress, Channel channel, int maxQueuedCount) {
         channel.config().setAutoRead(false);
+        channel.pipeline().addLast(new ResetHandler());
         queue.addElement(sourceAddress, channel);
         var _ = channel.closeFuture().addListener(_ -> queue.removeElement(sourceAddress, channel));
         if (queue.getElementCount() > maxQueuedCount) {
@@ -55,6 +66,7 @@ final class HandshakeScheduler {
     }
 
     private void startHandshake(Channel channel) {
+        channel.pipeline().remove(ResetHandler.class);
         channel.pipeline().addLast(initializer);
         channel.config().setAutoRead(channel.isOpen());
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.Channel;
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -67,6 +68,18 @@ class HandshakeSchedulerTest {
 
         assertThat(channels.getFirst().isOpen()).isFalse();
         assertThat(startedChannels).isEqualTo(channels.subList(1, CAPACITY));
+    }
+
+    /** Netty logs a stack trace for each exception that no handler takes. */
+    @Test
+    void handlesResetOfQueuedChannel() {
+        var channel = new EmbeddedChannel();
+        scheduler.enqueueChannel("flood", channel, CAPACITY);
+
+        channel.pipeline().fireExceptionCaught(new IOException("connection reset"));
+
+        channel.checkException();
+        assertThat(channel.isOpen()).isFalse();
     }
 
     private List<Channel> enqueueChannels(String sourceAddress, int channelCount) {
