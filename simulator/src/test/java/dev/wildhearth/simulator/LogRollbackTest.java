@@ -12,6 +12,7 @@ import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
 import dev.wildhearth.commitlog.RollbackAcceptance;
 import dev.wildhearth.game.Materials;
+import dev.wildhearth.protocol.Position;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulation.SimulatedDisk;
 import dev.wildhearth.simulation.SimulatedNetwork;
@@ -21,7 +22,6 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import java.io.IOException;
@@ -216,7 +216,6 @@ class LogRollbackTest {
     }
 
     @Test
-    @KnownBug(id = "core-16", failure = "stone in the viewer's inventory")
     void runningGatewayDiscardsLostHistoryAfterAcceptedRollback() throws IOException {
         assertViewFollowsAcceptedRollback(false);
     }
@@ -288,6 +287,48 @@ class LogRollbackTest {
             stores.getFirst().ensureRunning();
 
             assertThatThrownBy(() -> cluster.runMillis(10_000)).hasMessageContaining("reassigned_position=");
+        }
+    }
+
+    /** The client's sequence number is ahead of its record, so the edit can never run. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void endsClientWhoseSavedEditsAreLost(boolean isRollbackDetected) throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            PlayerClient bystander = cluster.logIn(2);
+            cluster.runMillis(10_000);
+            var disks = new DiskDamage(cluster.servers);
+            Position chest = Town.CHESTS.getFirst();
+            Position laterChest = chest.toBuilder().setY(chest.getY() + 1).build();
+            cluster.saveEdit(player, Town.installChest(chest, 1, 0));
+            cluster.runMillis(500);
+            assertThat(bystander.getView().getBlock(chest).orElseThrow()).isNotEqualTo(NaturalBlocks.AIR);
+
+            for (ClusterNode node : cluster.servers.getNodes()) {
+                if (!isRollbackDetected
+                        || List.of(Role.COMMITLOG, Role.CHUNKSTORE)
+                                .contains(node.getId().role())) {
+                    rollBackWithWitness(disks, node);
+                }
+            }
+            if (isRollbackDetected) {
+                acceptRollback(cluster, false);
+            } else {
+                cluster.simulation.getNetwork().isolateNode(bystander.getHostId());
+                cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
+            }
+            cluster.saveEdit(cluster.logIn(3), Town.installChest(laterChest, 1, 0));
+            cluster.simulation.getNetwork().heal();
+            CompletableFuture<EditResult> result = cluster.startEdit(player, grantStone(player, 1));
+            cluster.runMillis(20_000);
+
+            assertThat(result)
+                    .isCompletedWithValueMatching(value -> value.reason().contains("log in with a new client"));
+            assertThat(bystander.getView().getBlock(chest)).hasValue(NaturalBlocks.AIR);
+            assertThat(bystander.getView().getBlock(laterChest).orElseThrow()).isNotEqualTo(NaturalBlocks.AIR);
+            cluster.saveEdit(bystander, grantStone(bystander, 1));
+            cluster.saveEdit(cluster.logIn(1), grantStone(bystander, 1));
         }
     }
 

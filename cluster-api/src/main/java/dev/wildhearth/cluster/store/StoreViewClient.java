@@ -1,5 +1,6 @@
 package dev.wildhearth.cluster.store;
 
+import dev.wildhearth.cluster.log.LogHistory;
 import dev.wildhearth.cluster.log.PartitionHistory;
 import dev.wildhearth.cluster.log.PartitionView;
 import dev.wildhearth.codec.ByteReader;
@@ -144,6 +145,16 @@ public final class StoreViewClient implements ViewSource {
         return reader.getReachability();
     }
 
+    @Override
+    public LogHistory getLogHistory() {
+        return partitionView.getLogHistory();
+    }
+
+    @Override
+    public boolean knowsLogHistoryAt(long position) {
+        return partitionView.knowsLogHistoryAt(position);
+    }
+
     public void close() {
         healthTimer.cancel();
         links.close();
@@ -158,7 +169,8 @@ public final class StoreViewClient implements ViewSource {
         for (ViewRoute route : routes) {
             PartitionHistory history = partitionView.getHistory(route.getPartition());
             if (!history.isStopped()) {
-                route.applyDecision(history.decisionPosition());
+                route.applyDecision(
+                        Math.max(history.decisionPosition(), getLogHistory().rollbackPosition()));
             }
         }
     }

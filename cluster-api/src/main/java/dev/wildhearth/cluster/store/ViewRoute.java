@@ -199,6 +199,7 @@ final class ViewRoute {
     void applyDecision(long position) {
         if (position > decisionPosition) {
             decisionPosition = position;
+            listener.onDecision(partition, position);
             subscriptions.long2ObjectEntrySet().fastForEach(entry -> {
                 entry.getValue().isInvalidated = true;
                 requestReplacement(new ResourceId(entry.getLongKey()), entry.getValue());
