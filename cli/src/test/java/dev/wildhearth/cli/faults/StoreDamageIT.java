@@ -62,7 +62,8 @@ class StoreDamageIT {
 
             assertThat(getMetric(cluster, stores.getFirst(), "store_damaged_copies_total"))
                     .isPositive();
-            cluster.killNodes(stores.subList(1, 3));
+            // Each read now needs the repaired store to agree with the second.
+            cluster.killNodes(stores.subList(2, 3));
             assertBlocks(running, 200, 201);
             restartStores(cluster, stores);
             placeBlocks(running, client, 202);
