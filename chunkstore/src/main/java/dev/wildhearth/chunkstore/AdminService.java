@@ -105,8 +105,19 @@ final class AdminService {
                                 .submitWrite(
                                         rows -> (Response) new StoreAdminProtocol.DiskStatus(rows.getFreeDiskBytes()),
                                         status -> responder.accept(status.orElse(createNotServedRefusal(index)))));
+            case StoreAdminProtocol.CheckCounted(int index) -> responder.accept(checkCounted(index));
             case StoreAdminProtocol.GenerateTerrain(GenerationPlan plan) -> responder.accept(generateTerrain(plan));
         }
+    }
+
+    private Response checkCounted(int index) {
+        Partition partition = findServedOrStopped(index);
+        if (partition == null) {
+            return createNotServedRefusal(index);
+        }
+        return partition.isCounted()
+                ? new StoreAdminProtocol.Counted()
+                : new Refusal("the copy has not passed a comparison: partition=" + index);
     }
 
     private void scanMarker(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.StoreCluster.Store;
 import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -13,6 +15,7 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -137,6 +140,42 @@ class MajorityAuditTest {
         assertThat(cluster.awaitResult(cluster.admin.takeCensus(cluster.log.appendMarker()))
                         .totalsByType())
                 .isEqualTo(expected.totalsByType());
+    }
+
+    /** A blocked link prevents the comparison that would expose both. */
+    @Test
+    void givesNewCopyOfWrongSourceNoVote() throws IOException {
+        commitEdits();
+        Store source = cluster.stores.getFirst();
+        Store newCopy = cluster.stores.get(1);
+        cluster.stores.get(2).node.crash();
+        writeWrongBlock(source, WrongBlock.ALTERED_DELTA);
+        cluster.simulation.getNetwork().blockLink(source.node.getId(), newCopy.node.getId());
+        newCopy.rows.writeChanges(List.of(
+                CopyStatus.INITIAL.createForCopyFrom(source.node.getId()).toChange(PARTITION)));
+        writeWrongBlock(newCopy, WrongBlock.ALTERED_DELTA);
+
+        assertThatThrownBy(() ->
+                        cluster.awaitResult(cluster.admin.readAuditPage(PARTITION, AuditQuery.ofPositions(0, 10))))
+                .hasMessageContaining("has not passed a comparison");
+    }
+
+    @Test
+    @KnownBug(id = "store-17", failure = "records after the rebuild")
+    void rebuildSpreadsNoWrongRecord() throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        Store rebuiltStore = cluster.stores.get(1);
+        Store intactStore = cluster.stores.get(2);
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+
+        intactStore.node.crash();
+        rebuiltStore.restartOn(new MemoryRowStore());
+        rebuiltStore.waitUntilServing();
+        intactStore.restartOn(intactStore.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(scanRecords()).as("records after the rebuild").isEqualTo(expectedRecords);
     }
 
     private void commitEdits() {

@@ -22,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
@@ -154,12 +155,12 @@ public final class StoreAdminClient {
     /** {@code voter} runs on the event loop. */
     public CompletableFuture<ExportPage> exportPage(
             int partition, long markerPosition, long startKey, MajorityQueries.Voter<ExportPage> voter) {
-        return majorityQueries.queryCopies(
+        return queryMajority(
                 partition, FAILOVER_TIMEOUT, store -> exportPage(store, partition, markerPosition, startKey), voter);
     }
 
     public CompletableFuture<AuditPage> readAuditPage(int partition, AuditQuery query) {
-        return majorityQueries.queryCopies(
+        return queryMajority(
                 partition,
                 FAILOVER_TIMEOUT,
                 store -> readAuditPage(store, partition, query),
@@ -172,7 +173,7 @@ public final class StoreAdminClient {
 
     /** Returns a page that lacks changes only if every copy has answered, and no majority has them. */
     public CompletableFuture<AuditPage> readChanges(StoreAdminProtocol.ReadChanges request) {
-        return majorityQueries.queryCopies(
+        return queryMajority(
                 request.partition(),
                 FAILOVER_TIMEOUT,
                 store -> sendRequest(store, request, AuditPage.class),
@@ -232,8 +233,23 @@ public final class StoreAdminClient {
                 .flatMap(List::stream);
     }
 
-    private CompletableFuture<ItemCounter> countAgreedItems(int partition, long markerPosition, Duration timeout) {
+    /** A copy that was just fetched from a peer would repeat that peer's wrong rows, so it has no vote. */
+    private <T> CompletableFuture<T> queryMajority(
+            int partition,
+            Duration timeout,
+            Function<NodeId, CompletableFuture<T>> request,
+            MajorityQueries.Voter<T> voter) {
+        var check = new StoreAdminProtocol.CheckCounted(partition);
         return majorityQueries.queryCopies(
+                partition,
+                timeout,
+                store -> sendRequest(store, check, StoreAdminProtocol.Counted.class)
+                        .thenCombine(request.apply(store), (_, answer) -> answer),
+                voter);
+    }
+
+    private CompletableFuture<ItemCounter> countAgreedItems(int partition, long markerPosition, Duration timeout) {
+        return queryMajority(
                 partition,
                 timeout,
                 store -> countItems(store, partition, markerPosition, 0, new ItemCounter()),

@@ -62,6 +62,10 @@ public final class StoreAdminProtocol {
     @Tag(11)
     public record ListDigests(int partition, long markerPosition, long startKey) implements Request {}
 
+    /** Asks whether the copy may vote in a read. Answered by {@link Counted}. */
+    @Tag(12)
+    public record CheckCounted(int partition) implements Request {}
+
     /** A message from the store. */
     public sealed interface Response {}
 
@@ -104,6 +108,10 @@ public final class StoreAdminProtocol {
     @Tag(11)
     public record DigestPage(List<ResourceDigest> digests, List<DeltaConflict> conflicts, Optional<Long> nextKey)
             implements Response {}
+
+    /** The copy counts. */
+    @Tag(12)
+    public record Counted() implements Response {}
 
     /** One copy's part of a {@link ComparisonStatus}. */
     public record CopyProgress(int partition, CopyState state) {}
