@@ -1,0 +1,64 @@
+# access-7: guest ids, handshake floods, storage totals and altered backups
+
+**Found by.** A model's review of the documented limits. No tester had reproduced it.
+
+Each part was then tried on a cluster of 14 processes in 6 GiB, with default limits, on a shared 32-core machine.
+
+## Guest ids: fixed
+
+**Symptom.** A studio's issuer signed a token without permissions for guest 1. It logged in, and the guest's connection ended with `SUPERSEDED`.
+
+**Cause.** Only the console knew the range.
+
+**Fix.** `JwtVerifier` accepts the ids in `GuestIds` only from the built-in issuer, whatever another issuer's `player_ids` are.
+On the cluster, guests 1 and 999 now get `UNAUTHENTICATED`, and the two adjacent ids log in.
+
+**Test.** `TokenVerifierFactoryTest.acceptsGuestIdsOnlyFromBuiltInIssuer`.
+
+## Handshake floods: fixed between addresses
+
+**Symptom.** Connections that send a ClientHello and reconnect at the first response delayed logins from another address.
+Each cell has the median and maximum login time over 15 s. The load average was 16-34 before and 59-66 after, but 81 before in the last row.
+
+| Flood | Before, ms | After, ms |
+|---|---|---|
+| None | 42, 459 | 50, 612 |
+| 1,000 connections from one address | 107, 254 | 44, 84 |
+| 4,000 from one | 274, 368 | 42, 91 |
+| 12,000 from one | 339, 1,378 | 60, 127 |
+| 12,000 from 16 | 366, 2,371 | 59, 100 |
+| 12,000 from the player's own address | 313, 507 | 668, 1,542; 15 of 27 attempts closed |
+
+**Cause.** The backlog waited in the kernel's accept queue, which is FIFO. The gateway was fair only after it had accepted a socket.
+
+**Fix.** The gateway accepts up to 256 sockets per event loop iteration. `HandshakeScheduler` queues them unread by address, and starts
+four per iteration, round-robin. A started handshake holds no permit, so idle connections block nobody.
+
+**Failed attempts.** Raising `maxMessagesPerRead` changed nothing until `respectMaybeMoreData` was off. The first version also logged a
+warning for every reset of a queued socket, 6.8 MB in one run.
+
+**Cost.** A full queue closes connections that the kernel would have delayed, which is the last row: a flood through the players' own proxy.
+The gateway cannot see another address without draining the accept queue. Bursts from one address are as before. All of 1,500 simultaneous
+WebSocket upgrades succeed in 0.9-1.1 s, against 1.1-1.3 s. Of 3,000, the memory budget admits about 1,950 at the first attempt in both versions.
+
+**Tests.** `WebSocketServerTest.startsHandshakeBeforeBacklogOfAnotherAddress` and `HandshakeSchedulerTest`.
+
+## Storage totals: unchanged
+
+One account without permissions ran each workload for 60 s.
+
+| Workload | Edits | Growth of one store's write-ahead log, with the audit trail | Growth of the compressed backup |
+|---|---|---|---|
+| Breaking and placing blocks at 13 blocks/s of travel | 4,699 saved | 356 KB | 12.1 KB |
+| Offers to random unknown players, at the rate limit | 2,085 rejected | 237 KB | 1.7 KB |
+
+The first extrapolates to 0.5 GB of writes and 17 MB of compressed world data a day. The audit trail has its own size limit, and built-in
+rules store only in chunks and player records, whose sizes are bounded. So this did not threaten the service.
+A plug-in that stores whatever a player sends is bounded only by the edit cost: 100 KiB/s, or 8.8 GB a day by calculation.
+A total would need an owner for each stored byte, which is a new feature and a new format.
+
+## Altered backups: reproduced, unchanged
+
+With a replaced jar, `backup verify` and `backup restore` failed with `checksum mismatch`. After `SHA256SUMS` was rewritten too, both
+succeeded and the worker ran the jar. That needs write access to a directory with mode 700, which no player has.
+A signature would need a key that outlives the cluster and is kept apart from the backup, which is a new feature.
