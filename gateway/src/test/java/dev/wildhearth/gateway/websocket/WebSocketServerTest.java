@@ -26,6 +26,8 @@ import java.io.InputStreamReader;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.WebSocket;
@@ -37,6 +39,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.Scanner;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
@@ -180,15 +183,25 @@ class WebSocketServerTest {
 
     @Test
     void refusesMessageThatIsSentInRecordsOfOneByte() throws IOException {
-        try (Socket socket = sendUpgradeRequest()) {
-            BufferedReader response = readUpgradeResponse(socket);
+        try (var tcpSocket = new BufferingSocket(server.getPort());
+                Socket socket = sendUpgradeRequest(tcpSocket)) {
+            var response = new Scanner(readUpgradeResponse(socket));
             socket.getOutputStream().write(HexFormat.of().parseHex("82feffff00000000"));
 
-            for (int count = 0; count < 20_000 && !response.ready(); count++) {
+            tcpSocket.startBuffering();
+            for (int count = 0; count < 20_000; count++) {
                 socket.getOutputStream().write(0);
             }
+            try {
+                tcpSocket.sendBuffer();
+            } catch (SocketException _) {
+                // The server closes 1 s after its refusal, even with unread input. The refusal remains readable.
+            }
 
-            assertThat(response.lines().collect(Collectors.joining())).contains("too many small TLS records");
+            assertThat(response.tokens().collect(Collectors.joining(" "))).contains("too many small TLS records");
+            assertThat(response.ioException() instanceof SocketTimeoutException)
+                    .as("connection stayed open")
+                    .isFalse();
         }
     }
 
@@ -363,6 +376,10 @@ class WebSocketServerTest {
     }
 
     private Socket sendUpgradeRequest() throws IOException {
+        return sendUpgradeRequest(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+    }
+
+    private Socket sendUpgradeRequest(Socket tcpSocket) throws IOException {
         String request = String.join(
                 "\r\n",
                 "GET /play HTTP/1.1",
@@ -372,10 +389,8 @@ class WebSocketServerTest {
                 "Sec-WebSocket-Version: 13",
                 "Sec-WebSocket-Key: AAAAAAAAAAAAAAAAAAAAAA==",
                 "\r\n");
-        Socket socket = httpClient
-                .sslContext()
-                .getSocketFactory()
-                .createSocket(InetAddress.getLoopbackAddress(), server.getPort());
+        Socket socket =
+                httpClient.sslContext().getSocketFactory().createSocket(tcpSocket, "localhost", server.getPort(), true);
         socket.setSoTimeout(30_000);
         socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
         return socket;
