@@ -40,21 +40,28 @@ export class PlayerPath {
 
   /** `requestedIndex` is that of the first waypoint that the gateway has yet to pass. */
   startConnection(position: Position, requestedIndex = this.index): void {
+    this.reachedIndex = this.findNearestIndex(position, requestedIndex);
+  }
+
+  /** Of equally near waypoints, it takes the last up to `requestedIndex`. */
+  private findNearestIndex(position: Position, requestedIndex: number): number {
     const [nearest] = [...this.history].sort(
       (first, second) =>
         computeDistance(first.position, position) - computeDistance(second.position, position) ||
         Number(first.index > requestedIndex) - Number(second.index > requestedIndex) ||
         Math.abs(first.index - requestedIndex) - Math.abs(second.index - requestedIndex),
     );
-    this.reachedIndex = nearest?.index ?? this.index;
+    return nearest?.index ?? this.index;
   }
 
-  applyCorrection(position: Position, { correctionNumber, teleportNumber }: ServerFrame): void {
+  applyCorrection(position: Position, { correctionNumber, teleportNumber, isTeleport }: ServerFrame): void {
     if (correctionNumber) {
       this.teleportNumber = teleportNumber;
       this.firstValidIndex = this.index + 1;
     }
-    this.history = [];
+    // The accepted moves remain, because a later connection can start at any of them.
+    const endIndex = isTeleport ? 0 : this.findNearestIndex(position, this.reachedIndex);
+    this.history = this.history.filter(({ index }) => index < endIndex);
     this.recordMove(position);
     this.reachedIndex = this.index;
   }

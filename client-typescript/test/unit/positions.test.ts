@@ -88,3 +88,18 @@ test("does not replay a loop of moves after the edit that followed it", async (c
 
   assert.deepEqual(listMoves(gateway), [[0, 3]]);
 });
+
+test("replays the moves before a correction if the saved position precedes them", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.acceptLogin(0n);
+  gateway.sendFrame({ content: { hasMovementCheck: true } });
+  gateway.client.moveTo({ x: 1, y: 2, z: 9 });
+  gateway.client.moveTo({ x: 5, y: 2, z: 9 });
+  gateway.client.moveTo({ x: 6, y: 2, z: 9 });
+  gateway.sendFrame({ correctedPosition: { x: 5, y: 2, z: 9 }, correctionNumber: 1n });
+
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(0n);
+
+  assert.deepEqual(listMoves(gateway).join(" "), "1,9 5,9");
+});

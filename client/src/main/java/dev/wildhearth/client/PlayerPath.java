@@ -151,14 +151,8 @@ final class PlayerPath {
 
     /** Finds where a new connection starts on the path. Of equal positions, it takes the last up to {@code nextOrigin}. */
     void locateGateway(@Nullable Waypoint nextOrigin) {
-        Position position = requireNonNull(gatewayPosition);
         Waypoint next = Objects.requireNonNullElse(nextOrigin, requireNonNull(current));
-        reachedIndex = history.values().stream()
-                .min(Comparator.comparingDouble((Waypoint waypoint) -> computeDistance(waypoint.position(), position))
-                        .thenComparing(waypoint -> waypoint.index() > next.index())
-                        .thenComparingLong(waypoint -> Math.abs(waypoint.index() - next.index())))
-                .orElse(next)
-                .index();
+        reachedIndex = findNearestIndex(requireNonNull(gatewayPosition), next.index());
     }
 
     /** Requires that {@code frame} has a corrected position, and returns its waypoint. */
@@ -171,13 +165,16 @@ final class PlayerPath {
         }
         if (frame.getIsTeleport()) {
             firstConnectedIndex = waypointCount;
+            history.clear();
+        } else {
+            // The accepted moves remain, because a later connection can start at any of them.
+            history.tailMap(findNearestIndex(position, reachedIndex)).clear();
         }
         long nowNanos = scheduler.getMonotonicNanos();
         gatewayPosition = position;
         var correction = new Waypoint(position, waypointCount++, true, teleportNumber);
         current = correction;
         reachedIndex = correction.index();
-        history.clear();
         recordCurrentWaypoint();
         applicationAllowance.consume(Math.min(0, applicationAllowance.getBalance(nowNanos)));
         if (gatewayAllowance != null) {
@@ -229,6 +226,16 @@ final class PlayerPath {
             reachedIndex = target.index();
         }
         return end;
+    }
+
+    /** Of equally near waypoints, it takes the last up to {@code preferredIndex}, which is also the default. */
+    private long findNearestIndex(Position position, long preferredIndex) {
+        return history.values().stream()
+                .min(Comparator.comparingDouble((Waypoint waypoint) -> computeDistance(waypoint.position(), position))
+                        .thenComparing(waypoint -> waypoint.index() > preferredIndex)
+                        .thenComparingLong(waypoint -> Math.abs(waypoint.index() - preferredIndex)))
+                .map(Waypoint::index)
+                .orElse(preferredIndex);
     }
 
     private Waypoint selectNextWaypoint(Waypoint destination) {

@@ -180,6 +180,10 @@ final class ActivePlayer implements DeferredFrames.Handler {
     /** A blocked move waits for chunks that are loading, and for the player's earlier edits, which may clear its way. */
     @Override
     public boolean mustWait(DeferredFrames.Arrival arrival) {
+        if (arrival.frame().hasMove() && edits.awaitsAnyResend() && movement.isPathReplayed()) {
+            // From a saved position beyond that edit's origin, a resuming client may have no path back to it.
+            return true;
+        }
         return arrival.frame().hasMove()
                 && (edits.hasUnansweredEdits() || !movement.hasBlocksAt(sender.getReplyPosition()))
                 && movement.isMoveBlocked(services.clampPosition(arrival.frame().getMove()), arrival.arrivalNanos());

@@ -97,7 +97,11 @@ final class EditWindow {
 
     /** Returns whether any edit that has arrived lacks a final outcome. */
     boolean hasUnansweredEdits() {
-        return hasEditsInProgress() || !retriedEdits.isEmpty();
+        return hasEditsInProgress() || awaitsAnyResend();
+    }
+
+    boolean awaitsAnyResend() {
+        return !retriedEdits.isEmpty();
     }
 
     boolean awaitsResend(long sequenceNumber) {

@@ -213,6 +213,11 @@ final class Movement {
                 && !avoidSolidBlocks(target).equals(target);
     }
 
+    /** Returns whether the client, when it resumes, repeats its moves from the saved position. */
+    boolean isPathReplayed() {
+        return hasEditOrigins && isCheckedAgainstBlocks();
+    }
+
     /** Returns whether the client has yet to acknowledge a correction, so that it needs no other. */
     boolean awaitsAcknowledgement() {
         return acknowledgedCorrectionNumber != correctionNumber;

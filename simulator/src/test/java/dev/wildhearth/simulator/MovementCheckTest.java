@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.api.Transaction;
 import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.WildhearthClient;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.PlayerTransport;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
@@ -84,11 +86,7 @@ class MovementCheckTest {
     @Test
     void acceptsMoveThroughBlocksThatRetriedEditRemoves() {
         WildhearthClient player = logInBeforeWall();
-        // The cost of these bytes exhausts the player's edit rate.
-        actionBody = transaction ->
-                transaction.getBlockData(new BlockPosition(103, 210, 40)).setValue("padding", new byte[500 << 10]);
-        submitEdit(player);
-        cluster.waitUntil(() -> results.size() == 1);
+        exhaustEditRate(player);
         actionBody = transaction -> {
             transaction.setBlock(new BlockPosition(103, 220, 40), 0);
             transaction.setBlock(new BlockPosition(103, 221, 40), 0);
@@ -169,6 +167,59 @@ class MovementCheckTest {
 
         assertThat(player.getPosition()).contains(createPosition(104, 220, 45));
         assertThat(results).allMatch(EditResult::isSaved);
+    }
+
+    @Test
+    void staysBehindWallIfSaveAtCorrectionIsLost() {
+        WildhearthClient player = logInBeforeWall();
+        ClusterNode gateway = cluster.servers.getNodes(Role.GATEWAY).getFirst();
+        cluster.links.blockOneWay(List.of(gateway.getId()), cluster.servers.getNodeIds(Role.WORKER));
+        walkAroundWall(player);
+        player.moveTo(createPosition(103, 220, 40));
+        cluster.runMillis(100);
+
+        gateway.crashProcess();
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 1);
+
+        assertThat(player.getPosition()).contains(createPosition(104, 220, 40));
+        assertThat(results).allMatch(EditResult::isSaved);
+    }
+
+    @Test
+    void resumesBeforeOriginOfRetriedEdit() {
+        WildhearthClient player = logInBeforeWall();
+        setDoor(0);
+        walkTo(player, 104, 40);
+        walkTo(player, 102, 40);
+        setDoor(1);
+        exhaustEditRate(player);
+        submitEdit(player);
+        cluster.runMillis(100);
+        walkAroundWall(player);
+
+        player.reconnect();
+        cluster.waitUntil(() -> results.size() == 2);
+        cluster.runMillis(3000);
+
+        assertThat(results).allMatch(EditResult::isSaved);
+        assertThat(player.getPosition()).contains(createPosition(104, 220, 40));
+    }
+
+    private void exhaustEditRate(WildhearthClient player) {
+        // The cost of these bytes exhausts the player's edit rate.
+        actionBody = transaction ->
+                transaction.getBlockData(new BlockPosition(103, 210, 40)).setValue("padding", new byte[500 << 10]);
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 1);
+        actionBody = _ -> {};
+    }
+
+    private void walkAroundWall(WildhearthClient player) {
+        player.moveTo(createPosition(102, 220, 56));
+        player.moveTo(createPosition(104, 220, 56));
+        player.moveTo(createPosition(104, 220, 40));
+        cluster.runMillis(100);
     }
 
     private void walkTo(WildhearthClient player, int x, int z) {
