@@ -11,6 +11,10 @@ npm ci --loglevel=error
 npm run --silent lint
 npm run --silent test
 
+source distribution/bin/find-java.sh
+mvn --batch-mode --quiet -Plint test --projects simulator --also-make -DforkCount=1 \
+  -Dtest='PositionPropertyTest#*TypeScriptSdk' -Dpositions.typescript=true -Dpositions.seedCount=3
+
 CHROMIUM=${CHROMIUM:-$(command -v chromium || command -v chromium-browser || command -v google-chrome || true)}
 if [[ -z $CHROMIUM ]]; then
   echo "SKIPPED: the console's browser test. Install Chromium, or set CHROMIUM to its path." >&2

@@ -1,0 +1,21 @@
+package dev.wildhearth.simulator;
+
+import dev.wildhearth.client.Action;
+import dev.wildhearth.client.EditResult;
+import dev.wildhearth.client.Transport;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.simulator.cluster.PlayerTransport;
+import java.util.function.Consumer;
+
+/** The calls that both SDKs have, so that one test can run with either. */
+interface SdkDriver {
+    interface Factory {
+        /** Starts a login. {@code onFrame} receives each frame that the SDK has applied. */
+        SdkDriver startClient(PlayerTransport host, Transport transport, String token, Consumer<ServerFrame> onFrame);
+    }
+
+    void moveTo(Position position);
+
+    void submitEdit(Action action, Consumer<EditResult> callback);
+}
