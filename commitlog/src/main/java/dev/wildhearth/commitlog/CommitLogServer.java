@@ -31,6 +31,7 @@ public final class CommitLogServer implements Server {
     private final StoreLiveness liveness;
     private final PartitionController controller;
     private final FeedService feedService;
+    private final BatchPermits permits;
     private final CommitService commitService;
     private final ProgressService progressService;
     private final PartitionMapService mapService;
@@ -69,7 +70,8 @@ public final class CommitLogServer implements Server {
                 leadership, state.getPartitions(), context, liveness, settings.maxConcurrentMoves());
         var positionGuard = new StorePositionGuard(context, leadership, state, acceptance);
         feedService = new FeedService(context, replica, state, positionGuard);
-        commitService = new CommitService(leadership, state, positionGuard);
+        permits = new BatchPermits(context.loop(), replica, leadership, state.getPartitions());
+        commitService = new CommitService(leadership, state, positionGuard, permits);
         historyCheck = new HistoryCheck(
                 context, leadership, state.getPartitions(), positionGuard, acceptance, commitService::broadcastEpoch);
         progressService = new ProgressService(leadership, state, liveness, historyCheck);
@@ -120,6 +122,7 @@ public final class CommitLogServer implements Server {
 
     private void runMaintenance() {
         feedService.sendHeartbeats();
+        permits.grantPermits();
         if (leadership.isLeader()) {
             progressService.proposeProgress();
             progressService.publishPosition();

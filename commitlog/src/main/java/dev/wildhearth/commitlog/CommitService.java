@@ -31,9 +31,12 @@ final class CommitService extends LeaderService<CommitRequest> {
             new LeaderMessage.BlockedPartitions(List.of(), List.of());
 
     private final StorePositionGuard positionGuard;
+    private final BatchPermits permits;
 
-    CommitService(Leadership leadership, LogStateMachine state, StorePositionGuard positionGuard) {
+    CommitService(
+            Leadership leadership, LogStateMachine state, StorePositionGuard positionGuard, BatchPermits permits) {
         super(leadership, state);
+        this.permits = permits;
         this.positionGuard = positionGuard;
     }
 
@@ -45,7 +48,14 @@ final class CommitService extends LeaderService<CommitRequest> {
     @Override
     void handleRequest(Connection<LeaderMessage> connection, CommitRequest request) {
         switch (request) {
-            case CommitRequest.SubmitBatch(byte[] submission) -> handleSubmission(connection, submission);
+            case CommitRequest.SubmitBatch batch -> {
+                handleSubmission(connection, batch.submission());
+                if (batch.needsPermit()) {
+                    permits.releasePermit(connection);
+                }
+            }
+            case CommitRequest.RequestPermit(int byteCount) -> permits.requestPermit(connection, byteCount);
+            case CommitRequest.ReleasePermit() -> permits.releasePermit(connection);
             case CommitRequest.ExpectHistory(LogWitness witness) ->
                 positionGuard.checkClient(connection.getPeer(), witness);
             case CommitRequest.RecordLockWitness(LockWitness witness) -> handleLockWitness(connection, witness);
@@ -72,6 +82,7 @@ final class CommitService extends LeaderService<CommitRequest> {
 
     @Override
     void onDisconnect(Connection<LeaderMessage> connection) {
+        permits.releasePermit(connection);
         unbindSession(connection);
     }
 

@@ -138,6 +138,11 @@ final class PartitionTable {
         return partitions[index].getRetainedBytes() > HARD_LIMIT_FACTOR * (budgetBytes - retainedBytes);
     }
 
+    /** Returns whether {@code byteCount} further bytes fit, or so few are retained that waiting may free none. */
+    boolean hasBudgetFor(long byteCount) {
+        return retainedBytes <= Math.max(budgetBytes / 2, budgetBytes - byteCount);
+    }
+
     /** Returns the partitions at their soft limit. Stalled ones share only half the budget, which spares the others. */
     List<Integer> listBlockedPartitions() {
         long unusedBytes = budgetBytes - retainedBytes;
@@ -218,9 +223,11 @@ final class PartitionTable {
         for (byte[] part : recordParts) {
             var reader = new ByteReader(part);
             while (reader.hasRemaining()) {
-                partitions[reader.readIndex(partitions.length)]
-                        .getRecords()
-                        .restorePage(reader.readLong(), reader.readBytes());
+                RecordPages records = partitions[reader.readIndex(partitions.length)].getRecords();
+                long lastPosition = reader.readLong();
+                int length = reader.readLength();
+                records.restorePage(lastPosition, part, reader.getOffset(), length);
+                reader.skipBytes(length);
             }
         }
         retainedBytes =
@@ -235,7 +242,7 @@ final class PartitionTable {
             writer.writeInt(page.partition());
             writer.writeLong(page.lastPosition());
             writer.writeInt(page.length());
-            writer.writeRaw(page.bytes(), 0, page.length());
+            writer.writeRaw(page.bytes(), page.offset(), page.length());
         }
         return writer.toByteArray();
     }

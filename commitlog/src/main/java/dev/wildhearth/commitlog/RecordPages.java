@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replicated: one partition's retained records, in append-only pages. Written bytes never change, so a snapshot shares
- * the pages, and the feed copies ranges without parsing them. A record never spans pages.
+ * the pages, and the feed copies ranges without parsing them. A record never spans pages. A restored page is a range
+ * of its snapshot part, which the consensus layer keeps in memory too.
  */
 @SuppressWarnings("ReferenceEquality") // An array's identity names its page.
 final class RecordPages {
@@ -32,15 +33,18 @@ final class RecordPages {
         }
     }
 
-    /** The first {@code length} bytes of a page, which end with the record at {@code lastPosition}. */
-    record PageSnapshot(int partition, long lastPosition, byte[] bytes, int length) {}
+    /** The written range of a page, which ends with the record at {@code lastPosition}. */
+    record PageSnapshot(int partition, long lastPosition, byte[] bytes, int offset, int length) {}
 
-    private record ClosedPage(long lastPosition, byte[] bytes, int length) {}
+    private record ClosedPage(long lastPosition, byte[] bytes, int offset, int length) {}
 
     private final List<ClosedPage> closedPages = new ArrayList<>();
 
     // The open page, which follows the closed ones. It is not an object, because each append would miss the CPU cache.
     private byte[] openBytes = NO_BYTES;
+    /** Is positive exactly if the open page is a range of a snapshot part, which must not be written. */
+    private int openOffset;
+
     private int openLength;
     private long lastPosition;
 
@@ -68,8 +72,9 @@ final class RecordPages {
         // Page boundaries decide truncation and so verdicts. They depend on lengths only, which a snapshot preserves.
         if (openLength + recordBytes > PAGE_BYTES) {
             openPage(new byte[Math.max(PAGE_BYTES, recordBytes)]);
-        } else if (openBytes.length < PAGE_BYTES) {
-            openBytes = Arrays.copyOf(openBytes, PAGE_BYTES);
+        } else if (openOffset > 0 || openBytes.length < PAGE_BYTES) {
+            openBytes = Arrays.copyOfRange(openBytes, openOffset, openOffset + PAGE_BYTES);
+            openOffset = 0;
         }
         System.arraycopy(header.getBuffer(), 0, openBytes, openLength, header.size());
         System.arraycopy(source, offset, openBytes, openLength + header.size(), length);
@@ -111,36 +116,40 @@ final class RecordPages {
             if (pageIndex < closedPages.size()) {
                 return readClosedPage(cursor, closedPages.get(pageIndex));
             }
-            startOffset = findOffsetAfter(openBytes, openLength, cursor.position);
+            startOffset = findOffsetAfter(openBytes, openOffset, openLength, cursor.position);
         }
         cursor.position = lastPosition;
-        // An idle cursor must not keep an oversized page in memory after its truncation.
-        cursor.pageBytes = openLength < PAGE_BYTES ? openBytes : null;
+        // An idle cursor must not keep an oversized page or a snapshot part in memory after its truncation.
+        cursor.pageBytes = openOffset == 0 && openLength < PAGE_BYTES ? openBytes : null;
         cursor.offset = openLength;
-        return Arrays.copyOfRange(openBytes, startOffset, openLength);
+        return Arrays.copyOfRange(openBytes, startOffset, openOffset + openLength);
     }
 
     void capturePages(int partition, Consumer<PageSnapshot> consumer) {
         for (ClosedPage page : closedPages) {
-            consumer.accept(new PageSnapshot(partition, page.lastPosition(), page.bytes(), page.length()));
+            consumer.accept(
+                    new PageSnapshot(partition, page.lastPosition(), page.bytes(), page.offset(), page.length()));
         }
         if (openLength > 0) {
-            consumer.accept(new PageSnapshot(partition, lastPosition, openBytes, openLength));
+            consumer.accept(new PageSnapshot(partition, lastPosition, openBytes, openOffset, openLength));
         }
     }
 
-    void restorePage(long lastRecordPosition, byte[] bytes) {
-        openPage(bytes);
-        extendOpenPage(lastRecordPosition, bytes.length);
+    /** Adds a range of {@code part} without copying it. {@code offset} is positive, because a header precedes each page. */
+    void restorePage(long lastRecordPosition, byte[] part, int offset, int length) {
+        openPage(part);
+        openOffset = offset;
+        extendOpenPage(lastRecordPosition, length);
     }
 
     private void openPage(byte[] bytes) {
         if (openLength > 0) {
-            boolean isSparse = openBytes.length - openLength > PAGE_BYTES / 8;
+            boolean isSparse = openOffset == 0 && openBytes.length - openLength > PAGE_BYTES / 8;
             closedPages.add(new ClosedPage(
-                    lastPosition, isSparse ? Arrays.copyOf(openBytes, openLength) : openBytes, openLength));
+                    lastPosition, isSparse ? Arrays.copyOf(openBytes, openLength) : openBytes, openOffset, openLength));
         }
         openBytes = bytes;
+        openOffset = 0;
         openLength = 0;
     }
 
@@ -168,15 +177,15 @@ final class RecordPages {
     private static byte[] readClosedPage(Cursor cursor, ClosedPage page) {
         int startOffset = cursor.pageBytes == page.bytes()
                 ? cursor.offset
-                : findOffsetAfter(page.bytes(), page.length(), cursor.position);
+                : findOffsetAfter(page.bytes(), page.offset(), page.length(), cursor.position);
         cursor.position = page.lastPosition();
         cursor.pageBytes = null;
-        return Arrays.copyOfRange(page.bytes(), startOffset, page.length());
+        return Arrays.copyOfRange(page.bytes(), startOffset, page.offset() + page.length());
     }
 
-    private static int findOffsetAfter(byte[] pageBytes, int length, long position) {
-        var records = new RecordCursor(pageBytes, length);
-        int offset = 0;
+    private static int findOffsetAfter(byte[] pageBytes, int pageOffset, int length, long position) {
+        var records = new RecordCursor(pageBytes, pageOffset, length);
+        int offset = pageOffset;
         while (records.readNext() && records.getPosition() <= position) {
             offset = records.getEndOffset();
         }

@@ -41,6 +41,14 @@ public interface Replica extends Server {
     boolean isOverloaded();
 
     /**
+     * Returns whether the group has memory for further commands of {@code byteCount} bytes. Commands that exceed the
+     * limit on uncommitted bytes by themselves have it only once the earlier ones no longer occupy any buffer.
+     */
+    default boolean hasMemoryFor(long byteCount) {
+        return !isOverloaded();
+    }
+
+    /**
      * Calls {@code onConfirmed} once a majority has confirmed this replica's leadership after this call, or never if
      * leadership is lost first. Concurrent calls share a round trip and write nothing to disk.
      */

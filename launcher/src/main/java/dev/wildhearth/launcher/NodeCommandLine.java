@@ -61,6 +61,9 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
             "-XX:-LoopUnswitching",
             "-XX:-SplitIfBlocks");
 
+    /** Huge pages raise the collector's regions to 2 MiB, in which an array of 1 to 4 MiB occupies up to twice its size. */
+    private static final int MIN_HUGE_PAGE_HEAP_MIB = 512;
+
     static NodeCommandLine createForNode(
             ClusterDirectory directory, ClusterConfig config, NodeLocator locator, NodeId nodeId) {
         var machineNodes = new TreeSet<>(config.getNode(nodeId).host().getNodeIds());
@@ -146,7 +149,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                 .reduce(heapMib + "m", (_, later) -> later);
         return List.of(
                 "-Xms" + heapSize,
-                "-XX:+UseTransparentHugePages",
+                "-XX:" + (heapMib >= MIN_HUGE_PAGE_HEAP_MIB ? "+" : "-") + "UseTransparentHugePages",
                 "-XX:ShenandoahGuaranteedGCInterval=" + MAX_COLLECTION_INTERVAL.toMillis());
     }
 

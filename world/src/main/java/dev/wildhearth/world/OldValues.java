@@ -42,7 +42,9 @@ public final class OldValues {
                 }
             }
         }
-        return buffer.toByteArray();
+        byte[] encoding = buffer.toByteArray();
+        buffer.clear();
+        return encoding;
     }
 
     static List<Reversible> decodeInverses(List<Reversible> mutations, byte[] encoding) {

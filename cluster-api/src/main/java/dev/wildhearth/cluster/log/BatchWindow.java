@@ -4,10 +4,12 @@ import dev.wildhearth.cluster.log.CommitRequest.SubmitBatch;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Consumer;
+import java.util.function.IntConsumer;
 
 /**
  * A stream's unanswered batches, of which only a window is in flight. An overloaded leader drops requests, so without
  * the window each worker would resend its whole backlog in every epoch, and the resends would fill the leader's link.
+ * A batch that {@linkplain SubmitBatch#needsPermit needs a permit} delays itself and its successors until it has one.
  */
 final class BatchWindow {
     private static final long MIN_WINDOW_BYTES = 64 << 10;
@@ -17,6 +19,7 @@ final class BatchWindow {
     private static final int GROWTH_DIVISOR = 16;
 
     private final Consumer<SubmitBatch> sender;
+    private final IntConsumer permitRequester;
     private final Deque<SubmitBatch> sentBatches = new ArrayDeque<>();
 
     /** These follow {@code sentBatches} in the stream. */
@@ -24,8 +27,11 @@ final class BatchWindow {
 
     private long sentBytes;
     private long windowBytes = MAX_WINDOW_BYTES;
+    private boolean isPermitRequested;
 
-    BatchWindow(Consumer<SubmitBatch> sender) {
+    /** {@code permitRequester} receives the size of the batch that waits for {@link #usePermit}. */
+    BatchWindow(Consumer<SubmitBatch> sender, IntConsumer permitRequester) {
+        this.permitRequester = permitRequester;
         this.sender = sender;
     }
 
@@ -37,6 +43,7 @@ final class BatchWindow {
         sentBatches.clear();
         unsentBatches.clear();
         sentBytes = 0;
+        isPermitRequested = false;
     }
 
     void addBatch(SubmitBatch batch) {
@@ -44,11 +51,16 @@ final class BatchWindow {
         fillWindow();
     }
 
-    /** Removes the oldest batch, which is always in the window. */
+    /** Removes the oldest batch. It is in the window, or was sent in an earlier epoch and waits for another permit. */
     void removeAcceptedBatch() {
-        int byteCount = sentBatches.removeFirst().submission().length;
-        sentBytes -= byteCount;
-        windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + Math.ceilDiv(byteCount, GROWTH_DIVISOR));
+        if (sentBatches.isEmpty()) {
+            unsentBatches.removeFirst();
+            isPermitRequested = false;
+        } else {
+            int byteCount = sentBatches.removeFirst().submission().length;
+            sentBytes -= byteCount;
+            windowBytes = Math.min(MAX_WINDOW_BYTES, windowBytes + Math.ceilDiv(byteCount, GROWTH_DIVISOR));
+        }
         fillWindow();
     }
 
@@ -61,15 +73,36 @@ final class BatchWindow {
             unsentBatches.addFirst(sentBatches.removeLast());
         }
         sentBytes = 0;
+        isPermitRequested = false;
         fillWindow();
     }
 
-    private void fillWindow() {
-        while (sentBytes < windowBytes && !unsentBatches.isEmpty()) {
-            SubmitBatch batch = unsentBatches.removeFirst();
-            sentBatches.add(batch);
-            sentBytes += batch.submission().length;
-            sender.accept(batch);
+    /** Sends the batch that waits for a permit, and returns whether there was one. */
+    boolean usePermit() {
+        if (!isPermitRequested) {
+            return false;
         }
+        isPermitRequested = false;
+        sendNextBatch();
+        fillWindow();
+        return true;
+    }
+
+    private void fillWindow() {
+        while (sentBytes < windowBytes && !unsentBatches.isEmpty() && !isPermitRequested) {
+            if (unsentBatches.getFirst().needsPermit()) {
+                isPermitRequested = true;
+                permitRequester.accept(unsentBatches.getFirst().submission().length);
+            } else {
+                sendNextBatch();
+            }
+        }
+    }
+
+    private void sendNextBatch() {
+        SubmitBatch batch = unsentBatches.removeFirst();
+        sentBatches.add(batch);
+        sentBytes += batch.submission().length;
+        sender.accept(batch);
     }
 }

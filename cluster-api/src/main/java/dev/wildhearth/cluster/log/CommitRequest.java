@@ -15,11 +15,19 @@ public sealed interface CommitRequest extends Idempotent {
     /** Carries an encoded {@link Submission}, which becomes a log command without being copied or decoded. */
     @Tag(0)
     record SubmitBatch(byte[] submission) implements CommitRequest {
+        /** Twice the size at which a worker closes a batch, so only a batch with a large edit exceeds it. */
+        private static final int MAX_BYTES_WITHOUT_PERMIT = 2 << 20;
+
         public SubmitBatch {
             if (submission.length > Submission.MAX_BYTES) {
                 throw new IllegalArgumentException("submission is too large: byteCount=%d maxBytes=%d"
                         .formatted(submission.length, Submission.MAX_BYTES));
             }
+        }
+
+        /** Returns whether the sender must first obtain a permit with {@link RequestPermit}. */
+        public boolean needsPermit() {
+            return submission.length > MAX_BYTES_WITHOUT_PERMIT;
         }
     }
 
@@ -69,6 +77,14 @@ public sealed interface CommitRequest extends Idempotent {
     /** Ends the sessions that had ended in {@code sessions}, even if the leader does not reach the lock service. */
     @Tag(20)
     record EndOtherSessions(OpenSessions sessions) implements CommitRequest {}
+
+    /** Asks the leader for memory for one batch of {@code byteCount} bytes. It replaces the connection's earlier request. */
+    @Tag(30)
+    record RequestPermit(int byteCount) implements CommitRequest {}
+
+    /** Returns a permit that the worker no longer needs. */
+    @Tag(31)
+    record ReleasePermit() implements CommitRequest {}
 
     /** A fence whose holder uses the image that the lease with {@code previousToken} ended with. */
     record Transfer(Fence fence, FencingToken previousToken) {}

@@ -79,7 +79,8 @@ public final class CommitStreamClient implements CommitStream {
         clientId = context.random().nextLong();
         leader = new LeaderConnection<>(
                 context, Role.COMMITLOG, LogProtocols.COMMIT, this::resendRequests, this::handleMessage);
-        unansweredBatches = new BatchWindow(this::sendIfClaimed);
+        unansweredBatches = new BatchWindow(
+                this::sendIfClaimed, byteCount -> sendIfClaimed(new CommitRequest.RequestPermit(byteCount)));
         fencePacer = new Pacer(context.loop(), LeaderConnection.REQUEST_INTERVAL, this::sendFences)
                 .withName("lease_request");
         retirementTimer = context.loop().scheduleRepeating(RETIREMENT_PERIOD, this::sendRetirements);
@@ -246,6 +247,10 @@ public final class CommitStreamClient implements CommitStream {
             handleStreamStatus(status);
         } else if (message instanceof LeaderMessage.FenceResults results && claimWitness.isEmpty()) {
             handleFenceResults(results);
+        } else if (message instanceof LeaderMessage.PermitGranted) {
+            if (claimWitness.isPresent() || !unansweredBatches.usePermit()) {
+                leader.send(new CommitRequest.ReleasePermit());
+            }
         } else if (message instanceof LeaderMessage.BlockedPartitions blocked) {
             blockedPartitions.clear();
             blocked.partitions().forEach(blockedPartitions::set);

@@ -8,7 +8,7 @@ import dev.wildhearth.runtime.Idempotent;
 import java.util.List;
 import java.util.Optional;
 
-/** A replica's message to a client of the leader. All but {@link Heartbeat} and {@link LeadershipLost} report committed state. */
+/** A replica's message to a client of the leader. All but {@link Heartbeat}, {@link LeadershipLost} and {@link PermitGranted} report committed state. */
 public sealed interface LeaderMessage extends Idempotent {
     /** Sent by every replica, so that a client notices a broken connection before it needs it. */
     @Tag(0)
@@ -92,6 +92,10 @@ public sealed interface LeaderMessage extends Idempotent {
     /** Answers a {@link CommitRequest.RecordLockWitness} that conflicts with {@code storedWitness}. */
     @Tag(41)
     record LockWitnessConflict(LockWitness storedWitness) implements LeaderMessage {}
+
+    /** Answers {@link CommitRequest.RequestPermit}. */
+    @Tag(85)
+    record PermitGranted() implements LeaderMessage {}
 
     /** Carries {@code status} to a worker, with the {@linkplain LogWitness incarnation} that assigned its position. */
     @Tag(42)

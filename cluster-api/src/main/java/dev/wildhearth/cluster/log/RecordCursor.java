@@ -23,8 +23,12 @@ public final class RecordCursor {
 
     /** Starts before the first record in the first {@code length} bytes of {@code records}. */
     public RecordCursor(byte[] records, int length) {
+        this(records, 0, length);
+    }
+
+    public RecordCursor(byte[] records, int offset, int length) {
         this.records = records;
-        reader = new ByteReader(records, 0, length);
+        reader = new ByteReader(records, offset, length);
     }
 
     /** Writes all of a batch's record except its deltas. */

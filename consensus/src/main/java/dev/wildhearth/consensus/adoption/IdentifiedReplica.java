@@ -59,6 +59,11 @@ public final class IdentifiedReplica implements Replica {
     }
 
     @Override
+    public boolean hasMemoryFor(long byteCount) {
+        return delegate != null && delegate.hasMemoryFor(byteCount);
+    }
+
+    @Override
     public void confirmLeadership(Runnable onConfirmed) {
         if (delegate != null) {
             delegate.confirmLeadership(onConfirmed);

@@ -26,6 +26,8 @@ final class FollowerProgress implements RaftCore.RequestSender {
     /** A follower answers no heartbeat while it restores a snapshot, which takes seconds for a large state. */
     private static final int RESTORE_TIMEOUT_TICKS = 100 * RaftContext.TICKS_PER_TIMEOUT;
 
+    private static final int RESPONSE_TIMEOUT_TICKS = 4 * RaftContext.TICKS_PER_TIMEOUT;
+
     private final RaftContext raft;
     private final RaftCore core;
     private final NodeId follower;
@@ -82,6 +84,11 @@ final class FollowerProgress implements RaftCore.RequestSender {
 
     long getAcknowledgedRound() {
         return acknowledgedRound;
+    }
+
+    /** Unlike {@link #isHealthy}, it tolerates the pause in which a follower decodes and applies a large entry. */
+    boolean isResponsive() {
+        return silentTickCount <= RESPONSE_TIMEOUT_TICKS;
     }
 
     /** Returns whether the follower answers heartbeats, has rejoined and follows the log. */

@@ -51,6 +51,13 @@ final class FollowerSet {
         return followers.values().stream().anyMatch(FollowerProgress::isCatchingUp);
     }
 
+    /** Returns whether every follower that answers heartbeats has stored the entry at {@code index}. */
+    boolean hasReplicatedIndex(long index) {
+        return followers.values().stream()
+                .allMatch(follower ->
+                        !follower.isResponsive() || (follower.getMatchIndex() >= index && !follower.isCatchingUp()));
+    }
+
     /** Returns the index after which some healthy follower still needs the entries. */
     long findLowestMatchIndex() {
         return followers.values().stream()

@@ -29,8 +29,11 @@ final class Leader {
     private static final int REPLAY_TIMEOUT_TICKS = 10 * RaftContext.TICKS_PER_TIMEOUT;
 
     private static final long OVERLOAD_UNCOMMITTED_BYTES = HeapBudget.limitBytes(32 << 20, 24);
-    /** A leader whose disk is this far behind transfers leadership, and at twice as much reports overload. */
-    private static final long SLOW_DISK_PENDING_BYTES = HeapBudget.limitBytes(32 << 20, 16);
+    private static final long OVERLOAD_PENDING_BYTES = HeapBudget.limitBytes(64 << 20, 8);
+    /** A leader whose disk is this far behind transfers leadership. One batch of the commit log never reaches it. */
+    private static final long SLOW_DISK_PENDING_BYTES = Math.max(16 << 20, OVERLOAD_PENDING_BYTES / 2);
+
+    private static final int LARGE_ENTRY_BYTES = 1 << 20;
     /** If callers ignore overload up to this backlog, stepping down is the only way to drop their commands. */
     private static final long MAX_BACKLOG_BYTES = HeapBudget.limitBytes(256 << 20, 4);
     /** A backlog is applied in slices of this size, between which the loop replicates and sends heartbeats. */
@@ -57,6 +60,9 @@ final class Leader {
     private final long firstIndex;
 
     private long durableIndex;
+    /** The last entry of this term that is larger than {@link #LARGE_ENTRY_BYTES}, or 0. */
+    private long lastLargeIndex;
+
     private boolean isSliceScheduled;
     private long sentRound;
     private long confirmedRound;
@@ -99,9 +105,17 @@ final class Leader {
 
     boolean isOverloaded() {
         return proposals.getUncommittedBytes() > OVERLOAD_UNCOMMITTED_BYTES
-                || raft.store().getPendingBytes() > 2 * SLOW_DISK_PENDING_BYTES
+                || raft.store().getPendingBytes() > OVERLOAD_PENDING_BYTES
                 || raft.store().isFailing()
                 || !core.hasLogCapacity();
+    }
+
+    boolean hasMemoryFor(long byteCount) {
+        return !isOverloaded()
+                && (proposals.getUncommittedBytes() + byteCount <= OVERLOAD_UNCOMMITTED_BYTES
+                        || (Math.min(durableIndex, core.getCommitIndex()) >= lastLargeIndex
+                                && followers.hasReplicatedIndex(lastLargeIndex)
+                                && !raft.store().isWritingSnapshot()));
     }
 
     void confirmLeadership(Runnable onConfirmed) {
@@ -194,6 +208,9 @@ final class Leader {
     private void appendOperation(Operation operation) {
         core.appendOperation(operation);
         long index = core.getLastIndex();
+        if (operation.getSizeBytes() > LARGE_ENTRY_BYTES) {
+            lastLargeIndex = index;
+        }
         if (index == firstIndex || operation instanceof Membership) {
             followers.updateMembers();
         }

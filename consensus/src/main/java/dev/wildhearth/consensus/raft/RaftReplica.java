@@ -125,6 +125,11 @@ public final class RaftReplica implements Replica {
     }
 
     @Override
+    public boolean hasMemoryFor(long byteCount) {
+        return leader != null && leader.hasMemoryFor(byteCount);
+    }
+
+    @Override
     public void confirmLeadership(Runnable onConfirmed) {
         if (leader != null && isLeadershipAnnounced) {
             leader.confirmLeadership(onConfirmed);

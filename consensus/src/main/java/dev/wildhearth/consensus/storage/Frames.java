@@ -6,6 +6,7 @@ import dev.wildhearth.codec.Codec;
 import dev.wildhearth.runtime.Disk;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -22,14 +23,33 @@ final class Frames {
 
     private Frames() {}
 
-    /** Encodes {@code value} as one frame. The result shares the buffer of {@code writer}, which is cleared first. */
-    static <T> ByteBuffer encodeFrame(ByteWriter writer, long fileNumber, long fileOffset, Codec<T> codec, T value) {
+    /** Writes {@code value} as one frame, and returns the frame's size. {@code writer} is left empty. */
+    static <T> int writeFrame(
+            Disk.File file, ByteWriter writer, long fileNumber, long fileOffset, Codec<T> codec, T value)
+            throws IOException {
+        int frameBytes = 0;
+        for (ByteBuffer segment : encodeFrame(writer, fileNumber, fileOffset, codec, value)) {
+            int segmentBytes = segment.remaining();
+            file.write(fileOffset + frameBytes, segment);
+            frameBytes += segmentBytes;
+        }
+        writer.clear();
+        return frameBytes;
+    }
+
+    /** Encodes {@code value} as one frame. The result is the segments of {@code writer}, which is cleared first. */
+    static <T> List<ByteBuffer> encodeFrame(
+            ByteWriter writer, long fileNumber, long fileOffset, Codec<T> codec, T value) {
         writer.clear();
         writer.writeRaw(new byte[HEADER_BYTES], 0, HEADER_BYTES);
         codec.write(writer, value);
-        ByteBuffer frame = ByteBuffer.wrap(writer.getBuffer(), 0, writer.size());
-        frame.putLong(0, computeMarker(fileNumber, fileOffset)).putInt(LENGTH_OFFSET, writer.size() - HEADER_BYTES);
-        return frame.putInt(CHECKSUM_OFFSET, computeChecksum(frame, 0, writer.size()));
+        List<ByteBuffer> segments = writer.listSegments();
+        ByteBuffer first = segments.getFirst();
+        first.putLong(0, computeMarker(fileNumber, fileOffset)).putInt(LENGTH_OFFSET, writer.size() - HEADER_BYTES);
+        CRC32C checksum = computeChecksum(first, 0, first.remaining());
+        segments.subList(1, segments.size()).forEach(segment -> checksum.update(segment.duplicate()));
+        first.putInt(CHECKSUM_OFFSET, (int) checksum.getValue());
+        return segments;
     }
 
     /** Returns whether {@code bytes} has an intact frame at {@code index}, which was read from {@code fileOffset}. */
@@ -41,7 +61,8 @@ final class Frames {
         int frameBytes = getFrameBytes(bytes, index);
         return frameBytes >= HEADER_BYTES
                 && frameBytes <= availableBytes
-                && bytes.getInt(index + CHECKSUM_OFFSET) == computeChecksum(bytes, index, frameBytes);
+                && bytes.getInt(index + CHECKSUM_OFFSET)
+                        == (int) computeChecksum(bytes, index, frameBytes).getValue();
     }
 
     /** Returns the size, header included, that the frame at {@code index} declares. */
@@ -70,11 +91,11 @@ final class Frames {
         return Long.rotateLeft(fileNumber, Integer.SIZE) ^ fileOffset ^ MARKER_MASK;
     }
 
-    private static int computeChecksum(ByteBuffer bytes, int index, int frameBytes) {
+    private static CRC32C computeChecksum(ByteBuffer bytes, int index, int frameBytes) {
         var checksum = new CRC32C();
         // Covering the marker keeps a torn write of only a new marker from reviving the old frame behind it.
         checksum.update(bytes.slice(index, CHECKSUM_OFFSET));
         checksum.update(bytes.slice(index + LENGTH_OFFSET, frameBytes - LENGTH_OFFSET));
-        return (int) checksum.getValue();
+        return checksum;
     }
 }

@@ -165,6 +165,10 @@ public final class ReplicaStore {
         }
     }
 
+    public boolean isWritingSnapshot() {
+        return isWritingSnapshot;
+    }
+
     public boolean hasPendingWrites() {
         return submittedBatch != null || !openBatch.records.isEmpty();
     }

@@ -22,14 +22,13 @@ final class SnapshotFiles {
     /** Makes {@code snapshot} durable, and returns the size of its file. */
     static long writeSnapshot(Disk disk, GroupIdentity identity, Snapshot snapshot) throws IOException {
         long index = snapshot.metadata().index();
-        var writer = new ByteWriter();
+        var writer = ByteWriter.createGatheringWriter();
         try (Disk.File file = disk.openFile(FileKind.SNAPSHOT.getFileName(index))) {
-            file.write(0, Frames.encodeFrame(writer, index, 0, FileHeaders.CODEC, FileHeaders.createHeader(identity)));
-            long offset = writer.size();
+            long offset =
+                    Frames.writeFrame(file, writer, index, 0, FileHeaders.CODEC, FileHeaders.createHeader(identity));
             long syncedOffset = 0;
             for (Supplier<byte[]> part : snapshot.parts()) {
-                file.write(offset, Frames.encodeFrame(writer, index, offset, PART_CODEC, part.get()));
-                offset += writer.size();
+                offset += Frames.writeFrame(file, writer, index, offset, PART_CODEC, part.get());
                 if (offset - syncedOffset >= SYNC_INTERVAL_BYTES) {
                     file.sync();
                     syncedOffset = offset;

@@ -33,7 +33,7 @@ final class WriteAheadLog implements Closeable {
     private final Disk disk;
     private final GroupIdentity identity;
     private final int segmentBytes;
-    private final ByteWriter writer = new ByteWriter();
+    private final ByteWriter writer = ByteWriter.createGatheringWriter();
     /** The highest entry index in each segment, by segment number. */
     private final TreeMap<Long, Long> highestIndexes = new TreeMap<>();
 
@@ -75,11 +75,11 @@ final class WriteAheadLog implements Closeable {
             disk.syncDirectory();
             file = disk.openFile(FileKind.SEGMENT.getFileName(segmentNumber));
         }
-        file.write(offset, Frames.encodeFrame(writer, segmentNumber, offset, BATCH_CODEC, records));
+        int frameBytes = Frames.writeFrame(file, writer, segmentNumber, offset, BATCH_CODEC, records);
         file.sync();
-        offset += writer.size();
+        offset += frameBytes;
         records.forEach(this::trackIndex);
-        return writer.size();
+        return frameBytes;
     }
 
     /** Recycles the segments that a checkpoint at {@code snapshotIndex}, in the latest batch, made obsolete. */
@@ -112,25 +112,25 @@ final class WriteAheadLog implements Closeable {
         long number = segmentNumber + 1;
         List<Long> spareNumbers = FileKind.SPARE.listNumbers(disk);
         String spareName = FileKind.SPARE.getFileName(spareNumbers.isEmpty() ? 0 : spareNumbers.getFirst());
+        int headerBytes;
         try (Disk.File spare = disk.openFile(spareName)) {
             if (!spareNumbers.isEmpty() && spareNumbers.getFirst() >= number) {
                 // Numbering restarted after data loss, so the frames of this spare could appear valid.
                 spare.truncate(0);
             }
-            spare.write(
+            headerBytes = Frames.writeFrame(
+                    spare,
+                    writer,
+                    number,
                     0,
-                    Frames.encodeFrame(
-                            writer,
-                            number,
-                            0,
-                            HEADER_CODEC,
-                            new SegmentHeader(FileHeaders.createHeader(identity), offset)));
+                    HEADER_CODEC,
+                    new SegmentHeader(FileHeaders.createHeader(identity), offset));
             spare.sync();
         }
         disk.renameFile(spareName, FileKind.SEGMENT.getFileName(number));
         segmentNumber = number;
         isSegmentIdentified = true;
-        offset = writer.size();
+        offset = headerBytes;
         highestIndexes.put(number, 0L);
     }
 

@@ -39,7 +39,10 @@ public final class AnonymousFormat {
     private static <T> void appendFrame(Disk disk, FileKind kind, long number, Codec<T> codec, T value)
             throws IOException {
         try (Disk.File file = disk.openFile(kind.getFileName(number))) {
-            file.write(file.getSize(), Frames.encodeFrame(new ByteWriter(), number, file.getSize(), codec, value));
+            file.write(
+                    file.getSize(),
+                    Frames.encodeFrame(new ByteWriter(), number, file.getSize(), codec, value)
+                            .getFirst());
             file.sync();
         }
     }

@@ -147,8 +147,10 @@ class StorageFuzzTest {
     @Test
     void rejectsEveryTornOverwriteOfRecycledFrame() {
         var codec = Codecs.derive(String.class);
-        ByteBuffer bytes = Frames.encodeFrame(new ByteWriter(), 1, 0, codec, "old");
-        ByteBuffer newFrame = Frames.encodeFrame(new ByteWriter(), 2, 0, codec, "new");
+        ByteBuffer bytes =
+                Frames.encodeFrame(new ByteWriter(), 1, 0, codec, "old").getFirst();
+        ByteBuffer newFrame =
+                Frames.encodeFrame(new ByteWriter(), 2, 0, codec, "new").getFirst();
 
         for (int index = 0; index < newFrame.limit(); index++) {
             assertThat(Frames.isValidFrame(bytes, 0, 2, 0))
@@ -164,7 +166,10 @@ class StorageFuzzTest {
     void refusesNewerFormatWithoutTouchingIt() throws IOException {
         var disk = new SimulatedDisk(new SplittableRandom(1));
         try (Disk.File file = disk.openFile(FileKind.SEGMENT.getFileName(1))) {
-            file.write(0, Frames.encodeFrame(new ByteWriter(), 1, 0, Codecs.derive(Integer.class), 3));
+            file.write(
+                    0,
+                    Frames.encodeFrame(new ByteWriter(), 1, 0, Codecs.derive(Integer.class), 3)
+                            .getFirst());
         }
 
         assertThatThrownBy(() -> ReplicaDirectory.recoverState(disk, IDENTITY, SEGMENT_BYTES, () -> {}))

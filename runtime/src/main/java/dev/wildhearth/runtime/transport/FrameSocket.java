@@ -13,6 +13,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSession;
@@ -98,6 +100,11 @@ final class FrameSocket extends ChannelInboundHandlerAdapter {
     }
 
     void sendFrame(FrameType type, byte[] payload, int length) {
+        sendFrame(type, List.of(ByteBuffer.wrap(payload, 0, length)), length);
+    }
+
+    /** {@code length} is the total of the remaining bytes of {@code payload}. */
+    void sendFrame(FrameType type, List<ByteBuffer> payload, int length) {
         if (isClosed) {
             return;
         }

@@ -2,6 +2,8 @@ package dev.wildhearth.runtime.transport;
 
 import dev.wildhearth.codec.DecodingException;
 import io.netty.buffer.ByteBuf;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /** A frame on the wire is a 4-byte big-endian payload length, a 1-byte type code, and the payload. */
 enum FrameType {
@@ -30,10 +32,10 @@ enum FrameType {
         throw new DecodingException("unknown frame type: code=" + code);
     }
 
-    void writeFrame(ByteBuf output, byte[] payload, int length) {
-        output.ensureWritable(HEADER_BYTES + length)
-                .writeInt(length)
-                .writeByte(code)
-                .writeBytes(payload, 0, length);
+    void writeFrame(ByteBuf output, List<ByteBuffer> payload, int length) {
+        output.ensureWritable(HEADER_BYTES + length).writeInt(length).writeByte(code);
+        for (ByteBuffer segment : payload) {
+            output.writeBytes(segment);
+        }
     }
 }

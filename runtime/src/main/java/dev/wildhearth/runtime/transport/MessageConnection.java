@@ -34,8 +34,8 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         }
     }
 
-    private static final int MAX_RETAINED_BUFFER_BYTES = 4 << 20;
-    private static final ThreadLocal<ByteWriter> ENCODING_BUFFER = ThreadLocal.withInitial(ByteWriter::new);
+    private static final ThreadLocal<ByteWriter> ENCODING_BUFFER =
+            ThreadLocal.withInitial(ByteWriter::createGatheringWriter);
 
     private final FrameSocket socket;
     private final NodeId peer;
@@ -85,15 +85,13 @@ final class MessageConnection<S, M> implements Connection<S>, FrameSocket.Listen
         ByteWriter writer = ENCODING_BUFFER.get();
         writer.clear();
         sendCodec.write(writer, message);
-        if (writer.size() > MAX_RETAINED_BUFFER_BYTES) {
-            ENCODING_BUFFER.remove();
-        }
         if (writer.size() > Protocol.MAX_MESSAGE_BYTES) {
             throw new IllegalArgumentException(
                     "message is too large: protocol=%s sizeBytes=%d".formatted(protocolName, writer.size()));
         }
         sentTraffic.recordMessage(writer.size());
-        socket.sendFrame(FrameType.MESSAGE, writer.getBuffer(), writer.size());
+        socket.sendFrame(FrameType.MESSAGE, writer.listSegments(), writer.size());
+        writer.clear();
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.DecoderException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -22,7 +23,8 @@ class FrameDecoderTest {
     void reassemblesFramesFromArbitrarySegments(@ForAll List<byte[]> payloads, @ForAll long seed) {
         var random = new SplittableRandom(seed);
         ByteBuf stream = Unpooled.buffer();
-        payloads.forEach(payload -> FrameType.MESSAGE.writeFrame(stream, payload, payload.length));
+        payloads.forEach(
+                payload -> FrameType.MESSAGE.writeFrame(stream, List.of(ByteBuffer.wrap(payload)), payload.length));
         var channel = new EmbeddedChannel(new FrameDecoder());
 
         while (stream.isReadable()) {
@@ -61,7 +63,8 @@ class FrameDecoderTest {
 
     private static ByteBuf createFrames(int count) {
         ByteBuf stream = Unpooled.buffer();
-        IntStream.range(0, count).forEach(_ -> FrameType.MESSAGE.writeFrame(stream, new byte[] {9, 9}, 2));
+        IntStream.range(0, count)
+                .forEach(_ -> FrameType.MESSAGE.writeFrame(stream, List.of(ByteBuffer.wrap(new byte[] {9, 9})), 2));
         return stream;
     }
 }

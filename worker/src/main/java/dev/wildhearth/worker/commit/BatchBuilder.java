@@ -19,7 +19,7 @@ final class BatchBuilder {
     private final WorkerContext worker;
     private final SessionLeases leases;
     private final DeltaBuffer deltas;
-    private final ByteWriter oldValueBuffer = new ByteWriter();
+    private final ByteWriter oldValueBuffer = ByteWriter.createGatheringWriter();
     private PendingBatch batch = new PendingBatch(1);
 
     BatchBuilder(WorkerContext worker, SessionLeases leases) {

@@ -9,7 +9,7 @@ import java.util.List;
 
 /** Encodes the open batch's deltas into one reused buffer, and groups them by partition when the batch closes. */
 final class DeltaBuffer {
-    private final ByteWriter encodings = new ByteWriter();
+    private final ByteWriter encodings = ByteWriter.createGatheringWriter();
 
     // One element for each delta.
     private final IntArrayList partitions = new IntArrayList();
@@ -50,8 +50,7 @@ final class DeltaBuffer {
             }
             offset -= length;
             byteCounts[partition] -= length;
-            System.arraycopy(
-                    encodings.getBuffer(), offset, deltasByPartition[partition], byteCounts[partition], length);
+            encodings.copyRange(offset, deltasByPartition[partition], byteCounts[partition], length);
         }
         groups.forEach(group -> deltasByPartition[group.partition()] = null);
         encodings.clear();

@@ -28,7 +28,7 @@ public record WorkerSettings(
             Duration.ofSeconds(8),
             Duration.ofMinutes(2),
             40_000,
-            HeapBudget.limitBytes(Long.MAX_VALUE, 3),
+            computeDefaultCacheBytes(HeapBudget.limitBytes(Long.MAX_VALUE, 1)),
             WorkerLimits.createDefaults(HeapBudget.limitBytes(Long.MAX_VALUE, 1)));
 
     /** How a worker establishes that it is not cut off from the lock service before it submits a batch. */
@@ -53,5 +53,11 @@ public record WorkerSettings(
         Ranges.requireAtLeast("idle_lease_timeout", idleLeaseTimeout, Duration.ofSeconds(1));
         Ranges.requireAtLeast("max_queued_requests", maxQueuedRequests, 2);
         Ranges.requireAtLeast("cache_bytes", cacheBytes, 1);
+    }
+
+    /** The pins beyond the cache's limit and the copies of the largest edit need the same memory in every heap. */
+    private static long computeDefaultCacheBytes(long heapBytes) {
+        long reservedBytes = 96 << 20;
+        return Math.clamp((heapBytes - reservedBytes) / 2, heapBytes / 8, heapBytes / 3);
     }
 }
