@@ -16,3 +16,7 @@ each node once per process, so they were not affected.
 
 **Test.** `NodeProcessesTest.listsChildThatExitsAfterReleasingItsLockAsStopped` fails without the fix.
 With it, the loop passed 50 restarts of 50. The simulator showed no stall in 900 restarts on 300 seeds.
+
+The same test later failed once after its rollback. A simulation of its steps stalled on 2 of 120 seeds, because the log had stopped before all
+partitions had its last position on a store; the runbook describes both outcomes. The test assumed otherwise, and now waits for the stores
+before that stop. Its assertions are unchanged.

@@ -18,6 +18,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A player who grants itself one item after another, so that its inventory counts its saved edits. */
@@ -32,6 +33,10 @@ final class ContinuousPlayer implements AutoCloseable {
     private final WildhearthClient client;
     private final AtomicLong savedCount = new AtomicLong();
     private final CompletableFuture<EditResult> lastResult = new CompletableFuture<>();
+
+    /** Held while an edit has no result, and during a pause. */
+    private final Semaphore editPermit = new Semaphore(1);
+
     private volatile boolean isStopping;
 
     ContinuousPlayer(ClusterDirectory directory) throws IOException {
@@ -52,6 +57,13 @@ final class ContinuousPlayer implements AutoCloseable {
         Polling.waitUntil(
                 () -> savedCount.get() > initialCount + 1 || lastResult.isDone(), TIMEOUT, () -> "no edit was saved");
         assertThat(lastResult).isNotDone();
+    }
+
+    /** Runs {@code action} while every submitted edit has its result. */
+    void runWhilePaused(Runnable action) {
+        Polling.waitUntil(editPermit::tryAcquire, TIMEOUT, () -> "an edit has no result");
+        action.run();
+        editPermit.release();
     }
 
     /** Stops editing, and asserts that a new login sees exactly the acknowledged edits. */
@@ -78,15 +90,24 @@ final class ContinuousPlayer implements AutoCloseable {
         runtime.close();
     }
 
+    private void scheduleEdit() {
+        runtime.selectLoop().schedule(Duration.ofMillis(50), this::submitEdit);
+    }
+
     private void submitEdit() {
+        if (!editPermit.tryAcquire()) {
+            scheduleEdit();
+            return;
+        }
         client.submit(Actions.grantItems(List.of(Actions.createItems(ITEM_TYPE, 1)), 36, 10_000), result -> {
+            editPermit.release();
             if (result.isSaved()) {
                 savedCount.incrementAndGet();
             }
             if (isStopping || !result.isSaved()) {
                 lastResult.complete(result);
             } else {
-                runtime.selectLoop().schedule(Duration.ofMillis(50), this::submitEdit);
+                scheduleEdit();
             }
         });
     }

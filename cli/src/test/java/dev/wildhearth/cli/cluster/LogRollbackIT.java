@@ -42,7 +42,12 @@ class LogRollbackIT {
             cluster.getCluster().startNodes(replicas);
             player.waitForProgress();
             player.waitForProgress();
-            cluster.runCommand("cluster down --force --id " + REPLICA_IDS).assertSuccess();
+            player.runWhilePaused(() -> {
+                // A census waits for the stores. The rollback would destroy a saved edit that none of them has
+                // received.
+                cluster.runCommand("world census").assertSuccess();
+                cluster.runCommand("cluster down --force --id " + REPLICA_IDS).assertSuccess();
+            });
             for (NodeId replica : replicas) {
                 DurableFiles.deleteRecursively(directory.getDataDirectory(replica));
                 Files.move(root.resolve(replica.toString()), directory.getDataDirectory(replica));
