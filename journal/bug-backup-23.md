@@ -1,6 +1,6 @@
 # backup-23: A continuous backup reported lost edits after a lossless recovery
 
-**Found by:** a model's review of `cluster accept-rollback`, and reproduced in the simulator.
+**Found by:** the model-run tester `timeline`; the empty files also by `operator`.
 
 **Symptom:** The stores had every edit, but the recovered log did not contain the backup's last position. `backup follow` exits
 on that with "the commit log was rolled back, and lacks edits that the backup has".

@@ -1,6 +1,5 @@
 package dev.wildhearth.chunkstore;
 
-import dev.wildhearth.chunkstore.comparison.ResourceHasher;
 import dev.wildhearth.chunkstore.storage.RowChecksums;
 import dev.wildhearth.cluster.store.MachineIndex;
 import dev.wildhearth.cluster.store.ReadDigest;
@@ -54,7 +53,7 @@ final class ReadHasher {
             changeSum += addValue(0, change);
         }
         Optional<Long> exactHash = isExact
-                ? Optional.of(addBytes(hash, ResourceHasher.encodeBlockTypes(Terrain.wrap(image.terrain()), changes)))
+                ? Optional.of(addBytes(hash, Terrain.wrap(image.terrain()).encodeBlockTypes(changes)))
                 : Optional.empty();
         return new ReadDigest(position, version, addBytes(addValue(hash, changeSum), image.terrain()), exactHash);
     }

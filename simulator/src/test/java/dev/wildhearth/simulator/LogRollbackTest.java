@@ -358,6 +358,29 @@ class LogRollbackTest {
         }
     }
 
+    @Test
+    void acceptedRollbackNeedsConsentIfNoStoreKnowsItsIncarnations() throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            var disks = new DiskDamage(cluster.servers);
+            cluster.saveEdit(player, Town.changeAllChunks());
+            cluster.runMillis(10_000);
+            cluster.servers.getNodes().forEach(ClusterNode::losePower);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+            cluster.servers.getNodes(Role.CHUNKSTORE).forEach(LogRollbackTest::deleteWitnessFile);
+
+            acceptRollback(cluster, false);
+            cluster.runMillis(10_000);
+
+            assertThat(cluster.fetchLogStatus(new ComparisonOperator(cluster.servers))
+                            .waitReason()
+                            .orElseThrow())
+                    .contains("no store can show that its history continues");
+            acceptRollback(cluster, true);
+            cluster.saveEdit(player, Town.changeAllChunks());
+        }
+    }
+
     private static void stopStores(TestCluster cluster) {
         List<ClusterNode> stores = cluster.servers.getNodes(Role.CHUNKSTORE);
         stores.forEach(ClusterNode::stopProcess);
@@ -452,6 +475,10 @@ class LogRollbackTest {
 
     private static void rollBackWithWitness(DiskDamage disks, ClusterNode node) {
         disks.rollBackDisk(node);
+        deleteWitnessFile(node);
+    }
+
+    private static void deleteWitnessFile(ClusterNode node) {
         SimulatedDisk.Image image = node.getMachine().getDisk().copyImage();
         image.files().remove("log-witness");
         node.getMachine().getDisk().restoreImage(image);

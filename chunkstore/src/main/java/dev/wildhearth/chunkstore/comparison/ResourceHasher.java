@@ -2,7 +2,6 @@ package dev.wildhearth.chunkstore.comparison;
 
 import dev.wildhearth.cluster.store.ResourceDigest;
 import dev.wildhearth.world.Chunk;
-import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.Resource;
 import dev.wildhearth.world.ResourceImage;
 import dev.wildhearth.world.Terrain;
@@ -24,7 +23,6 @@ import org.jspecify.annotations.Nullable;
  * they may differ between copies that were written with another compaction threshold or compression library.
  */
 public final class ResourceHasher {
-    private static final int BLOCK_COUNT = 1 << 16;
 
     private final TerrainGenerator generator;
     private final int compactionBlockCount;
@@ -78,7 +76,7 @@ public final class ResourceHasher {
         }
 
         if (isExact) {
-            addPart(encodeBlockTypes(terrain, changes));
+            addPart(terrain.encodeBlockTypes(changes));
         } else {
             addPart((changes.length == 0 ? terrain : terrain.withChanges(changes)).getEncoding());
         }
@@ -91,19 +89,6 @@ public final class ResourceHasher {
         } catch (TerrainException _) {
             return null;
         }
-    }
-
-    /** Returns the type of every block, in an encoding that does not depend on compaction. */
-    public static byte[] encodeBlockTypes(Terrain terrain, int[] changes) {
-        var blockTypes = ByteBuffer.allocate(BLOCK_COUNT * Character.BYTES);
-        for (int blockIndex = 0; blockIndex < BLOCK_COUNT; blockIndex++) {
-            blockTypes.putChar((char) terrain.getBlock(blockIndex));
-        }
-        for (int change : changes) {
-            Mutation.SetBlock block = Mutation.SetBlock.unpack(change);
-            blockTypes.putChar(block.blockIndex() * Character.BYTES, (char) block.blockType());
-        }
-        return blockTypes.array();
     }
 
     private void addPart(byte[] part) {

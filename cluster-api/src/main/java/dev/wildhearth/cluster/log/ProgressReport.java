@@ -35,7 +35,8 @@ public record ProgressReport(
     /** Returns the store's history up to {@code position} at most, unless the store no longer knows that incarnation. */
     public Optional<LogWitness> findWitnessAt(long position) {
         if (witness.position() <= position) {
-            return Optional.of(witness);
+            // A witness file that is lost or lags says nothing about copies that are ahead of it.
+            return Optional.of(witness).filter(_ -> getLastPosition() <= position);
         }
         List<LogWitness> starts = recoveryState.incarnationStarts();
         boolean isTruncated = starts.isEmpty()
