@@ -27,11 +27,18 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 
 /** Real runtimes on the loopback interface: one server that echoes messages, and its clients. */
 final class TestNodes implements Closeable {
+    private static final int MIN_PORT = 2000;
+    private static final int PORT_PAIR_COUNT = 8000;
+    private static final AtomicInteger NEXT_PAIR_INDEX =
+            new AtomicInteger(ThreadLocalRandom.current().nextInt(PORT_PAIR_COUNT));
+
     /** Records a connection's events as strings. */
     static final class Recorder implements ConnectionHandler<String> {
         final BlockingQueue<String> events = new LinkedBlockingQueue<>();
@@ -155,9 +162,11 @@ final class TestNodes implements Closeable {
         };
     }
 
+    /** Avoids the ephemeral range, where an outgoing connection could take a port before the node binds it. */
     private static int findPortPair() throws IOException {
         while (true) {
-            try (var first = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+            int port = MIN_PORT + 2 * (NEXT_PAIR_INDEX.getAndIncrement() % PORT_PAIR_COUNT);
+            try (var first = new ServerSocket(port, 1, InetAddress.getLoopbackAddress());
                     var _ = new ServerSocket(first.getLocalPort() + 1, 1, InetAddress.getLoopbackAddress())) {
                 return first.getLocalPort();
             } catch (BindException _) {
