@@ -36,7 +36,7 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     /** Bounds a node's garbage, and so the part of its heap that is ever resident, by this much time of allocation. */
     private static final Duration MAX_COLLECTION_INTERVAL = Duration.ofSeconds(20);
 
-    /** On saturated cores, fewer low-priority threads fall behind, and the collector then stops the node for seconds. */
+    /** On saturated cores, fewer threads fall behind, and the collector then stops the node for seconds. */
     private static final long HEAP_MIB_PER_COLLECTOR_THREAD = 768;
 
     /** On a more crowded machine, the optimizing compilers would take the processors from the nodes for minutes. */

@@ -91,6 +91,11 @@ public final class LockServer implements Server {
     }
 
     @Override
+    public boolean isBacklogShared() {
+        return term.filter(current -> current.placement.isBacklogShared()).isPresent();
+    }
+
+    @Override
     public void stop(Runnable onStopped) {
         context.replica().stop(() -> context.journal().flushEntries(onStopped));
     }

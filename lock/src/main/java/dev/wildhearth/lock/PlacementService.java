@@ -105,6 +105,10 @@ final class PlacementService implements LockState.Observer {
                 workerTable, context.node().topology().getNodes(Role.WORKER).size(), context.getMonotonicNanos());
     }
 
+    boolean isBacklogShared() {
+        return planner.isBacklogShared(workerTable, context.getMonotonicNanos());
+    }
+
     void planPlacement() {
         long nowNanos = context.getMonotonicNanos();
         revocationRates.removeIdleKeys(nowNanos);

@@ -46,6 +46,11 @@ public interface Server {
         return false;
     }
 
+    /** Returns whether this lock leader knows that many workers have a backlog, and that none has spare capacity. */
+    default boolean isBacklogShared() {
+        return false;
+    }
+
     /** Returns the number of players that are connected to this node. */
     default int getPlayerCount() {
         return 0;

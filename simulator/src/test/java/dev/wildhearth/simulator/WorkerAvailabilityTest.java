@@ -157,7 +157,7 @@ class WorkerAvailabilityTest {
     }
 
     @Test
-    void editExpiresWithoutEffectAndItsResendsDelayNoLaterEdit() {
+    void editExpiresWithoutEffectOrResendAndDelaysNoLaterEdit() {
         Position chest = Town.CHESTS.getFirst();
         var isChunkUnavailable = new AtomicBoolean();
         BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory = (context, world) ->
@@ -181,7 +181,7 @@ class WorkerAvailabilityTest {
             }
 
             assertThat(withdrawal.join().status()).isEqualTo(EditResult.Status.EXPIRED);
-            assertThat(cluster.servers.sumMetric("gateway_resends_total")).isPositive();
+            assertThat(cluster.servers.sumMetric("gateway_resends_total")).isZero();
             assertThat(cluster.measureDuration(() -> cluster.saveEdit(player, grant)))
                     .isLessThan(MAX_HEALTHY_LATENCY);
             assertThat(cluster.countItems(player, chest)).isEqualTo(5);

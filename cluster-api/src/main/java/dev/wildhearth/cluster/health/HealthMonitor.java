@@ -36,8 +36,8 @@ public final class HealthMonitor {
         this.context = context;
         this.server = server;
         Predicate<NodeId> canTakeWork = nodeId -> nodeId.role() != Role.WORKER || server.hasWorkerSession(nodeId);
-        SlowNodeJudge.JUDGED_ROLES.forEach(
-                role -> judges.put(role, new SlowNodeJudge(role, context.topology(), canTakeWork)));
+        SlowNodeJudge.JUDGED_ROLES.forEach(role ->
+                judges.put(role, new SlowNodeJudge(role, context.topology(), canTakeWork, server::isBacklogShared)));
         pings = new PingSender(context, this::isSuspected);
         reports = new ReportExchange(context);
     }

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -61,6 +62,12 @@ final class SlowNodeJudge {
     private static final int MAX_MILD_FACTOR = 10;
     private static final int MILD_OUTLIER_ROUNDS = countRounds(Duration.ofSeconds(15));
 
+    /**
+     * While workers share a backlog, the busiest node is an outlier without being faulty, so an outlier must last this
+     * long. It still gets a verdict, because it may cause the backlog.
+     */
+    private static final int BACKLOG_OUTLIER_ROUNDS = countRounds(Duration.ofSeconds(30));
+
     /** A gateway with this many times the typical players, plus the margin, needs to lose only the excess. */
     private static final double OVERFULL_FACTOR = 1.2;
 
@@ -78,6 +85,7 @@ final class SlowNodeJudge {
     private final Role role;
     private final Topology topology;
     private final Predicate<NodeId> canTakeWork;
+    private final BooleanSupplier isBacklogShared;
     private final Map<NodeId, NodeRecord> records = new TreeMap<>();
     private final Cooldown cooldown = new Cooldown();
     private Set<NodeId> answeringNodes = Set.of();
@@ -87,10 +95,11 @@ final class SlowNodeJudge {
     private long baselineMicros = Integer.MAX_VALUE;
 
     SlowNodeJudge(Role role, Topology topology) {
-        this(role, topology, _ -> true);
+        this(role, topology, _ -> true, () -> false);
     }
 
-    SlowNodeJudge(Role role, Topology topology, Predicate<NodeId> canTakeWork) {
+    SlowNodeJudge(Role role, Topology topology, Predicate<NodeId> canTakeWork, BooleanSupplier isBacklogShared) {
+        this.isBacklogShared = isBacklogShared;
         this.canTakeWork = canTakeWork;
         this.role = role;
         this.topology = topology;
@@ -194,7 +203,7 @@ final class SlowNodeJudge {
     private List<Verdict> findNewVerdicts() {
         List<Verdict> candidates = records.values().stream()
                 .flatMap(record -> record.findNewVerdict().stream()
-                        .filter(verdict -> !isMild(verdict) || record.getSuspectedRoundCount() >= MILD_OUTLIER_ROUNDS)
+                        .filter(verdict -> record.getSuspectedRoundCount() >= countRequiredRounds(verdict))
                         .filter(verdict -> cooldown.allowsVerdict(verdict.nodeId(), record.getSuspectedRoundCount())))
                 .sorted(Comparator.comparingDouble(this::computeExcess))
                 .toList();
@@ -205,6 +214,13 @@ final class SlowNodeJudge {
         return candidates.stream()
                 .filter(verdict -> topology.getHost(verdict.nodeId()).equals(host))
                 .toList();
+    }
+
+    private int countRequiredRounds(Verdict evidence) {
+        if (!isReplicaRole() && isBacklogShared.getAsBoolean()) {
+            return BACKLOG_OUTLIER_ROUNDS;
+        }
+        return isMild(evidence) ? MILD_OUTLIER_ROUNDS : 0;
     }
 
     /** Returns whether the delay is one that healthy machines on shared hosts reach for a few seconds. */

@@ -8,11 +8,17 @@ import java.util.List;
  *
  * @param editCount all edits, where a large one counts as several
  * @param distantAreaCount the areas that edits used and that are not adjacent to their anchor, summed over the edits
- * @param areas edits by the area of their anchor chunk; may omit nearly idle areas
+ * @param queuedRequestCount players' requests that have not run at the end of the period
+ * @param areas edits by the area of their anchor chunk, counting a player's on admission; may omit nearly idle areas
  * @param links edits that used chunks of two areas, whether or not both are on this worker
  */
 public record LoadReport(
-        int periodMillis, int editCount, int distantAreaCount, List<AreaLoad> areas, List<AreaLink> links) {
+        int periodMillis,
+        int editCount,
+        int distantAreaCount,
+        int queuedRequestCount,
+        List<AreaLoad> areas,
+        List<AreaLink> links) {
     /** Edits anchored in one area. */
     public record AreaLoad(AreaId areaId, int editCount) {}
 

@@ -5,6 +5,7 @@ import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +16,7 @@ public final class RequestQueue {
     private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
 
-    /** Number of the router's checks after which unanswered requests are sent again. */
+    /** Number of the router's checks after which unanswered requests leave a worker that has lost their area. */
     private static final int RESEND_TIMEOUT_CHECKS = 16;
 
     /** More than a connection ever has outstanding. */
@@ -35,8 +36,11 @@ public final class RequestQueue {
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private int stalledCheckCount;
 
-    /** The limit on {@code sent}. A retry halves it, so that a full worker does not get each backlog again and again. */
+    /** The limit on {@code sent}. A retry lowers it to the number of requests that the worker has admitted. */
     private int windowSize = MAX_WINDOW_SIZE;
+
+    /** The next increase of a full window without progress. It doubles until a retry, so few requests are refused. */
+    private int windowIncrement = 1;
 
     RequestQueue(RequestRouter router) {
         this.router = router;
@@ -63,16 +67,18 @@ public final class RequestQueue {
         boolean isCurrent = reply.requestId() == request.currentRequestId;
         if (reply instanceof PlayerReply.Retry) {
             if (isCurrent) {
-                windowSize = Math.max(1, sent.size() / 2);
-                resendAfterBackoff();
+                requeueFrom(request);
+                windowSize = Math.max(1, sent.size());
+                windowIncrement = 1;
+                if (sent.isEmpty()) {
+                    resendAfterBackoff();
+                }
             }
         } else if (reply instanceof PlayerReply.Redirect redirect) {
             if (isCurrent) {
                 request.anchorChunk = redirect.anchorChunk();
                 request.isRedirected = true;
-                while (request.currentRequestId != 0) {
-                    requeueLastRequest();
-                }
+                requeueFrom(request);
                 sendRequests();
             }
         } else if (request.finalReply == null) {
@@ -101,12 +107,16 @@ public final class RequestQueue {
         sendRequests();
     }
 
+    /** A worker answers every request of an open connection, so a resend to it would only add to its backlog. */
     void checkProgress() {
-        if (!sent.isEmpty() && ++stalledCheckCount >= RESEND_TIMEOUT_CHECKS) {
+        if (!sent.isEmpty()
+                && ++stalledCheckCount % RESEND_TIMEOUT_CHECKS == 0
+                && !Objects.equals(worker, router.selectWorker(sent.getFirst().anchorChunk))) {
             markUnansweredRequests();
             resendAfterBackoff();
         } else if (stalledCheckCount >= ADMISSION_CHECKS && sent.size() >= windowSize) {
-            windowSize = Math.min(MAX_WINDOW_SIZE, 2 * windowSize);
+            windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + windowIncrement);
+            windowIncrement = Math.min(MAX_WINDOW_SIZE, 2 * windowIncrement);
             sendRequests();
         }
     }
@@ -164,6 +174,13 @@ public final class RequestQueue {
     private void requeueSentRequests() {
         stalledCheckCount = 0;
         while (!sent.isEmpty()) {
+            requeueLastRequest();
+        }
+    }
+
+    /** Requeues {@code request} and its successors. The worker still has its predecessors. */
+    private void requeueFrom(PendingRequest request) {
+        while (request.currentRequestId != 0) {
             requeueLastRequest();
         }
     }

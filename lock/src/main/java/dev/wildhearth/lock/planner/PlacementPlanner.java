@@ -36,6 +36,7 @@ public final class PlacementPlanner {
     private final HotGroupBalancer hotGroupBalancer;
     private final WorkerRegionPlanner regionPlanner;
     private final WorkerConsolidator consolidator;
+    private final BacklogDetector backlogs;
     private final Duration splitDelay;
     private final long startNanos;
     private double hotAreaRate;
@@ -56,6 +57,7 @@ public final class PlacementPlanner {
         hotGroupBalancer = new HotGroupBalancer(groups, statistics, settings.busyWorkerEditsPerSecond());
         regionPlanner = new WorkerRegionPlanner(groups, sideChunks, nowNanos);
         consolidator = new WorkerConsolidator(statistics, settings);
+        backlogs = new BacklogDetector(statistics);
         hotAreaRate = settings.hotAreaEditsPerSecond();
     }
 
@@ -69,6 +71,7 @@ public final class PlacementPlanner {
         }
         report.links().forEach(link -> merger.recordLink(link, report.periodMillis(), nowNanos));
         regionPlanner.recordLoad(report);
+        backlogs.recordLoad(worker, report, nowNanos);
         consolidator.recordLoad(worker, report, nowNanos);
         if (!consolidator.isConsolidated()) {
             recordBusyGroups(report);
@@ -109,7 +112,12 @@ public final class PlacementPlanner {
 
     /** Returns the workers' next regions. {@code listedWorkers} are those of the cluster file. */
     public List<Region> planRegions(WorkerTable workerTable, List<NodeId> listedWorkers, long nowNanos) {
-        return regionPlanner.planRegions(workerTable, listedWorkers, nowNanos);
+        return regionPlanner.planRegions(workerTable, listedWorkers, isBacklogShared(workerTable, nowNanos), nowNanos);
+    }
+
+    /** See {@link BacklogDetector#isBacklogShared}. */
+    public boolean isBacklogShared(WorkerTable workerTable, long nowNanos) {
+        return backlogs.isBacklogShared(workerTable.getLiveWorkers(), nowNanos);
     }
 
     /** Returns the share with which a new session starts. */

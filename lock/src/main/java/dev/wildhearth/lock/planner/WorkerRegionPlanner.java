@@ -58,7 +58,9 @@ final class WorkerRegionPlanner {
         }
     }
 
-    List<Region> planRegions(WorkerTable workerTable, List<NodeId> listedWorkers, long nowNanos) {
+    /** Moves no region while {@code isBacklogShared}, since gateways then hold back part of the load. */
+    List<Region> planRegions(
+            WorkerTable workerTable, List<NodeId> listedWorkers, boolean isBacklogShared, long nowNanos) {
         List<Region> regions = workerTable.getRegions();
         if (regions.isEmpty()) {
             return divideWorld(listedWorkers);
@@ -72,7 +74,7 @@ final class WorkerRegionPlanner {
         var baseLoads = new TreeMap<Integer, Double>();
         members.updateMembers(liveWorkers, listedWorkers, regions, nowNanos)
                 .forEach(worker -> baseLoads.put(worker.index(), assignedLoads.getOrDefault(worker, 0.0)));
-        List<Region> newRegions = balancer.balanceRegions(regions, slotLoads, baseLoads);
+        List<Region> newRegions = isBacklogShared ? regions : balancer.balanceRegions(regions, slotLoads, baseLoads);
         slotLoads.clear();
         assignedLoads.clear();
         editCount = 0;

@@ -39,9 +39,18 @@ final class WorkerShares {
     /** Returns the changed shares. */
     List<PlacementChange.Share> raiseShares(WorkerTable workerTable, long nowNanos) {
         stepEndNanos.values().removeIf(endNanos -> endNanos <= nowNanos);
+        List<WorkerSession> newSessions = workerTable.getLiveSessions().stream()
+                .filter(session -> session.share() < Shares.FULL)
+                .toList();
+        if (2 * newSessions.size() > workerTable.getLiveSessions().size()) {
+            // The others cannot carry the load, and each step would move areas between substitutes.
+            return newSessions.stream()
+                    .map(session -> new PlacementChange.Share(session.sessionId(), Shares.FULL))
+                    .toList();
+        }
         var shares = new ArrayList<PlacementChange.Share>();
-        for (WorkerSession session : workerTable.getLiveSessions()) {
-            if (session.share() < Shares.FULL && !stepEndNanos.containsKey(session.sessionId())) {
+        for (WorkerSession session : newSessions) {
+            if (!stepEndNanos.containsKey(session.sessionId())) {
                 stepEndNanos.put(session.sessionId(), nowNanos + (session.share() == 0 ? WARM_UP_NANOS : STEP_NANOS));
                 shares.add(new PlacementChange.Share(session.sessionId(), session.share() + 1));
             }

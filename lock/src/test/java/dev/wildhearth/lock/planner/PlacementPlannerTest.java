@@ -168,6 +168,51 @@ class PlacementPlannerTest {
     }
 
     @Test
+    void movesNoRegionWhileAllWorkersHaveBacklog() {
+        fixture.addHomes(2500, 6325);
+        fixture.runSeconds(40);
+        var regions = fixture.regions;
+        fixture.listedWorkers.forEach(worker -> fixture.queuedRequestCounts.put(worker, 40_000));
+
+        // A full queue admits only as many requests as the worker runs.
+        NodeId stalledWorker = fixture.listedWorkers.getFirst();
+        fixture.areaRates.replaceAll((area, rate) -> fixture.getOwner(area).equals(stalledWorker) ? rate / 20 : rate);
+        fixture.runSeconds(15);
+
+        assertThat(fixture.regions).isEqualTo(regions);
+    }
+
+    @Test
+    void givesLoadToAddedWorkerWhileOthersHaveBacklog() {
+        fixture.addHomes(2500, 6325);
+        fixture.listedWorkers.forEach(worker -> fixture.queuedRequestCounts.put(worker, 40_000));
+        fixture.runSeconds(10);
+
+        NodeId addedWorker = fixture.addWorker(12);
+        fixture.runSeconds(10);
+        assertThat(fixture.regions).anyMatch(region -> region.nodeIndex() == addedWorker.index());
+        fixture.runSeconds(30);
+
+        assertThat(fixture.getWorkerRates().get(addedWorker)).isGreaterThan(1000);
+    }
+
+    @Test
+    void spreadsLoadOverLiveWorkersDuringRollingRestart() {
+        fixture.addHomes(2500, 6325);
+        fixture.runSeconds(10);
+
+        for (int index = 0; index < 8; index++) {
+            fixture.failWorker(new NodeId(Role.WORKER, index));
+            fixture.addWorker(index);
+            fixture.runSeconds(1);
+        }
+
+        double meanRate =
+                fixture.areaRates.values().stream().mapToDouble(rate -> rate).sum() / 12;
+        assertThat(fixture.getWorkerRates().values()).allMatch(rate -> rate < 1.6 * meanRate);
+    }
+
+    @Test
     void movesAreasToReturningWorkerGradually() {
         fixture.addHomes(2500, 6325);
         fixture.runSeconds(10);

@@ -27,6 +27,7 @@ final class PlannerFixture {
     final Map<AreaPair, Double> linkRates = new LinkedHashMap<>();
     final Map<AreaId, AreaOverride> overrides = new LinkedHashMap<>();
     final Map<SessionId, WorkerSession> sessions = new LinkedHashMap<>();
+    final Map<NodeId, Integer> queuedRequestCounts = new TreeMap<>();
     double distantAreasPerEdit;
 
     /** The fraction of distant chunks that their owners use too. */
@@ -178,7 +179,12 @@ final class PlannerFixture {
             planner.recordLoad(
                     worker,
                     new LoadReport(
-                            500, editCount, distantAreaCount, workerLoads, links.getOrDefault(worker, List.of())),
+                            500,
+                            editCount,
+                            distantAreaCount,
+                            queuedRequestCounts.getOrDefault(worker, 0),
+                            workerLoads,
+                            links.getOrDefault(worker, List.of())),
                     nowNanos);
         }
     }

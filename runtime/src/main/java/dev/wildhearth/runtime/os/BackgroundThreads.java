@@ -22,8 +22,8 @@ public final class BackgroundThreads {
     }
 
     /**
-     * Returns the options that give these threads, compilers and collectors (Java priority 9) a nice value of 5 on
-     * Linux. They then keep a quarter of a contended core.
+     * Returns the options that give these threads and compilers a nice value of 5 on Linux. They then keep a quarter of
+     * a contended core. Collectors (Java priority 9) keep the normal value, because one that falls behind stops the node.
      */
     public static List<String> getJvmOptions() {
         if (!System.getProperty("os.name").equals("Linux")) {
@@ -34,7 +34,7 @@ public final class BackgroundThreads {
                 "-XX:-PrintWarnings",
                 "-XX:ThreadPriorityPolicy=1",
                 "-XX:CompilerThreadPriority=5",
-                "-XX:JavaPriority9_To_OSPriority=5",
+                "-XX:JavaPriority9_To_OSPriority=0",
                 "-XX:JavaPriority1_To_OSPriority=5",
                 "-XX:JavaPriority8_To_OSPriority=0",
                 "-XX:JavaPriority10_To_OSPriority=0",

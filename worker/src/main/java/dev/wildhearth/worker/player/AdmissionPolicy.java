@@ -54,6 +54,11 @@ final class AdmissionPolicy {
                 && action.checkDeclarations();
     }
 
+    /** Records that {@code action} has entered the queue (1) or left it (-1). */
+    void recordQueueChange(Action action, int countChange) {
+        router.recordQueueChange(action.request, countChange);
+    }
+
     PendingEdit.Priority selectPriority(Action action) {
         if (largeEdits.isLargeAction(action.request.actionId())) {
             return action.isInHotArea ? PendingEdit.Priority.LARGE_HOT_AREA : PendingEdit.Priority.LARGE;

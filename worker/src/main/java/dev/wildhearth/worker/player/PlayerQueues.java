@@ -64,7 +64,7 @@ final class PlayerQueues implements PlayerTask.Backlog {
             task.onAborted();
             return;
         }
-        queuedCount++;
+        changeQueuedCount(task, 1);
         if (queue == null) {
             queue = new ArrayDeque<>(2);
             queuesByPlayer.put(task.getPlayerId(), queue);
@@ -97,18 +97,17 @@ final class PlayerQueues implements PlayerTask.Backlog {
     public void advanceQueue(long playerId) {
         ArrayDeque<PlayerTask> queue = queuesByPlayer.get(playerId);
         PlayerTask predecessor = queue.removeFirst();
-        queuedCount--;
+        changeQueuedCount(predecessor, -1);
         if (predecessor instanceof ActionTask finished) {
             advisor.recordAction(finished.action.request.actionId(), finished.hasWaited());
         }
         while (queue.peekFirst() instanceof ActionTask next && next.isOrphaned()) {
-            queue.removeFirst();
-            queuedCount--;
+            changeQueuedCount(queue.removeFirst(), -1);
         }
         if (queue.peekFirst() instanceof ActionTask next
                 && tryRedirect(next, admission.findRedirectTarget(next.action))) {
             queue.stream().skip(1).forEach(PlayerTask::onAborted);
-            queuedCount -= queue.size();
+            queue.forEach(task -> changeQueuedCount(task, -1));
             queue.clear();
         }
         if (queue.isEmpty()) {
@@ -158,6 +157,13 @@ final class PlayerQueues implements PlayerTask.Backlog {
     void abortRequests() {
         deferredRequests.forEach(PlayerTask::onAborted);
         queuesByPlayer.values().forEach(queue -> queue.stream().skip(1).forEach(PlayerTask::onAborted));
+    }
+
+    private void changeQueuedCount(PlayerTask task, int countChange) {
+        queuedCount += countChange;
+        if (task instanceof ActionTask edit) {
+            admission.recordQueueChange(edit.action, countChange);
+        }
     }
 
     /** A resend takes the position of its original, so that timeouts do not lengthen the queue that caused them. */

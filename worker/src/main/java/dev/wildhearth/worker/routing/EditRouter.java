@@ -88,6 +88,11 @@ public final class EditRouter {
         load.recordPlayerUse(edit.anchorChunk(), playerPosition.getChunkId(), placement);
     }
 
+    /** See {@link LoadTracker#recordQueueChange}. */
+    public void recordQueueChange(PlayerRequest.Edit edit, int countChange) {
+        load.recordQueueChange(edit.anchorChunk(), countChange);
+    }
+
     private void recordContention(Lease lease) {
         findPosition(lease)
                 .ifPresent(position -> contendedPlayers.addPlayer(

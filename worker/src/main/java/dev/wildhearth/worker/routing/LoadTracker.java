@@ -31,6 +31,7 @@ public final class LoadTracker {
     private final Long2IntOpenHashMap editCountsByPair = new Long2IntOpenHashMap();
     private int editCount;
     private int distantAreaCount;
+    private int queuedRequestCount;
 
     /** Returns the cost of an edit, as a number of small edits. */
     public static int computeCost(int mutationCount) {
@@ -57,6 +58,15 @@ public final class LoadTracker {
     }
 
     /**
+     * Records that {@code countChange} requests at {@code anchorChunk} have entered the queue, or left it if negative. An
+     * area's load is its edits plus the growth of its queue, so neither a stall nor the burst after it changes that.
+     */
+    void recordQueueChange(ResourceId anchorChunk, int countChange) {
+        queuedRequestCount += countChange;
+        editCountsByArea.addTo(AreaId.ofChunk(anchorChunk).mortonCode(), countChange);
+    }
+
+    /**
      * Records an edit's use of a player record that was last used at {@code playerChunk}. This links only a hot area
      * and its neighbors, which keeps a crowd together when it trades or walks.
      */
@@ -73,8 +83,11 @@ public final class LoadTracker {
     /** Returns the counts since the previous call. */
     public LoadReport takeReport(Duration period) {
         var areas = new ArrayList<LoadReport.AreaLoad>();
-        editCountsByArea.forEach(
-                (mortonCode, count) -> areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count)));
+        editCountsByArea.forEach((mortonCode, count) -> {
+            if (count > 0) {
+                areas.add(new LoadReport.AreaLoad(new AreaId(mortonCode), count));
+            }
+        });
         var links = new ArrayList<LoadReport.AreaLink>();
         int minEditCount = editCountsByPair.size() < MAX_LINK_COUNT ? 1 : 2;
         for (AreaPair pair : pairs) {
@@ -83,7 +96,8 @@ public final class LoadTracker {
                 links.add(new LoadReport.AreaLink(pair.anchorArea(), pair.otherArea(), count));
             }
         }
-        var report = new LoadReport((int) period.toMillis(), editCount, distantAreaCount, areas, links);
+        var report =
+                new LoadReport((int) period.toMillis(), editCount, distantAreaCount, queuedRequestCount, areas, links);
         editCountsByArea.clear();
         editCountsByPair.clear();
         pairs.clear();
