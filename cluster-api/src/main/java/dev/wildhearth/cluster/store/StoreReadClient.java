@@ -55,6 +55,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     private static final int MAX_HEDGE_BUDGET = 128;
 
+    /** With more active calls, retries are attempted less often in proportion, so that a backlog adds no work. */
+    private static final int RETRIED_CALLS_PER_CHECK = 64;
+
     /** Limit for each partition, so that one whose copies are all down delays no other. */
     private static final int MAX_ACTIVE_CALLS = 64;
 
@@ -85,6 +88,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     private @Nullable AreaWatch areaWatch;
     private long lastCallId;
+    private int checksSinceRetry;
     private long candidateBytes;
     private long smoothedLatencyNanos;
 
@@ -280,6 +284,35 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
                 store.receivingUntilNanos = nowNanos + MIN_HEDGE_DELAY_NANOS;
             }
         });
+        if (++checksSinceRetry >= activeCalls.size() / RETRIED_CALLS_PER_CHECK) {
+            checksSinceRetry = 0;
+            retryCalls(nowNanos);
+        }
+        for (PendingCall pending : activeCalls.values()) {
+            if (hedgeBudget <= 0) {
+                break;
+            }
+            if (needsHedge(pending, nowNanos)) {
+                sendToNextStore(pending, nowNanos, true);
+            }
+        }
+        if (!activeCalls.isEmpty()) {
+            hedgePacer.requestRun();
+        }
+    }
+
+    private boolean needsHedge(PendingCall pending, long nowNanos) {
+        for (int index = 0; index < pending.requests.size(); index++) {
+            Store store = pending.requests.get(index).store();
+            if (nowNanos - pending.lastSendNanos >= computeHedgeDelayNanos(store, nowNanos)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Asks the copies whose refusal has expired, or that have connected since the last attempt. */
+    private void retryCalls(long nowNanos) {
         for (PendingCall pending : List.copyOf(activeCalls.values())) {
             if (!activeCalls.containsKey(pending.callId)) {
                 continue;
@@ -289,15 +322,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             if (waitNanos >= Math.clamp(ageNanos / 2, MIN_REFUSAL_BACKOFF_NANOS, MAX_REFUSAL_BACKOFF_NANOS)) {
                 pending.refusingStores.clear();
             }
-            if (!advanceCall(pending, nowNanos)
-                    && hedgeBudget > 0
-                    && pending.requests.stream()
-                            .anyMatch(request -> waitNanos >= computeHedgeDelayNanos(request.store(), nowNanos))) {
-                sendToNextStore(pending, nowNanos, true);
-            }
-        }
-        if (!activeCalls.isEmpty()) {
-            hedgePacer.requestRun();
+            advanceCall(pending, nowNanos);
         }
     }
 

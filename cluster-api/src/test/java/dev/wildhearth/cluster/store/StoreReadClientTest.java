@@ -31,6 +31,7 @@ class StoreReadClientTest {
     private final StoreReadClient client = new StoreReadClient(
             simulation.addNode(new NodeId(Role.WORKER, 0)).start(), WORLD, new FixedPartitionView());
     private int resultCount;
+    private int copyLookupCount;
 
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -63,6 +64,19 @@ class StoreReadClientTest {
         runMillis(150);
 
         assertThat(resultCount).isEqualTo(2 * CALL_COUNT);
+    }
+
+    /** Each attempt to advance a call looks up its copies. */
+    @Test
+    void limitsRetryAttemptsWhileManyCallsWait() {
+        runMillis(100);
+        stores.forEach(store -> store.delayMillis = 1000);
+        submitCalls();
+        copyLookupCount = 0;
+
+        runMillis(900);
+
+        assertThat(copyLookupCount).isLessThan(20 * CALL_COUNT);
     }
 
     @Test
@@ -153,6 +167,7 @@ class StoreReadClientTest {
     private final class FixedPartitionView implements PartitionView {
         @Override
         public List<NodeId> getServingStores(int partition) {
+            copyLookupCount++;
             return simulation.getTopology().getNodes(Role.CHUNKSTORE);
         }
 
