@@ -7,7 +7,7 @@ Each verdict on a worker discarded its session, and gave its areas to workers th
 round trip, which need not rise with a backlog, because pings do not wait behind edits.
 
 Workers now report their queue lengths. While they share a backlog, a worker, store or gateway must be an outlier for 30 s.
-The [five overloaded runs](bug-hang-7.md) with this rule, including [one rolling restart](bug-hang-8.md), had no verdict.
+The [seven overloaded runs](bug-hang-7.md) with this rule, including [one rolling restart](bug-hang-8.md), had no verdict.
 `SharedStallTest.givesNoVerdictToSlowestWorkerDuringSharedBacklog` failed before it.
 
 The cost is that a faulty node keeps its work for 30 s instead of 3 during a shared backlog. Verdicts on replicas are unchanged, and

@@ -13,6 +13,7 @@ A cold start saturates the cores while the JVMs compile. Per-thread CPU time, co
 | Collector threads had a nice value of 5. They fell behind, and then stopped the node. | Each store was stopped for 19 to 37 s of 60 | Normal priority | `BackgroundThreadsTest` |
 | Gateways resent a player's whole window after 4 s, and after any refusal | Up to 280,000 requeued requests/s for 5,000 edits/s | Only refused requests are resent, and those whose area has moved | `SharedStallTest` |
 | Load was the number of executed edits, so a stalled worker looked idle | 12 to 42 moves of workers' regions per minute | Edits count on admission, and a shared backlog suspends balancing | `PlacementPlannerTest`, for the suspension only |
+| Every 5 ms a store's client copied and re-evaluated all its pending reads | 360 evaluations per waiting read in 0.9 simulated seconds | Retries visit about 64 reads per check on average; hedges stop at their budget | `StoreReadClientTest` |
 | Busy workers were [judged slow](bug-hang-10.md) | 1 to 7 verdicts per run | | |
 
 ## Runs
@@ -32,6 +33,10 @@ The load is about 26,000 player edits/s. The fixes were not measured one by one.
 | 2 | After | 16 GiB, land claims | 22,000 | **35%** of acknowledgements took over 10 s |
 | 3 | After, without a limit on the scan of reads | 16 GiB, store caches of 150 MiB | **6,000** | Workers' collectors used up to 5.2 cores |
 | 3 | The same | Default heaps | 32,000 | **24%** of acknowledgements took over 10 s |
+| 4 | Final | 16 GiB | **10,000** | **38%** of acknowledgements took over 10 s, and the backlog grew. Workers' collectors used 3 cores. |
+| 4 | Final | Default heaps | 26,000 | **12%** took over 10 s; the backlog had drained after 42 s |
+
+Machines 3 and 4 also had other changes that machine 2 lacked, so the reason for their workers' collector time is not isolated.
 
 ## Failed attempt
 
