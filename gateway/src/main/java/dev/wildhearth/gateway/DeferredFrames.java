@@ -52,6 +52,9 @@ final class DeferredFrames {
             ClientFrame rest = handler.handleResends(frame);
             sizeBytes += rest.getSerializedSize() - frame.getSerializedSize();
             arrivals.add(new Arrival(rest, nowNanos));
+            if (rest.getEditsCount() < frame.getEditsCount()) {
+                drainFrames();
+            }
         }
     }
 

@@ -69,6 +69,10 @@ final class LoginAttempt {
     private int blockPollCount;
     private long checkedBranchPosition;
     private Consumer<Teleport> onTeleported = _ -> {};
+
+    /** Teleport numbers can recur in another history, where this connection would ignore them. */
+    private boolean hasSeenTeleport;
+
     private boolean isRequested;
     private boolean isComplete;
     private boolean isRegistered;
@@ -128,7 +132,8 @@ final class LoginAttempt {
         }
         checkedBranchPosition = branchPosition;
         PlayerRecord chosen = requireNonNull(player.findRecord());
-        if (chosen.getEpoch() != loggedIn.epoch()
+        if (hasSeenTeleport
+                || chosen.getEpoch() != loggedIn.epoch()
                 || chosen.getClientId() != hello.getClientId()
                 || chosen.getLastSequenceNumber() < lastSequenceNumber) {
             onRefused.accept(RefusalException.createUnavailable(
@@ -167,6 +172,7 @@ final class LoginAttempt {
         if (playerRecord == null || hello.getIsStandby()) {
             return;
         }
+        hasSeenTeleport |= playerRecord.findPendingTeleport() != null;
         if (!isRequested) {
             isRequested = true;
             requestLogin(playerRecord);
@@ -183,7 +189,7 @@ final class LoginAttempt {
 
     /** With the movement check, the hello's position is checked like any move, which needs the blocks on its way. */
     private void completeWhenBlocksArrive(PlayerRecord playerRecord, long loginPosition) {
-        var movement = new Movement(services, identity, playerRecord, hello);
+        var movement = createMovement(playerRecord);
         if (nearbyBlocks == null) {
             nearbyBlocks = services.views()
                     .createNearbyBlocks(new ViewAllowance(
@@ -197,6 +203,14 @@ final class LoginAttempt {
         }
     }
 
+    private Movement createMovement(PlayerRecord playerRecord) {
+        return new Movement(services, identity, playerRecord, hello, isFromOtherHistory());
+    }
+
+    private boolean isFromOtherHistory() {
+        return cursor.isPresent() && !cursor.get().belongsTo(services.views().getViewHistory());
+    }
+
     private void requestLogin(PlayerRecord playerRecord) {
         try {
             if (limits != null) {
@@ -205,11 +219,10 @@ final class LoginAttempt {
                         services.loop().getMonotonicNanos(),
                         services.loop().getWallClockMillis());
             }
-            BlockPosition start = moveToHelloPosition(
-                            new Movement(services, identity, playerRecord, hello), playerRecord)
+            BlockPosition start = moveToHelloPosition(createMovement(playerRecord), playerRecord)
                     .getActor()
                     .position();
-            SetTravelOrigin travelOrigin = new Movement(services, identity, playerRecord, hello).createTravelOrigin();
+            SetTravelOrigin travelOrigin = createMovement(playerRecord).createTravelOrigin();
             redirectToHome(start);
             boolean needsSpawn = playerRecord.getPosition().isEmpty() && !hello.hasPosition();
             requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, playerRecord.getEpoch()));
@@ -249,8 +262,7 @@ final class LoginAttempt {
         services.players()
                 .listConnections(identity.playerId())
                 .forEach(other -> other.refuseIfSuperseded(playerRecord));
-        boolean isFromOtherHistory =
-                cursor.isPresent() && !cursor.get().belongsTo(services.views().getViewHistory());
+        boolean isFromOtherHistory = isFromOtherHistory();
         long minViewPosition = cursor.isEmpty() || isFromOtherHistory
                 ? loginPosition
                 : cursor.get().position();

@@ -61,7 +61,12 @@ final class Movement {
     private BlockPosition departure;
 
     /** Continues from the saved position, with the travel time that the player's earlier connections left unused. */
-    Movement(GatewayServices services, PlayerIdentity identity, PlayerRecord player, Hello hello) {
+    Movement(
+            GatewayServices services,
+            PlayerIdentity identity,
+            PlayerRecord player,
+            Hello hello,
+            boolean isFromOtherHistory) {
         hasEditOrigins = hello.getFeaturesList().contains(Feature.EDIT_ORIGINS);
         editTeleportNumber = hello.getTeleportNumber();
         this.services = services;
@@ -78,7 +83,8 @@ final class Movement {
         Teleport teleport = player.findPendingTeleport();
         if (teleport != null) {
             tryApplyTeleport(teleport);
-            if (hasEditOrigins && hello.getTeleportNumber() == teleportNumber) {
+            // In another history, the same number can name another teleport.
+            if (hasEditOrigins && !isFromOtherHistory && hello.getTeleportNumber() == teleportNumber) {
                 completedTeleportNumber = teleportNumber;
             }
         }

@@ -22,6 +22,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.ItemStack;
 import dev.wildhearth.world.NaturalBlocks;
 import java.io.IOException;
@@ -36,6 +37,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class LogRollbackTest {
+    private static final int TELEPORT_ACTION_ID = 2001;
     private static final int CREATE_ITEM_ACTION_ID = 2000;
 
     @Test
@@ -64,6 +66,44 @@ class LogRollbackTest {
                 node.crashProcess();
                 assertThatThrownBy(node::ensureRunning).hasMessageContaining("marker_file=log-behind-stores");
             });
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void appliesTeleportAfterLostOne(boolean isConnected) throws IOException {
+        try (var cluster = PluginAssembly.startCluster(
+                SimulationSettings.DEFAULTS,
+                registry -> registry.addAction(
+                        TELEPORT_ACTION_ID,
+                        PluginAssembly.createRule(
+                                (_, _) -> {},
+                                (x, transaction) -> transaction.teleportPlayer(2, new BlockPosition(x, 220, 40)))))) {
+            PlayerClient administrator = cluster.logIn(1);
+            PlayerClient player = cluster.logIn(2);
+            cluster.runMillis(10_000);
+            var disks = new DiskDamage(cluster.servers);
+            for (int x : List.of(100, 200)) {
+                cluster.saveEdit(administrator, PluginAssembly.createAction(TELEPORT_ACTION_ID, x));
+            }
+            cluster.runMillis(500);
+            if (!isConnected) {
+                cluster.simulation.getNetwork().isolateNode(player.getHostId());
+                player.getSdk().reconnect();
+            }
+            for (Role role : List.of(Role.COMMITLOG, Role.CHUNKSTORE)) {
+                for (ClusterNode node : cluster.servers.getNodes(role)) {
+                    rollBackWithWitness(disks, node);
+                }
+            }
+            acceptRollback(cluster, false);
+
+            cluster.saveEdit(cluster.logIn(3), PluginAssembly.createAction(TELEPORT_ACTION_ID, 300));
+            cluster.simulation.getNetwork().heal();
+            cluster.runMillis(20_000);
+
+            assertThat(player.getSdk().getPosition()).contains(Actions.createPosition(300, 220, 40));
+            cluster.saveEdit(player, grantStone(player, 1));
         }
     }
 

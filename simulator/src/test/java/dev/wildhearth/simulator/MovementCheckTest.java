@@ -103,6 +103,25 @@ class MovementCheckTest {
         assertThat(player.getPosition()).contains(createPosition(103, 220, 40));
     }
 
+    /** The delays cover the phases of the interval at which waiting frames are polled. */
+    @ParameterizedTest
+    @ValueSource(ints = {300, 305, 310, 315})
+    void savesMovesAtLogoutAfterRetriedEdit(int moveDelayMillis) {
+        WildhearthClient player = logInBeforeWall();
+        actionBody = transaction ->
+                transaction.getBlockData(new BlockPosition(103, 210, 40)).setValue("padding", new byte[500 << 10]);
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 1);
+        actionBody = _ -> {};
+        player.submit(PluginAssembly.createAction(ACTION_ID, 0), _ -> player.close());
+        cluster.runMillis(moveDelayMillis);
+
+        player.moveTo(createPosition(94, 220, 40));
+        cluster.runMillis(10_000);
+
+        assertThat(cluster.logIn(PLAYER_ID).getSdk().getPosition()).contains(createPosition(94, 220, 40));
+    }
+
     @Test
     void rejectsEditBehindWall() {
         WildhearthClient player = logInBeforeWall();
