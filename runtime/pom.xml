@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.wildhearth</groupId>
     <artifactId>wildhearth-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>wildhearth-runtime</artifactId>
   <description>Event loop, transport, disk, configuration and metrics</description>

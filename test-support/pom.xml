@@ -4,7 +4,7 @@
   <parent>
     <groupId>dev.wildhearth</groupId>
     <artifactId>wildhearth-parent</artifactId>
-    <version>0.2.0</version>
+    <version>0.3.0</version>
   </parent>
   <artifactId>wildhearth-test-support</artifactId>
   <description>JUnit extension for tests that are expected to fail</description>
