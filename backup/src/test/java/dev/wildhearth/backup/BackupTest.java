@@ -12,6 +12,7 @@ import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -169,6 +170,16 @@ class BackupTest {
 
         assertThat(new StoreLoader(point, target).loadStores(NO_PROGRESS)).containsExactly(store);
         target.lockDataDirectory(store).close();
+    }
+
+    @Test
+    @KnownBug(id = "access-7", failure = "Expecting code to raise a throwable")
+    void refusesJarThatWasReplacedWithItsChecksum() throws IOException {
+        Manifest manifest = Backup.open(backupDirectory).getManifest();
+        Files.writeString(backupDirectory.resolve("plugins/rules.jar"), "other rules");
+        replaceManifest(manifest);
+
+        assertThatThrownBy(this::verifyBackup).isInstanceOf(BackupException.class);
     }
 
     @Test
