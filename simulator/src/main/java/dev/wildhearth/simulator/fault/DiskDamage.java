@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,9 @@ public final class DiskDamage {
     private boolean hasUnrepairedRows;
 
     private @Nullable ComparisonOperator operator;
+
+    /** Its completion starts the last scheduled comparison. */
+    private CompletableFuture<@Nullable Void> comparisonTrigger = new CompletableFuture<>();
 
     /** Takes a first backup of every node. */
     public DiskDamage(SimulatedCluster cluster) {
@@ -92,7 +96,7 @@ public final class DiskDamage {
         }
     }
 
-    /** Alters, reverts and deletes rows that players read and edit. The operator's comparison may come only after the run. */
+    /** Alters, reverts and deletes rows that players read and edit. The operator's comparison may come only when the faults stop. */
     void insertWrongRow(ClusterNode store) {
         RowDamage damage = startRowDamage(store, 10 * MAX_COMPARISON_DELAY_MILLIS);
         for (int partition : damage.listPartitions()) {
@@ -108,6 +112,11 @@ public final class DiskDamage {
         damage.forgeContainers(partition, () -> choices.drawEvent(forgeryProbability));
         double lossProbability = choices.drawElement(List.of(0.0, 0.2, 1.0));
         damage.revertRows(partition, olderRows, () -> choices.drawEvent(lossProbability));
+    }
+
+    /** Skips the remaining delay of the scheduled comparison, if there is one. */
+    void startPendingComparison() {
+        comparisonTrigger.complete(null);
     }
 
     boolean hasDamagedRows() {
@@ -147,15 +156,16 @@ public final class DiskDamage {
     }
 
     private void compareUntilMatched(ComparisonOperator comparer, int maxDelayMillis) {
-        cluster.getSimulation().schedule(choices.drawDuration(100, maxDelayMillis), () -> {
-            var _ = comparer.compareCopies().thenAccept(progress -> {
-                hasUnrepairedRows = progress.countPartitions(ComparisonProgress.Result.MATCHED)
-                                < progress.partitions().size()
-                        || hasForgedPlayer();
-                if (hasUnrepairedRows) {
-                    compareUntilMatched(comparer, MAX_COMPARISON_DELAY_MILLIS);
-                }
-            });
+        var trigger = new CompletableFuture<@Nullable Void>();
+        comparisonTrigger = trigger;
+        cluster.getSimulation().schedule(choices.drawDuration(100, maxDelayMillis), () -> trigger.complete(null));
+        var _ = trigger.thenCompose(_ -> comparer.compareCopies()).thenAccept(progress -> {
+            hasUnrepairedRows = progress.countPartitions(ComparisonProgress.Result.MATCHED)
+                            < progress.partitions().size()
+                    || hasForgedPlayer();
+            if (hasUnrepairedRows) {
+                compareUntilMatched(comparer, MAX_COMPARISON_DELAY_MILLIS);
+            }
         });
     }
 

@@ -51,6 +51,10 @@ final class FaultInjector {
         return undecidableInvariants;
     }
 
+    void startPendingComparison() {
+        disks.startPendingComparison();
+    }
+
     boolean hasDamagedRows() {
         return disks.hasDamagedRows();
     }

@@ -42,6 +42,7 @@ public final class FaultSchedule {
     public void stopFaults() {
         isStopped = true;
         List.copyOf(activeFaults.keySet()).forEach(this::endFault);
+        injector.startPendingComparison();
         cluster.getTrace().logEvent(() -> "faults are disabled");
     }
 
