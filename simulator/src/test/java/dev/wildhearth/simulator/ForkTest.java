@@ -1,6 +1,7 @@
 package dev.wildhearth.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;
@@ -21,6 +22,9 @@ import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.undo.Undo;
+import dev.wildhearth.undo.UndoClients;
+import dev.wildhearth.undo.UndoException;
 import dev.wildhearth.undo.UndoSelection;
 import dev.wildhearth.worker.context.WorkerSettings;
 import dev.wildhearth.world.BlockPosition;
@@ -36,6 +40,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -271,6 +276,32 @@ class ForkTest {
     }
 
     @Test
+    void undoSkipsNoEditOfTemporarilyStoppedPartition() {
+        PlayerClient thief = cluster.logIn(findPlayerInOtherPartition(100));
+        cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+        cluster.saveEdit(thief, WITHDRAWAL);
+        cluster.runMillis(5000);
+        UndoSelection selection = UndoSelection.ofPlayers(List.of(thief.getPlayerId()));
+        var isStopPending = new AtomicBoolean();
+        var undo = new Undo(new UndoClients(cluster.servers.startClientHost(), world, result -> {
+            cluster.waitUntil(result::isDone);
+            if (isStopPending.getAndSet(false)) {
+                stopPartitionTemporarily();
+            }
+        }));
+
+        // The journal's scan is the only one of a single partition, and follows the search for edits.
+        assertThatThrownBy(() -> undo.revertEdits(selection, progress -> isStopPending.set(progress.totalCount() == 1)))
+                .isInstanceOf(UndoException.class)
+                .hasMessageContaining("stopped partition")
+                .hasMessageEndingWith("partition=" + partition);
+        cluster.servers.waitUntilReplicated();
+
+        assertThat(undo.revertEdits(selection, _ -> {}).conflicts()).isEmpty();
+        assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+    }
+
+    @Test
     void keepsViewWhileOnlyStoreHasOlderVersion() {
         PlayerClient viewer = cluster.startClient(findPlayerInOtherPartition(100), 1);
         startSecondBranch();
@@ -330,6 +361,18 @@ class ForkTest {
         PlayerClient viewer = cluster.startClient(findPlayerInOtherPartition(100), 1);
         cluster.waitUntil(() -> viewer.getView().getBlock(CHEST).isPresent());
         return viewer;
+    }
+
+    /** Returns while the partition is stopped and the store whose copy will resume it is starting. */
+    private void stopPartitionTemporarily() {
+        intactStores.getLast().crashProcess();
+        damagedStore.losePower();
+        new RowDamage(damagedStore, world).forgePlayer(partition);
+        damagedStore.ensureRunning();
+        var _ = operator.compareCopies();
+        waitUntilStopped(StopReason.NO_AGREEMENT);
+        cluster.runMillis(1000);
+        intactStores.getLast().ensureRunning();
     }
 
     /** All nodes run while {@link #cluster} is being constructed. */

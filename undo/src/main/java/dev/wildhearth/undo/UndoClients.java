@@ -42,6 +42,9 @@ import java.util.stream.IntStream;
  * The connections close with the context.
  */
 public final class UndoClients implements UndoTarget {
+    /** The disputed position of a stopped partition, any of whose deltas may yet be discarded. */
+    static final long STOPPED_PARTITION_POSITION = Long.MAX_VALUE;
+
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(60);
     private static final int MAX_CONCURRENT_READS = 64;
 
@@ -114,7 +117,7 @@ public final class UndoClients implements UndoTarget {
     long[] listDisputedPositions() {
         return callOnLoop(() -> IntStream.range(0, world.partitionCount())
                 .mapToObj(partitionView::getHistory)
-                .mapToLong(history -> history.isStopped() ? Long.MAX_VALUE : history.branchPosition())
+                .mapToLong(history -> history.isStopped() ? STOPPED_PARTITION_POSITION : history.branchPosition())
                 .toArray());
     }
 

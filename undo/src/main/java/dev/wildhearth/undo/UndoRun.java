@@ -161,13 +161,30 @@ final class UndoRun {
         if (previous.isPresent()) {
             reversals.put(edit.id(), previous.get());
             previouslyRevertedEditCount++;
-        } else if (edit.hasAllDeltas()
+            return;
+        }
+        requireRunningPartitions(edit);
+        if (edit.hasAllDeltas()
                 && edit.hasOldValues()
                 && edit.id().position() >= journalTrimmedPosition
                 && !mayBeDiscarded(edit)) {
             pendingEdits.put(edit.id(), edit);
         } else {
             skipUnrecordedEdit(edit, edit.streamLocations().findFirst().orElseThrow());
+        }
+    }
+
+    /**
+     * A stopped partition may resume with {@code edit} intact. Skipping it would revert older edits first and follow their
+     * items through it, which a later undo cannot correct.
+     */
+    private void requireRunningPartitions(RecordedEdit edit) {
+        for (ResourceId resourceId : edit.deltas().keySet()) {
+            int partition = clients.getWorld().getPartition(resourceId);
+            if (disputedPositions[partition] == UndoClients.STOPPED_PARTITION_POSITION) {
+                throw new UndoException("a selected edit is in a stopped partition; check `world branches`, and run the"
+                        + " command again once the partition has resumed: partition=" + partition);
+            }
         }
     }
 
