@@ -7,3 +7,6 @@ Found by the independent, model-run tester `sdk`. A single item in a ring of thr
 **Fix.** A step records what each container has received, and that item stays.
 
 **Test.** `FullContainerTest.movesItemAcrossOneLinkOfRingPerStep`, which failed before the fix for rings of two and three.
+
+The model-run tester `v2` found the same in a chain that lists a container twice, and wrote that fix and its test,
+`movesItemAcrossOneLinkIfContainerIsListedTwice`.

@@ -123,8 +123,16 @@ final class ConveyorStep {
         return NO_SLOT;
     }
 
+    /** A container may be listed at several indexes. */
     private boolean isMovable(int linkIndex, ItemStack item) {
-        return !item.equals(receivedItems[linkIndex]) || getContainer(linkIndex).countItems(item) > 1;
+        Inventory source = getContainer(linkIndex);
+        int receivedCount = 0;
+        for (int index = 0; index < receivedItems.length; index++) {
+            if (item.equals(receivedItems[index]) && source.equals(containers.get(index))) {
+                receivedCount++;
+            }
+        }
+        return receivedCount == 0 || source.countItems(item) > receivedCount;
     }
 
     private Inventory getContainer(int index) {

@@ -121,6 +121,19 @@ class FullContainerTest extends RuleFixture {
         }
     }
 
+    @Test
+    void movesItemAcrossOneLinkIfContainerIsListedTwice() {
+        createContainer(28, 1, 64, List.of());
+        createContainer(30, 1, 64, List.of());
+        createContainer(34, 1, 64, List.of(ItemStack.of(STONE, 1)));
+        placeBlock(FIRST_PLAYER, 32, Materials.CONVEYOR);
+        assertThat(linkMachine(FIRST_PLAYER, 32, false, 28, 30, 34, 28)).isEqualTo(SAVED);
+
+        world.advanceTicks(8);
+
+        assertThat(world.countContainerItems(toBlock(28), STONE)).isEqualTo(1);
+    }
+
     private Outcome craftItems(String recipe, int count) {
         return runAction(
                 FIRST_PLAYER,

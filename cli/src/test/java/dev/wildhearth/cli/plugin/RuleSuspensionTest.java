@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
@@ -52,7 +53,8 @@ class RuleSuspensionTest {
                             sleepMillis(transaction.getBlock(changes.get(0).position()) == 21 ? 380 : 0));
                     registry.addBlockRule(1003, java.util.Set.of(500), (position, transaction) -> {
                         int type = transaction.getBlock(position);
-                        while (type == 500) {}
+                        while (type == 500 && position.y() == 220) {}
+                        transaction.setBlock(position, 1);
                     });
                     registry.setSpawnRule(1004, transaction -> {
                         transaction.setBlock(transaction.getActor().position(), 1);
@@ -94,15 +96,16 @@ class RuleSuspensionTest {
 
     @Test
     void timeoutsOfManyPlayersSuspendAllPlayersAndDelaySpawnRule() {
-        long timeoutCount = IntStream.rangeClosed(1, 20)
+        long startNanos = System.nanoTime();
+        List<String> reasons = IntStream.rangeClosed(1, 20)
                 .mapToObj(playerId -> setBlock(playerId, ENDLESS_TYPE).reason())
                 .takeWhile(reason -> !reason.startsWith("rule is suspended"))
-                .filter(reason -> reason.startsWith("rule timed out"))
-                .count();
+                .toList();
+        int refillCount = (int) ((System.nanoTime() - startNanos) / 4_000_000_000L);
         var position = new BlockPosition(30, 220, 0);
         world.spawnPlayer(new Actor(30, position, List.of()));
 
-        assertThat(timeoutCount).isBetween(8L, 19L);
+        assertThat(reasons).hasSizeBetween(8, 8 + refillCount).allMatch(reason -> reason.startsWith("rule timed out"));
         assertThat(world.getBlock(position)).isEqualTo(1);
     }
 
@@ -127,7 +130,20 @@ class RuleSuspensionTest {
         assertThat(world.advanceTicks(1))
                 .filteredOn(outcome -> outcome.reason().startsWith("rule timed out"))
                 .as("timeouts of one edit's blocks")
-                .hasSizeLessThan(2);
+                .hasSize(1);
+    }
+
+    @Test
+    @KnownBug(id = "access-11", failure = "block beside a looping one")
+    void updatesOtherBlocksInChunkOfLoopingBlock() {
+        var position = new BlockPosition(5, 230, 5);
+        world.update(transaction -> transaction.setBlock(new BlockPosition(0, 220, 0), 500));
+        world.advanceTicks(1);
+        world.update(transaction -> transaction.setBlock(position, 500));
+
+        world.advanceTicks(5);
+
+        assertThat(world.getBlock(position)).as("block beside a looping one").isEqualTo(1);
     }
 
     /** Type 21 is slow in two interceptors, and type 22 in the decoding and in one interceptor. */
