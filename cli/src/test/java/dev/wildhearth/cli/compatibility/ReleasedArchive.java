@@ -9,16 +9,18 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.stream.Stream;
 
-/** Unpacks archives of files that release 0.1.0 wrote, for a world of 64 by 64 chunks in 8 partitions. */
+/** Unpacks archives of files that earlier releases wrote, for a world of 64 by 64 chunks in 8 partitions. */
 final class ReleasedArchive {
     private ReleasedArchive() {}
 
     /** Creates a stopped cluster in {@code root} with the data directories of the resource {@code archiveName}. */
-    static void initializeCluster(String archiveName, long instanceId, Path root) throws Exception {
+    static void initializeCluster(String archiveName, long instanceId, Path root, Object... initArguments)
+            throws Exception {
         CommandResult.runCommand(
                         root,
                         "cluster init --set world.side_chunks=64 --set world.partition_count=8 "
-                                + "--set chunkstore.audit_retention=36500d " + TestClusters.LAYOUT_OPTIONS)
+                                + "--set chunkstore.audit_retention=36500d " + TestClusters.LAYOUT_OPTIONS,
+                        initArguments)
                 .assertSuccess();
         // Only the keys and ports are new, because certificates expire.
         DurableFiles.deleteRecursively(root.resolve("bootstrap"));
