@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.DeltaConflict;
 import dev.wildhearth.cluster.store.GenerationPlan;
@@ -12,6 +13,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -72,14 +74,14 @@ final class AdminService {
                         position,
                         rows -> new PartitionScanner(rows, index).exportResources(startKey),
                         responder);
-            case StoreAdminProtocol.ReadAuditTrail(int index, AuditQuery query) -> {
+            case StoreAdminProtocol.ReadAuditTrail(int index, AuditQuery query, boolean isVote) -> {
                 long minPosition = query.endPosition() == AuditQuery.LATEST_POSITION ? 0 : query.endPosition();
                 awaitPosition(
                         index,
                         this::findServedOrStopped,
                         minPosition,
                         responder,
-                        partition -> readAuditTrail(partition, query, responder));
+                        partition -> readAuditTrail(partition, query, isVote, responder));
             }
             case StoreAdminProtocol.ReadChanges read ->
                 awaitPosition(
@@ -153,14 +155,18 @@ final class AdminService {
         return partition != null && (partition.isServed() || partition.history.isStopped()) ? partition : null;
     }
 
-    private void readAuditTrail(Partition partition, AuditQuery query, Consumer<Response> responder) {
+    private void readAuditTrail(Partition partition, AuditQuery query, boolean isVote, Consumer<Response> responder) {
         AuditQuery boundedQuery =
                 query.withPositions(query.afterPosition(), Math.min(query.endPosition(), partition.getPosition()));
-        scanFromPosition(
-                partition,
-                boundedQuery.endPosition(),
-                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery),
-                responder);
+        List<AuditStatus.Range> omittedRanges =
+                isVote ? partition.auditStatus.listRanges(AuditStatus.State.DISPUTED) : List.of();
+        SnapshotRegistry.Scan<Response> scan =
+                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery, omittedRanges);
+        if (isVote) {
+            scanForVote(partition, boundedQuery, scan, responder);
+        } else {
+            scanFromPosition(partition, boundedQuery.endPosition(), scan, responder);
+        }
     }
 
     private void readChanges(
@@ -168,11 +174,29 @@ final class AdminService {
         backupEndTime.set(request.backupEndMillis() / 1000);
         AuditQuery query = AuditQuery.ofPositions(request.afterPosition(), request.endPosition());
         long branchPosition = partition.history.branchPosition();
-        scanFromPosition(
+        List<AuditStatus.Range> disputedRanges = partition.auditStatus.listRanges(AuditStatus.State.DISPUTED);
+        scanForVote(
                 partition,
-                query.endPosition(),
-                rows -> new PartitionScanner(rows, partition.index).readChanges(query, branchPosition),
+                query,
+                rows -> new PartitionScanner(rows, partition.index).readChanges(query, branchPosition, disputedRanges),
                 responder);
+    }
+
+    /** Refuses {@code query} if it covers pending records, which a repair can also add during the scan. */
+    private void scanForVote(
+            Partition partition, AuditQuery query, SnapshotRegistry.Scan<Response> scan, Consumer<Response> responder) {
+        BooleanSupplier isPending =
+                () -> partition.auditStatus.hasPendingRecords(query.afterPosition(), query.endPosition());
+        var refusal = new Refusal("audit records from a peer are not confirmed yet: partition=" + partition.index);
+        if (isPending.getAsBoolean()) {
+            responder.accept(refusal);
+        } else {
+            scanFromPosition(
+                    partition,
+                    query.endPosition(),
+                    scan,
+                    page -> responder.accept(isPending.getAsBoolean() ? refusal : page));
+        }
     }
 
     /** Scans a snapshot that includes {@code minPosition}. */

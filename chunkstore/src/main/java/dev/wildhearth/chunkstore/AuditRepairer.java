@@ -2,6 +2,7 @@ package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditBlock;
 import dev.wildhearth.chunkstore.audit.AuditReader;
+import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.cluster.store.AuditRecord;
@@ -83,11 +84,15 @@ final class AuditRepairer {
             if (partition.isClosed()) {
                 // A replay reopens the same rows.
                 refetchRange(range, onDone);
+            } else if (partition.isSuperseded) {
+                // The replay writes the audit status.
+                context.getLoop().schedule(RETRY_DELAY, () -> findNextGap(gap.afterPosition()));
             } else if (!sources.isEmpty()) {
                 var request = new PeerProtocol.ReadChain(partition.index, range.table(), gap.afterPosition());
                 client.sendRequest(sources.remove(), request, response -> {
                     if (response instanceof PeerProtocol.Records page
                             && !partition.isClosed()
+                            && !partition.isSuperseded
                             && !page.records().isEmpty()
                             && page.records().getFirst().position() <= gap.endPosition()) {
                         writeBlock(gap, page.records());
@@ -118,7 +123,10 @@ final class AuditRepairer {
             long key = records.getLast().position();
             var change = new RowChange.Put(
                     range.table(), partition.index, key, new AuditBlock(gap.afterPosition(), records).encode());
-            context.storage().submitCommand(rows -> rows.writeChanges(List.of(change)), () -> findNextGap(key));
+            partition.auditStatus = partition.auditStatus.withRange(
+                    new AuditStatus.Range(range.table(), gap.afterPosition(), key, AuditStatus.State.PENDING));
+            List<RowChange> changes = List.of(change, partition.auditStatus.toChange(partition.index));
+            context.storage().submitCommand(rows -> rows.writeChanges(changes), () -> findNextGap(key));
         }
     }
 }

@@ -77,7 +77,9 @@ final class ComparisonService implements PartitionTable.Listener {
 
     long countUnverifiedCopies() {
         return comparers.values().stream()
-                .filter(comparer -> comparer.partition.isAssigned && !comparer.partition.isVerified())
+                .map(comparer -> comparer.partition)
+                .filter(partition ->
+                        partition.isAssigned && (!partition.isVerified() || partition.hasPendingAuditRecords()))
                 .count();
     }
 

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.audit.AuditTrail;
 import dev.wildhearth.chunkstore.comparison.ConflictSet;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
@@ -33,6 +34,7 @@ final class Partition {
 
     long checkpointPosition;
     GenerationState generation;
+    AuditStatus auditStatus = AuditStatus.CONFIRMED;
 
     /** These three decide {@link #isServed}, so they change through {@link PartitionTable#applyChange}. */
     CopyStatus status = CopyStatus.INITIAL;
@@ -92,6 +94,7 @@ final class Partition {
                 generation.length == 0 ? GenerationState.NONE : GenerationState.CODEC.decode(generation));
         rows.scanRows(Table.MACHINES, index, 0, Integer.MAX_VALUE).forEach(partition.machines::restoreRow);
         partition.status = CopyStatus.readFrom(rows, index);
+        partition.auditStatus = AuditStatus.readFrom(rows, index);
         partition.conflicts.restoreRows(rows, partition.flushedPosition);
         return Optional.of(partition);
     }
@@ -151,6 +154,10 @@ final class Partition {
      */
     boolean isCounted() {
         return isVerified() || (isTrusted() && isProvisional) || history.isStopped();
+    }
+
+    boolean hasPendingAuditRecords() {
+        return auditStatus.hasPendingRecords(0, Long.MAX_VALUE);
     }
 
     boolean isClosed() {

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
@@ -23,10 +24,11 @@ final class PartitionCopy {
     }
 
     /** Generated tables are recomputed from the plan instead. */
-    private static final List<Table> TABLES =
-            EnumSet.complementOf(EnumSet.of(Table.IDENTITY, Table.HEADER, Table.GENERATION, Table.DAMAGE)).stream()
-                    .filter(table -> !table.isGenerated())
-                    .toList();
+    private static final List<Table> TABLES = EnumSet.complementOf(
+                    EnumSet.of(Table.IDENTITY, Table.HEADER, Table.GENERATION, Table.DAMAGE, Table.AUDIT_STATUS))
+            .stream()
+            .filter(table -> !table.isGenerated())
+            .toList();
 
     private static final int MIN_PAGE_BYTES = 128 << 10;
     private static final int MAX_PAGE_BYTES = 2 << 20;
@@ -216,6 +218,9 @@ final class PartitionCopy {
             var changes = new ArrayList<>(writer.getDeferredChanges());
             changes.add(generation.toChange(index));
             changes.add(source.status().toChange(index));
+            changes.add(AuditStatus.CONFIRMED
+                    .withPendingRecords(0, source.header().position())
+                    .toChange(index));
             changes.add(source.header().toChange(index));
             context.storage()
                     .submitWrite(

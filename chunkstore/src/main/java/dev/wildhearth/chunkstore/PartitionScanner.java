@@ -1,6 +1,7 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.audit.AuditReader;
+import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -58,8 +59,9 @@ record PartitionScanner(RowReader rows, int partition) {
     }
 
     /** Requires rows that include the query's end position. */
-    StoreAdminProtocol.AuditPage readAuditTrail(AuditQuery query) throws IOException {
-        AuditReader reader = openAuditTrail().orElseThrow();
+    StoreAdminProtocol.AuditPage readAuditTrail(AuditQuery query, List<AuditStatus.Range> omittedRanges)
+            throws IOException {
+        AuditReader reader = openAuditTrail(omittedRanges).orElseThrow();
         int maxBytes = query.afterPosition() >= query.endPosition() ? 1 : PAGE_BYTES;
         AuditReader.Page page = query.filter().includesChunks()
                 ? reader.readRecords(query.findScanPosition(), maxBytes)
@@ -68,8 +70,9 @@ record PartitionScanner(RowReader rows, int partition) {
     }
 
     /** Like {@link #readAuditTrail}, but reports as missing whatever a replay of the records could not reproduce. */
-    StoreAdminProtocol.AuditPage readChanges(AuditQuery query, long branchPosition) throws IOException {
-        AuditReader reader = openAuditTrail().orElseThrow();
+    StoreAdminProtocol.AuditPage readChanges(
+            AuditQuery query, long branchPosition, List<AuditStatus.Range> omittedRanges) throws IOException {
+        AuditReader reader = openAuditTrail(omittedRanges).orElseThrow();
         AuditReader.Page page = reader.readRecords(query.afterPosition(), PAGE_BYTES);
         long breakPosition = Math.max(branchPosition, reader.summary().breakPosition());
         return createAuditPage(
@@ -101,10 +104,14 @@ record PartitionScanner(RowReader rows, int partition) {
 
     /** Returns a reader of the flushed trail, unless the rows hold no complete copy. It needs no snapshot. */
     Optional<AuditReader> openAuditTrail() throws IOException {
+        return openAuditTrail(List.of());
+    }
+
+    private Optional<AuditReader> openAuditTrail(List<AuditStatus.Range> omittedRanges) throws IOException {
         return Optional.of(rows.readValue(Table.HEADER, partition, 0))
                 .filter(value -> value.length > 0)
                 .map(PartitionHeader.CODEC::decode)
-                .map(header -> new AuditReader(rows, partition, header.position(), header.audit()));
+                .map(header -> new AuditReader(rows, partition, header.position(), header.audit(), omittedRanges));
     }
 
     /** Returns the start of the page after {@code page}, unless the scan is complete. */

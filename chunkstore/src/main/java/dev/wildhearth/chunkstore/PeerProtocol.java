@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore;
 
+import dev.wildhearth.chunkstore.audit.AuditDigests;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -13,7 +14,7 @@ import java.util.List;
 /** Requests between chunk stores. Each gets one response, in order. */
 final class PeerProtocol {
     static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-peer", 4, Request.class, Response.class, Role.CHUNKSTORE);
+            Protocol.of("store-peer", 5, Request.class, Response.class, Role.CHUNKSTORE);
 
     private PeerProtocol() {}
 
@@ -48,6 +49,10 @@ final class PeerProtocol {
     /** Like {@link ReadRecords}, for the records of one audit table as they are stored. */
     @Tag(11)
     record ReadChain(int partition, Table table, long afterPosition) implements Request {}
+
+    /** Hashes a page of one flushed audit table. Answered by {@link Digests}. */
+    @Tag(13)
+    record ReadDigests(int partition, Table table, long afterPosition) implements Request {}
 
     /** Answered at once by {@link Pong}. */
     @Tag(12)
@@ -103,4 +108,7 @@ final class PeerProtocol {
 
     @Tag(12)
     record Pong() implements Response {}
+
+    @Tag(13)
+    record Digests(AuditDigests page) implements Response {}
 }

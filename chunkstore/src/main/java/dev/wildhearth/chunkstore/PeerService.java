@@ -1,8 +1,10 @@
 package dev.wildhearth.chunkstore;
 
 import dev.wildhearth.chunkstore.PeerProtocol.Response;
+import dev.wildhearth.chunkstore.audit.AuditDigests;
 import dev.wildhearth.chunkstore.audit.AuditReader;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
+import dev.wildhearth.chunkstore.comparison.ResourceHasher;
 import dev.wildhearth.chunkstore.storage.Row;
 import dev.wildhearth.chunkstore.storage.RowChecksums;
 import dev.wildhearth.chunkstore.storage.RowReader;
@@ -44,7 +46,7 @@ final class PeerService {
         }
         // An audit trail holds the log's own records, whatever the state of the rows. A lagging copy that could decide
         // a stopped partition has no other source.
-        Partition partition = request instanceof PeerProtocol.ReadRecords
+        Partition partition = request instanceof PeerProtocol.ReadRecords || request instanceof PeerProtocol.ReadDigests
                 ? context.partitions().findOpen(request.partition())
                 : context.partitions().findServed(request.partition());
         if (partition == null) {
@@ -97,8 +99,25 @@ final class PeerService {
                         partition,
                         responder,
                         reader -> toResponse(reader, afterPosition, reader.readChain(table, afterPosition, 1)));
+            case PeerProtocol.ReadDigests read ->
+                context.storage()
+                        .submitRead(
+                                executor,
+                                rows -> readDigests(context, rows, read),
+                                response -> sendResponse(partition, responder, response));
             case PeerProtocol.Ping _ -> throw new IllegalStateException("a ping names no partition");
         }
+    }
+
+    /** Blocks. */
+    static Response readDigests(StoreContext context, RowReader rows, PeerProtocol.ReadDigests request)
+            throws IOException {
+        var hasher = new ResourceHasher(context.world(), context.settings().compactionBlockCount(), false);
+        return scanTrail(
+                rows,
+                request.partition(),
+                reader -> new PeerProtocol.Digests(
+                        AuditDigests.readFrom(reader, request.table(), request.afterPosition(), hasher)));
     }
 
     private static Response readValues(RowReader rows, PeerProtocol.ReadValues request) throws IOException {

@@ -57,15 +57,17 @@ final class RowReplay {
 
     private static final byte[] ABSENT = new byte[0];
 
-    /** Not open: only its position, trail and conflicts are used. */
+    /** Not open: only its position, trail, audit status and conflicts are used. */
     private final Partition partition;
 
     private final Long2ObjectOpenHashMap<Entry> entries = new Long2ObjectOpenHashMap<>();
     private final List<RowChange> conflictChanges = new ArrayList<>();
+    private final long startPosition;
     private long loadedBytes;
 
     RowReplay(Partition partition) {
         this.partition = partition;
+        startPosition = partition.getPosition();
     }
 
     long getPosition() {
@@ -116,6 +118,10 @@ final class RowReplay {
         }
         changes.addAll(conflictChanges);
         AuditTrail.Summary audit = partition.auditTrail.drainChanges(changes, nowMillis);
+        changes.add(partition
+                .auditStatus
+                .withPendingRecords(startPosition, getPosition())
+                .toChange(partition.index));
         changes.add(new PartitionHeader(getPosition(), audit).toChange(partition.index));
         entries.clear();
         conflictChanges.clear();

@@ -15,7 +15,6 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -29,6 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -45,7 +45,21 @@ class MajorityAuditTest {
         MISSING_BLOCK
     }
 
+    /** A way in which a store obtains audit records from a peer. */
+    enum Transfer {
+        REBUILD,
+        REPLAY,
+        REPAIR
+    }
+
     private final StoreCluster cluster = new StoreCluster(1);
+
+    static Stream<Arguments> listTransfers() {
+        return Stream.of(Transfer.values())
+                .flatMap(transfer -> Stream.of(
+                                WrongBlock.ALTERED_DELTA, WrongBlock.ALTERED_TIME, WrongBlock.MISSING_RECORD)
+                        .flatMap(kind -> IntStream.of(0, 2).mapToObj(index -> Arguments.of(transfer, kind, index))));
+    }
 
     static Stream<Arguments> listWrongBlocks() {
         return Stream.of(WrongBlock.values())
@@ -160,27 +174,111 @@ class MajorityAuditTest {
                 .hasMessageContaining("has not passed a comparison");
     }
 
-    @Test
-    @KnownBug(id = "store-17", failure = "records after the rebuild")
-    void rebuildSpreadsNoWrongRecord() throws IOException {
-        commitEdits();
-        List<ByteBuffer> expectedRecords = scanRecords();
-        Store rebuiltStore = cluster.stores.get(1);
-        Store intactStore = cluster.stores.get(2);
-        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+    /** Only two independent copies of the record remain, and they differ, so neither can be chosen. */
+    @ParameterizedTest
+    @MethodSource("listTransfers")
+    void reportsRecordAsMissingIfItsTwoSourcesDiffer(Transfer transfer, WrongBlock kind, int wrongStoreIndex)
+            throws IOException {
+        Store receiver = cluster.stores.get(1);
+        Store absentStore = cluster.stores.get(2);
+        List<ByteBuffer> expectedRecords = prepareTransfer(transfer);
+        writeWrongBlock(cluster.stores.get(wrongStoreIndex), kind);
 
-        intactStore.node.crash();
-        rebuiltStore.restartOn(new MemoryRowStore());
-        rebuiltStore.waitUntilServing();
-        intactStore.restartOn(intactStore.rows);
+        absentStore.node.crash();
+        receiver.restartOn(receiver.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThatThrownBy(this::scanRecords).hasMessageContaining("no majority of copies agrees");
+        assertThatThrownBy(this::readChanges).hasMessageContaining("no majority of copies agrees");
+
+        receiver.restartOn(receiver.rows);
+        absentStore.restartOn(absentStore.rows);
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
-        assertThat(scanRecords()).as("records after the rebuild").isEqualTo(expectedRecords);
+        assertOnlyWrongRecordIsMissing(expectedRecords);
+        receiver.restartOn(receiver.rows);
+        assertOnlyWrongRecordIsMissing(expectedRecords);
+    }
+
+    @Test
+    void secondRebuildConfirmsNoDisputedRecord() throws IOException {
+        List<ByteBuffer> expectedRecords = prepareTransfer(Transfer.REBUILD);
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+        cluster.stores.get(2).node.crash();
+        cluster.stores.get(1).restartOn(cluster.stores.get(1).rows);
+        cluster.stores.get(1).waitUntilServing();
+        cluster.stores.get(2).restartOn(cluster.stores.get(2).rows);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        cluster.stores.get(2).restartOn(new MemoryRowStore());
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertOnlyWrongRecordIsMissing(expectedRecords);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void fetchedRecordsVoteOnceConfirmed(Transfer transfer) throws IOException {
+        Store receiver = cluster.stores.get(1);
+        List<ByteBuffer> expectedRecords = prepareTransfer(transfer);
+
+        receiver.restartOn(receiver.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(receiver.server.countUnverifiedCopies()).isZero();
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
+    }
+
+    @Test
+    void twoRebuiltCopiesKeepTrailOfOnlySource() {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+
+        cluster.stores.subList(1, 3).forEach(store -> store.restartOn(new MemoryRowStore()));
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
+    }
+
+    /** Commits edits, and leaves store 1 stopped, with rows that need {@code transfer}. Returns the edits' records. */
+    private List<ByteBuffer> prepareTransfer(Transfer transfer) {
+        Store receiver = cluster.stores.get(1);
+        if (transfer == Transfer.REPLAY) {
+            cluster.log.appendMarker();
+            cluster.flushAndTruncateLog();
+            receiver.node.crash();
+        }
+        commitEdits();
+        List<ByteBuffer> records = scanRecords();
+        receiver.node.crash();
+        if (transfer == Transfer.REBUILD) {
+            receiver.rows = new MemoryRowStore();
+        } else if (transfer == Transfer.REPAIR) {
+            receiver.getMemoryRows().corruptRows(Table.MACHINE_AUDIT, PARTITION);
+        }
+        return records;
+    }
+
+    private void assertOnlyWrongRecordIsMissing(List<ByteBuffer> originalRecords) {
+        var expectedRecords = new ArrayList<>(originalRecords);
+        long missingPosition =
+                AuditRecord.CODEC.decode(expectedRecords.remove(1).array()).position();
+        var records = new ArrayList<ByteBuffer>();
+        AuditScan.Coverage coverage = cluster.awaitResult(
+                cluster.admin.scanAuditTrail(AuditQuery.ALL, (_, record) -> records.add(encodeRecord(record))));
+        assertThat(records).isEqualTo(expectedRecords);
+        assertThat(coverage.trimmedPosition()).isEqualTo(missingPosition);
+        StoreAdminProtocol.AuditPage changes = readChanges();
+        assertThat(changes.records()).map(MajorityAuditTest::encodeRecord).isEqualTo(expectedRecords);
+        assertThat(changes.trimmedPosition()).isEqualTo(missingPosition);
     }
 
     private void commitEdits() {
         IntStream.range(0, 10).forEach(index -> cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 2)));
-        cluster.flushAndTruncateLog();
+        cluster.waitUntil(() -> cluster.stores.subList(0, 3).stream()
+                .allMatch(store -> !store.node.isRunning() || store.getFlushedPosition() == cluster.log.getPosition()));
+        cluster.log.truncateTo(cluster.log.getPosition());
     }
 
     private List<ByteBuffer> scanRecords() {

@@ -15,8 +15,14 @@ import java.util.TreeMap;
  *
  * @param rows may have changed since the header was read; a deletion then appears as missing records
  * @param headerPosition the position of the header that contains {@code summary}
+ * @param omittedRanges their records are reported as missing
  */
-public record AuditReader(RowReader rows, int partition, long headerPosition, AuditTrail.Summary summary) {
+public record AuditReader(
+        RowReader rows,
+        int partition,
+        long headerPosition,
+        AuditTrail.Summary summary,
+        List<AuditStatus.Range> omittedRanges) {
     /**
      * The records after the requested position, up to {@code endPosition}.
      *
@@ -81,6 +87,12 @@ public record AuditReader(RowReader rows, int partition, long headerPosition, Au
         }
         records.removeIf(record -> record.position() <= afterPosition || record.position() > headerPosition);
         long endPosition = position < chain.getLastPosition() ? position : headerPosition;
+        for (AuditStatus.Range range : omittedRanges) {
+            if (range.table() == table && range.overlapsPositions(afterPosition, endPosition)) {
+                records.removeIf(record -> range.containsPosition(record.position()));
+                missingPosition = Math.max(missingPosition, range.endPosition());
+            }
+        }
         return new Page(records, endPosition, missingPosition, isLinked);
     }
 

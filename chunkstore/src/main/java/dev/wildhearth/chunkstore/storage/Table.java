@@ -27,7 +27,9 @@ public enum Table {
     /** One row for each {@link Damage} that is not repaired yet. It describes this store, and is never copied. */
     DAMAGE,
     /** By resource id: the deltas that follow its {@link #STATE} and {@link #CUSTOM_DATA} rows. */
-    CHANGES;
+    CHANGES,
+    /** One row for each partition whose audit trail has unconfirmed records. It describes this copy, and is never copied. */
+    AUDIT_STATUS;
 
     public boolean isAudit() {
         return this == AUDIT || this == MACHINE_AUDIT;

@@ -121,7 +121,7 @@ class AuditTrailTest {
         var changes = new ArrayList<RowChange>();
         AuditTrail.Summary summary = trails.get(partition).drainChanges(changes, position);
         rows.writeChanges(changes);
-        return new AuditReader(rows, partition, position, summary);
+        return new AuditReader(rows, partition, position, summary, List.of());
     }
 
     private AuditReader.Page readPlayerChain(int partition) throws IOException {

@@ -106,7 +106,7 @@ public final class StoreAdminClient {
      */
     public CompletableFuture<Long> readAuditTrail(
             NodeId store, int partition, AuditQuery query, Consumer<AuditRecord> consumer) {
-        return readAuditPage(store, partition, query).thenCompose(page -> {
+        return readAuditPage(store, partition, query, false).thenCompose(page -> {
             page.records().forEach(consumer);
             return page.nextQuery()
                     .map(nextQuery -> readAuditTrail(store, partition, nextQuery, consumer)
@@ -163,12 +163,12 @@ public final class StoreAdminClient {
         return queryMajority(
                 partition,
                 FAILOVER_TIMEOUT,
-                store -> readAuditPage(store, partition, query),
+                store -> readAuditPage(store, partition, query, true),
                 new AuditPageVoter(query, false));
     }
 
-    private CompletableFuture<AuditPage> readAuditPage(NodeId store, int partition, AuditQuery query) {
-        return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query), AuditPage.class);
+    private CompletableFuture<AuditPage> readAuditPage(NodeId store, int partition, AuditQuery query, boolean isVote) {
+        return sendRequest(store, new StoreAdminProtocol.ReadAuditTrail(partition, query, isVote), AuditPage.class);
     }
 
     /** Returns a page that lacks changes only if every copy has answered, and no majority has them. */

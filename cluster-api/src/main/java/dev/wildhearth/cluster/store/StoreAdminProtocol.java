@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Administration of a chunk store. Each request gets one response, in order. Scans return one page per request. */
 public final class StoreAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-admin", 4, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("store-admin", 5, Request.class, Response.class, Role.ADMIN);
 
     private StoreAdminProtocol() {}
 
@@ -25,9 +25,13 @@ public final class StoreAdminProtocol {
     @Tag(2)
     public record ExportResources(int partition, long markerPosition, long startKey) implements Request {}
 
-    /** Answered by {@link AuditPage}. */
+    /**
+     * Answered by {@link AuditPage}.
+     *
+     * @param isVote whether the page may contain only records that the copy has from the log, or that its peers confirm
+     */
     @Tag(3)
-    public record ReadAuditTrail(int partition, AuditQuery query) implements Request {}
+    public record ReadAuditTrail(int partition, AuditQuery query, boolean isVote) implements Request {}
 
     /**
      * Reads every record in a range of positions, for a continuous backup. Answered by {@link AuditPage}, whose {@code
