@@ -15,4 +15,5 @@ and it began to revert the others, following their items through the skipped one
 **Tests.** `ForkTest.undoSkipsNoEditOfTemporarilyStoppedPartition`.
 
 Seeds 9, 13 and 65 of that sweep failed because of the simulator: the comparison that repairs a `WRONG_ROW` fault could start up
-to 30 s after it, and so during or after the test's export. `FaultSchedule.stopFaults` now starts it at once.
+to 30 s after it, and so during or after the test's export. That test now starts it when its faults stop. Random seeds do not, so their
+players recover and finish their edits while the wrong rows may still exist.

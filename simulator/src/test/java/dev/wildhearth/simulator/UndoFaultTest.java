@@ -78,6 +78,7 @@ class UndoFaultTest {
                 }
             }
             faults.stopFaults();
+            faults.startPendingComparison();
             cluster.waitUntilServing();
             cluster.waitUntilReplicated();
             UndoReport report = operator.revertEdits(selection);

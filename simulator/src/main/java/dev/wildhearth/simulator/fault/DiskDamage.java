@@ -96,7 +96,7 @@ public final class DiskDamage {
         }
     }
 
-    /** Alters, reverts and deletes rows that players read and edit. The operator's comparison may come only when the faults stop. */
+    /** Alters, reverts and deletes rows that players read and edit. The operator's comparison may come only after the run. */
     void insertWrongRow(ClusterNode store) {
         RowDamage damage = startRowDamage(store, 10 * MAX_COMPARISON_DELAY_MILLIS);
         for (int partition : damage.listPartitions()) {

@@ -42,8 +42,12 @@ public final class FaultSchedule {
     public void stopFaults() {
         isStopped = true;
         List.copyOf(activeFaults.keySet()).forEach(this::endFault);
-        injector.startPendingComparison();
         cluster.getTrace().logEvent(() -> "faults are disabled");
+    }
+
+    /** Starts the operator's comparison that follows damaged rows now, for a test that exports copies without comparing them. */
+    public void startPendingComparison() {
+        injector.startPendingComparison();
     }
 
     /** Returns the invariants that the checker cannot decide after the faults so far. */
