@@ -87,6 +87,29 @@ test("counts a deposit once when it was saved during a reconnect", async (contex
   assert.equal(gateway.client.predictedView.editCount, 0);
 });
 
+test("ends predictions without snapshots after replies that list no effects", async (context) => {
+  const gateway = await logIn(context);
+  void gateway.client.submitEdit(exchangeItems({ container: CHEST, deposit: { type: STONE, count: 3 } }));
+  void gateway.client.submitEdit(placeBlock({ position: BLOCK, blockType: STONE }));
+
+  for (const frame of [
+    { editReplies: [1n, 2n].map((sequenceNumber) => ({ sequenceNumber, outcome: Outcome.SAVED, reloadsView: true })) },
+    {
+      earlyEffects: [{ sequenceNumber: 1n, chunk: CHEST_EFFECT }],
+      containerUpdates: [{ position: CHEST, version: 6n, ...createSlots(13) }],
+    },
+    { playerUpdates: [{ lastSequenceNumber: 2n, ...createSlots(6) }] },
+  ]) {
+    gateway.sendFrame(frame);
+    assert.deepEqual(readView(gateway), [STONE, 6, 13]);
+  }
+  // The placement has not changed the chunk, contrary to its prediction.
+  gateway.sendFrame({ earlyEffects: [{ sequenceNumber: 2n, chunk: { changesBlocks: true } }] });
+
+  assert.deepEqual(readView(gateway), [0, 6, 13]);
+  assert.equal(gateway.client.predictedView.editCount, 0);
+});
+
 test("counts a rejected deposit once when the inventory precedes its reply", async (context) => {
   const gateway = await logIn(context);
   void gateway.client.submitEdit(exchangeItems({ container: CHEST, deposit: { type: STONE, count: 3 } }));

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.client.FakeNetwork.FakeConnection;
 import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.ContainerUpdate;
+import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.protocol.EditReply;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Items;
@@ -60,6 +61,28 @@ class PredictedViewTest {
         assertThat(view.getContainer(CHEST).orElseThrow())
                 .extracting(Items::getCount)
                 .containsExactly(0);
+    }
+
+    /** The edit has changed neither part, contrary to its prediction. */
+    @Test
+    void endsPredictionWithoutSnapshotsAfterReplyWithoutEffects() {
+        view.submit(client, Actions.exchangeItems(CHEST, null, Actions.createItems(STONE, 4)), _ -> {});
+        network.advanceTime(Duration.ZERO);
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addEditReplies(EditReply.newBuilder()
+                        .setSequenceNumber(1)
+                        .setOutcome(Outcome.SAVED)
+                        .setReloadsView(true)));
+        assertThat(view.getContainer(CHEST).orElseThrow().getFirst().getCount()).isEqualTo(6);
+
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addPlayerUpdates(PlayerUpdate.newBuilder().setLastSequenceNumber(1))
+                .addEarlyEffects(EarlyEffect.newBuilder()
+                        .setSequenceNumber(1)
+                        .setChunk(ChunkEffect.newBuilder().addContainerIndexes(0))));
+
+        assertThat(view.getContainer(CHEST).orElseThrow().getFirst().getCount()).isEqualTo(10);
+        assertThat(view.getPredictedEditCount()).isZero();
     }
 
     @Test

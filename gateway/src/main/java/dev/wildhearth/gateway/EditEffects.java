@@ -37,7 +37,7 @@ record EditEffects(
             completed.deltas().forEach(committed -> summaries.add(DeltaSummary.of(committed.delta())));
             reporter.completeReply(reply, summaries);
             if (summaries.isEmpty() && completed.outcome().status() == Outcome.Status.SAVED) {
-                reply.setReloadsView(true);
+                reporter.markUnlisted(reply);
                 viewer.reloadView(completed.position(), reply.getSequenceNumber());
             }
         }

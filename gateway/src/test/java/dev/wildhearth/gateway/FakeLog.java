@@ -44,13 +44,13 @@ final class FakeLog {
     }
 
     void commit(ResourceId resourceId, Mutation... mutations) {
+        commitWithCause(resourceId, new ResourceDelta.Cause(0, 0, 0, 1), mutations);
+    }
+
+    void commitWithCause(ResourceId resourceId, ResourceDelta.Cause cause, Mutation... mutations) {
         Resource resource = getResource(resourceId);
         var delta = new ResourceDelta(
-                resourceId,
-                resource.getVersion() + 1,
-                new FencingToken(1),
-                new ResourceDelta.Cause(0, 0, 0, 1),
-                List.of(mutations));
+                resourceId, resource.getVersion() + 1, new FencingToken(1), cause, List.of(mutations));
         resource.apply(delta);
         deltas.add(delta);
     }

@@ -12,6 +12,7 @@ import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.SimulatedChunkCache;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.world.Terrain;
+import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
@@ -43,15 +44,25 @@ class ChunkCacheTest {
 
     @Test
     void downloadsNoChunkThatDiffersOnlyInItsCompaction() {
+        var changeCountsByChunk = new HashMap<ChunkCache.Coordinates, Integer>();
         ClientSettings settings = ClientSettings.DEFAULTS
                 .withViewRadiusChunks(1)
-                .withChunkCache(createBrokenCache(ChunkCacheTest::compactChunk));
+                .withChunkCache(createBrokenCache(chunk -> {
+                    changeCountsByChunk.put(
+                            new ChunkCache.Coordinates(chunk.getChunkX(), chunk.getChunkZ()),
+                            chunk.getBlockChangesCount());
+                    return compactChunk(chunk);
+                }));
         try (var cluster = new TestCluster()) {
             PlayerClient player = cluster.startClient(1, settings);
             cluster.runMillis(2000);
             cluster.saveEdit(player, Town.changeAllChunks());
             cluster.runMillis(500);
             player.getSdk().close();
+            assertThat(changeCountsByChunk.values())
+                    .as("cached chunks whose compaction differs from the gateway's encoding")
+                    .filteredOn(changeCount -> changeCount > 0)
+                    .hasSameSizeAs(Town.listCorners(0));
             long snapshotCount = cluster.servers.sumMetric("gateway_chunk_snapshots_total");
 
             PlayerClient successor = cluster.startClient(1, settings);

@@ -3,6 +3,7 @@ package dev.wildhearth.gateway.view;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.protocol.CachedChunks;
+import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.ChunkVersion;
 import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.ServerFrame;
@@ -45,6 +46,9 @@ final class ChunkView {
     private final boolean hasPackedDeltas;
     private final ChangeReader<ChunkEntry> reader;
     private final AreaReporter areaReporter;
+
+    /** A subset of the synchronized chunks. */
+    private final UnconfirmedParts<ChunkEntry> unconfirmedChunks = new UnconfirmedParts<>();
 
     /**
      * By chunk id, for edited chunks, until they are compared. A client's cache outlives a history that an operator
@@ -224,10 +228,39 @@ final class ChunkView {
         return true;
     }
 
-    void reloadChunks(long newMinPosition) {
+    /** Makes {@link #confirmChunks} report each chunk once it includes {@code newMinPosition}, and so the given edit. */
+    void reloadChunks(long newMinPosition, long sequenceNumber) {
         minPosition = Math.max(minPosition, newMinPosition);
-        for (int cell = 0; cell < entries.length; cell++) {
-            stopDeltas(cell);
+        synchronizedCells.stream()
+                .forEach(cell -> unconfirmedChunks.addPart(requireNonNull(entries[cell]), sequenceNumber));
+    }
+
+    boolean hasUnconfirmedChunks() {
+        return !unconfirmedChunks.isEmpty();
+    }
+
+    /** A confirmation discards a chunk's block data, so a chunk that has any gets effects instead. */
+    void confirmChunks(FrameBuilder frame, SnapshotBudget budget) {
+        if (unconfirmedChunks.isEmpty() || hasUnsentChanges()) {
+            return;
+        }
+        for (ChunkEntry entry : unconfirmedChunks.listParts()) {
+            if (!budget.hasRemaining() || !cache.hasReached(entry, minPosition)) {
+                continue;
+            }
+            int startBytes = frame.getSizeBytes();
+            ChunkEffect effect = ChunkEffect.newBuilder()
+                    .setChunkX(entry.chunkId.getChunkX())
+                    .setChunkZ(entry.chunkId.getChunkZ())
+                    .setChangesBlocks(true)
+                    .build();
+            if (entry.publicData != null && unconfirmedChunks.tryWriteEffects(entry, effect, frame)) {
+                budget.consume(frame.getSizeBytes() - startBytes);
+            } else {
+                writeConfirmation(entry, frame);
+                writeBlockData(entry, frame, budget);
+            }
+            unconfirmedChunks.removePart(entry);
         }
     }
 
@@ -250,9 +283,7 @@ final class ChunkView {
             return false;
         }
         if (clientVersions[cell] == entry.getBlockVersion()) {
-            writeChunkVersion(
-                    frame, ServerFrame.CONFIRMED_CHUNKS_FIELD_NUMBER, chunkX, chunkZ, entry.getBlockVersion());
-            service.getMetrics().confirmations().increment();
+            writeConfirmation(entry, frame);
         } else {
             ChunkContents contents = cache.findContents(entry);
             if (contents == null || !budget.hasRemaining()) {
@@ -263,15 +294,29 @@ final class ChunkView {
             allowance.chargeBytes(snapshotBytes);
             service.getMetrics().snapshots().increment();
         }
+        writeBlockData(entry, frame, budget);
+        frame.includePosition(entry.getPosition());
+        synchronizedCells.set(cell);
+        reader.subscribe(entry.getBlockLog(hasPackedDeltas));
+        return true;
+    }
+
+    private void writeConfirmation(ChunkEntry entry, FrameBuilder frame) {
+        writeChunkVersion(
+                frame,
+                ServerFrame.CONFIRMED_CHUNKS_FIELD_NUMBER,
+                entry.chunkId.getChunkX(),
+                entry.chunkId.getChunkZ(),
+                entry.getBlockVersion());
+        service.getMetrics().confirmations().increment();
+    }
+
+    private void writeBlockData(ChunkEntry entry, FrameBuilder frame, SnapshotBudget budget) {
         if (entry.publicData != null) {
             int dataBytes = entry.publicData.writeEntries(frame);
             budget.consume(dataBytes);
             allowance.chargeBytes(dataBytes);
         }
-        frame.includePosition(entry.getPosition());
-        synchronizedCells.set(cell);
-        reader.subscribe(entry.getBlockLog(hasPackedDeltas));
-        return true;
     }
 
     /** Marks an offered copy that differs as outdated. Returns false if the comparison must wait. */
@@ -313,6 +358,7 @@ final class ChunkView {
     private void markOutdated(ChunkEntry entry) {
         int cell = getCell(entry.chunkId.getChunkX(), entry.chunkId.getChunkZ());
         synchronizedCells.clear(cell);
+        unconfirmedChunks.removePart(entry);
         clientVersions[cell] = OUTDATED_COPY;
         service.getMetrics().resynchronizations().increment();
     }
@@ -321,6 +367,7 @@ final class ChunkView {
         if (synchronizedCells.get(cell)) {
             ChunkEntry entry = requireNonNull(entries[cell]);
             synchronizedCells.clear(cell);
+            unconfirmedChunks.removePart(entry);
             clientVersions[cell] =
                     reader.unsubscribe(entry.getBlockLog(hasPackedDeltas)) ? entry.getBlockVersion() : OUTDATED_COPY;
         }

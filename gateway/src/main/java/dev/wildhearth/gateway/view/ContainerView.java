@@ -2,6 +2,7 @@ package dev.wildhearth.gateway.view;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.wildhearth.protocol.ChunkEffect;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.world.Actor;
@@ -39,12 +40,16 @@ final class ContainerView {
 
     private final Map<BlockPosition, ChangeLog<BlockPosition>> logs = new HashMap<>();
 
+    /** A subset of the keys of {@code logs}. */
+    private final UnconfirmedParts<BlockPosition> unconfirmedContainers = new UnconfirmedParts<>();
+
     ContainerView(ChunkCache cache, Predicate<ChunkEntry> mayShow, ViewAllowance allowance, Runnable flushRequester) {
         this.cache = cache;
         this.mayShow = mayShow;
         this.allowance = allowance;
         reader = new ChangeReader<>(ServerFrame.CONTAINER_UPDATES_FIELD_NUMBER, flushRequester, position -> {
             logs.remove(position);
+            unconfirmedContainers.removePart(position);
             pendingPositions.add(position);
         });
     }
@@ -63,8 +68,12 @@ final class ContainerView {
         return true;
     }
 
-    void reloadContainers(long minLogPosition) {
-        entries.keySet().forEach(position -> tryOpenContainer(position, minLogPosition));
+    /** Makes a flush report each container once it includes {@code minLogPosition}, and so the given edit. */
+    void reloadContainers(long minLogPosition, long sequenceNumber) {
+        minLogPositions.replaceAll((_, previous) -> Math.max(previous, minLogPosition));
+        entries.keySet().stream()
+                .filter(logs::containsKey)
+                .forEach(position -> unconfirmedContainers.addPart(position, sequenceNumber));
     }
 
     void closeContainer(BlockPosition position) {
@@ -95,15 +104,20 @@ final class ContainerView {
     }
 
     boolean hasPendingContainers() {
-        return !pendingPositions.isEmpty();
+        return !pendingPositions.isEmpty() || !unconfirmedContainers.isEmpty();
     }
 
     void writeUpdates(FrameBuilder frame, Actor actor, boolean isCongested) {
         reader.drainChanges(frame, isCongested);
-        if (isCongested || pendingPositions.isEmpty()) {
+        if (isCongested || !hasPendingContainers()) {
             return;
         }
         int sizeLimitBytes = frame.getSizeBytes() + SNAPSHOT_BYTES_PER_FLUSH;
+        for (BlockPosition position : unconfirmedContainers.listParts()) {
+            if (frame.getSizeBytes() < sizeLimitBytes) {
+                confirmContainer(position, frame);
+            }
+        }
         for (BlockPosition position : List.copyOf(pendingPositions)) {
             if (frame.getSizeBytes() < sizeLimitBytes) {
                 answerOpenRequest(position, actor, frame);
@@ -113,6 +127,25 @@ final class ContainerView {
 
     void close() {
         List.copyOf(entries.keySet()).forEach(this::closeContainer);
+    }
+
+    /** All changes of the container must have been written. */
+    private void confirmContainer(BlockPosition position, FrameBuilder frame) {
+        ChunkEntry entry = requireNonNull(entries.get(position));
+        if (!cache.hasReached(entry, requireNonNull(minLogPositions.get(position)))) {
+            return;
+        }
+        ChunkEffect effect = ChunkEffect.newBuilder()
+                .setChunkX(entry.chunkId.getChunkX())
+                .setChunkZ(entry.chunkId.getChunkZ())
+                .addContainerIndexes(position.getBlockIndex())
+                .build();
+        if (unconfirmedContainers.tryWriteEffects(position, effect, frame)) {
+            unconfirmedContainers.removePart(position);
+        } else {
+            stopChanges(position);
+            pendingPositions.add(position);
+        }
     }
 
     private void answerOpenRequest(BlockPosition position, Actor actor, FrameBuilder frame) {
@@ -169,6 +202,7 @@ final class ContainerView {
         ChangeLog<BlockPosition> log = logs.remove(position);
         if (log != null) {
             reader.unsubscribe(log);
+            unconfirmedContainers.removePart(position);
         }
     }
 

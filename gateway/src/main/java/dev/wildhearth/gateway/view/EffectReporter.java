@@ -13,8 +13,9 @@ import java.util.function.Consumer;
 
 /**
  * Tells a predicting client which versions include its edits, before it is shown any of those versions. A reply lists
- * its edit's effects. A delta that a store delivers before the reply is announced by itself. A store's snapshot does not
- * say whose edits it includes, so it is withheld until all of this player's edits up to its position are answered.
+ * its edit's effects. A delta that a store delivers before the reply, or after a reply that listed none, is announced by
+ * itself. A store's snapshot does not say whose edits it includes, so it is withheld until all of this player's edits up
+ * to its position are answered.
  */
 public final class EffectReporter {
     private final ViewSource source;
@@ -23,6 +24,9 @@ public final class EffectReporter {
 
     private long lastAdmitted;
     private long lastAnswered;
+
+    /** The last saved edit whose reply could not list its effects, or 0. */
+    private long lastUnlisted;
 
     /** Every edit of the player up to this log position is answered. */
     private long answeredPosition;
@@ -59,10 +63,16 @@ public final class EffectReporter {
         }
     }
 
+    /** Marks {@code reply} as one that cannot list its edit's effects. They are announced as they arrive. */
+    public void markUnlisted(EditReply.Builder reply) {
+        lastUnlisted = reply.setReloadsView(true).getSequenceNumber();
+    }
+
     /** {@code delta} is of a chunk, and one of the player's edits has caused it. */
     void reportDelta(ResourceDelta delta) {
         long sequenceNumber = delta.cause().sequenceNumber();
-        if (sequenceNumber > lastAnswered && sequenceNumber <= lastAdmitted) {
+        boolean isUnanswered = sequenceNumber > lastAnswered && sequenceNumber <= lastAdmitted;
+        if (isUnanswered || (sequenceNumber > 0 && sequenceNumber <= lastUnlisted)) {
             earlyEffectSink.accept(EarlyEffect.newBuilder()
                     .setSequenceNumber(sequenceNumber)
                     .setChunk(describeDelta(DeltaSummary.of(delta)))

@@ -94,6 +94,14 @@ public final class PlayerEntry {
         return fields.getSerializedSize();
     }
 
+    /** Appends an update without changes, for a reader that has all of them. It says which edits the record includes. */
+    void writeSequenceNumber(FrameBuilder frame) {
+        PlayerUpdate.Builder update = createHeader()
+                .addAllUnsavedSequenceNumbers(requireNonNull(playerRecord).listUnsavedNumbersAfter(publishedNumber));
+        frame.append(ServerFrame.newBuilder().addPlayerUpdates(update).build());
+        frame.includePosition(position);
+    }
+
     private void publishChanges(ResourceDelta delta) {
         PlayerUpdate.Builder changes = PlayerUpdate.newBuilder();
         for (Mutation mutation : delta.mutations()) {

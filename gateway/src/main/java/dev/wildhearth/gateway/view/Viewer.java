@@ -38,8 +38,9 @@ public final class Viewer {
     private long deferralEndNanos;
     private boolean needsPlayerSnapshot = true;
 
-    /** The player's snapshot waits until it includes this edit. */
-    private long minSequenceNumber;
+    /** The client has yet to learn that its inventory includes this edit, or 0. */
+    private long unconfirmedSequenceNumber;
+
     /** These two let most flushes skip the views that have nothing to do, and so their cache misses. */
     private boolean needsChunks = true;
 
@@ -135,16 +136,12 @@ public final class Viewer {
         return containers.tryOpenContainer(position, minLogPosition);
     }
 
-    /** Confirms or replaces every part of the view again, once it includes the given edit. */
+    /** Tells the client of each part of the view once that includes the given edit. Changes continue meanwhile. */
     public void reloadView(long minLogPosition, long sequenceNumber) {
-        chunks.reloadChunks(minLogPosition);
-        containers.reloadContainers(minLogPosition);
+        chunks.reloadChunks(minLogPosition, sequenceNumber);
+        containers.reloadContainers(minLogPosition, sequenceNumber);
         needsChunks = true;
-        minSequenceNumber = sequenceNumber;
-        if (!needsPlayerSnapshot) {
-            playerReader.unsubscribe(player.log);
-            needsPlayerSnapshot = true;
-        }
+        unconfirmedSequenceNumber = sequenceNumber;
     }
 
     public void closeContainer(BlockPosition position) {
@@ -174,13 +171,16 @@ public final class Viewer {
             hasOpenContainers = !containers.isEmpty();
         }
         playerReader.drainChanges(frame, isCongested);
-        if (needsPlayerSnapshot
-                && !isCongested
-                && allowance.hasRemaining()
-                && requireNonNull(player.findRecord()).getLastSequenceNumber() >= minSequenceNumber) {
+        if (needsPlayerSnapshot && !isCongested && allowance.hasRemaining()) {
             needsPlayerSnapshot = false;
             allowance.chargeBytes(player.writeSnapshot(frame));
             playerReader.subscribe(player.log);
+        }
+        if (unconfirmedSequenceNumber != 0
+                && !needsPlayerSnapshot
+                && requireNonNull(player.findRecord()).getLastSequenceNumber() >= unconfirmedSequenceNumber) {
+            unconfirmedSequenceNumber = 0;
+            player.writeSequenceNumber(frame);
         }
     }
 
@@ -194,7 +194,9 @@ public final class Viewer {
             if (allowance.hasRemaining() && !(nowNanos < deferralEndNanos && loginBacklog.hasBacklog(nowNanos))) {
                 chunks.loadChunks(frame, budget, nowNanos);
             }
-            needsChunks = hasHeldChanges || !isAreaCurrent || chunks.getMissingCount() > 0;
+            chunks.confirmChunks(frame, budget);
+            needsChunks =
+                    hasHeldChanges || !isAreaCurrent || chunks.getMissingCount() > 0 || chunks.hasUnconfirmedChunks();
             if (!needsChunks) {
                 budget.finishLoad();
             } else if (budget.isLinkCapacityExhausted()) {
@@ -208,7 +210,7 @@ public final class Viewer {
                 && allowance.hasRemaining()) {
             isLoadScheduled = loadScheduler.tryScheduleFlush(this::continueLoad);
         }
-        if (isLoading() || hasHeldChanges || needsPlayerSnapshot) {
+        if (isLoading() || hasHeldChanges || needsPlayerSnapshot || unconfirmedSequenceNumber != 0) {
             flushRequester.run();
         }
     }
