@@ -14,4 +14,5 @@ first checksum differs, for at most 4 chunks per batch, and keeps it until the n
 **Cost:** A client decodes each edited chunk that it offers, and sends 4 more bytes per chunk. Not timed.
 
 **Tests:** `ChunkCacheTest.downloadsNoChunkThatDiffersOnlyInItsCompaction`, which fails if the gateway ignores the new checksum, and
-"offers the documented checksum of a chunk and its deltas" in `data-usage.test.ts`.
+"offers the documented checksum of a chunk and its deltas" in `data-usage.test.ts`, which fails if the client omits it. The first also
+asserts that the cached copies had block changes, since otherwise both encodings would be equal.

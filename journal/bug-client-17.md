@@ -10,4 +10,5 @@ dropped pending edits without a warning.
 **Fix:** `arrangeStacks` keeps each item at its index, and reuses a vacated index only when no other is left. The browser
 asks before it unloads a page with pending edits.
 
-**Test:** "keeps each item at its index when another leaves or arrives" in `input.test.ts`.
+**Test:** "keeps each item at its index when another leaves or arrives" in `input.test.ts`. In the browser test, "moves only the chosen
+stack at a double click" and "lists an edit that was unanswered when the guest left" each fail when their part of the fix is removed.

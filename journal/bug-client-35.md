@@ -6,4 +6,5 @@ Found by the independent, model-run tester `v3`. A rollback lost a player's tele
 
 **Fix.** A change of history ends each connection that has seen a teleport, and its client resumes. A hello from another history completes no teleport.
 
-**Test.** `LogRollbackTest.appliesTeleportAfterLostOne`. One of its two cases failed before the fix; a hello with exactly the recurring number has only the tester's script.
+**Test.** `LogRollbackTest.appliesTeleportAfterLostOne`. Its connected case failed before the fix. For a hello with exactly the recurring number,
+`EditOriginTest.appliesTeleportWhoseNumberClientHasSeenInOtherHistory` fails without the fix.

@@ -17,4 +17,5 @@ The record is a mutation, because copies that replay deltas of an earlier releas
 **Cost:** Three varints per container in a chunk's state, and up to two per expected block.
 
 **Tests:** "sends the checksum of a chain reaction at the world's edge" and "states the versions in which it saw a block and its
-open container" in `prediction.test.ts`, and `ReplacedContainerTest`.
+open container" in `prediction.test.ts`, `ReplacedContainerTest`, and "refuses a late deposit and a late break after another guest replaced the chest"
+in the console's browser test. Each fails when its part of the fix is removed.

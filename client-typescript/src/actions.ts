@@ -116,7 +116,17 @@ export const exchangeItems = defineAction(ActionId.EXCHANGE_ITEMS, ExchangeItems
 
 export const grantItems = defineAction(ActionId.GRANT_ITEMS, GrantItemsSchema);
 export const offerTrade = defineAction(ActionId.OFFER_TRADE, OfferTradeSchema);
-export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema);
+export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema, ({ senderId, offerId }, view) => {
+  const offer = view.findTradeOffer(senderId);
+  if (offer?.offerId !== offerId) return {};
+  return {
+    prediction: {
+      removals: listChanges(undefined, ...offer.requested),
+      additions: listChanges(undefined, ...offer.offered),
+      exclusionKey: `trade/${senderId}/${offerId}`,
+    },
+  };
+});
 export const cancelTrade = defineAction(ActionId.CANCEL_TRADE, CancelTradeSchema, (action, view) => {
   action.offerId ||= view.findTradeOffer(action.senderId)?.offerId ?? 0n;
   return { payload: toBinary(CancelTradeSchema, action) };

@@ -18,6 +18,8 @@ export interface EditResult {
   /** "unknown" means that the client closed first, so the edit may or may not have been applied. */
   status: "saved" | "rejected" | "expired" | "notSent" | "unknown";
   reason: string;
+  /** Absent if the edit was never sent. That of an `offerTrade` is the offer's id. */
+  sequenceNumber?: bigint;
   /** Set by the action's rule. */
   payload?: Uint8Array;
 }
@@ -61,6 +63,10 @@ export class EditWindow {
     for (const edit of this.pendingEdits) {
       if (edit.sequenceNumber === undefined) edit.deadlineUnixMillis ??= deadlineUnixMillis;
     }
+  }
+
+  get editCount(): number {
+    return this.pendingEdits.length;
   }
 
   addEdit(action: Action, origin?: Waypoint, onNumbered?: PendingEdit["onNumbered"]): Promise<EditResult> {
@@ -159,13 +165,14 @@ export class EditWindow {
   applyReply(reply: EditReply): void {
     const status = FINAL_STATUSES.get(reply.outcome);
     const index = this.pendingEdits.findIndex((edit) => edit.sequenceNumber === reply.sequenceNumber);
+    const { reason, sequenceNumber, payload } = reply;
     if (status && index >= 0)
-      this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason: reply.reason, payload: reply.payload });
+      this.pendingEdits.splice(index, 1)[0]?.resolve({ status, reason, sequenceNumber, payload });
   }
 
   abandonEdits(reason: string): void {
-    for (const edit of this.pendingEdits.splice(0)) {
-      edit.resolve({ status: edit.sequenceNumber === undefined ? "notSent" : "unknown", reason });
+    for (const { resolve, sequenceNumber } of this.pendingEdits.splice(0)) {
+      resolve({ status: sequenceNumber === undefined ? "notSent" : "unknown", reason, sequenceNumber });
     }
   }
 

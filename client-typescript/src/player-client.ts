@@ -60,6 +60,7 @@ const FEATURES: Feature[] = [
 ];
 const TICK_MILLIS = 1000;
 const PACING_INTERVAL_MILLIS = 20;
+const MAX_CONTAINERS_PER_FRAME = 32;
 const MAX_POSE_STATE_BYTES = 32;
 const MAX_SILENT_TICKS = 5;
 /** Replaces `MAX_SILENT_TICKS` from a login's timeout until the next welcome. */
@@ -96,7 +97,7 @@ export class PlayerClient {
   private pose?: { yaw: number; pitch: number; state: Uint8Array };
   private isPoseSent = false;
   private unsentCloses: Position[] = [];
-  private readonly tickTimer = setInterval(() => this.runTick(), TICK_MILLIS);
+  private readonly tickTimer: ReturnType<typeof setInterval>;
   private reconnectTimer?: ReturnType<typeof setTimeout>;
   private connection?: Connection;
   private cursor?: Uint8Array;
@@ -124,6 +125,11 @@ export class PlayerClient {
   private canChangeRadius = false;
 
   constructor(private readonly options: ClientOptions) {
+    validateRadius(options.viewRadiusChunks);
+    const { maxEditAgeMillis = 0 } = options;
+    if (!(maxEditAgeMillis >= 0 && maxEditAgeMillis <= Number.MAX_SAFE_INTEGER))
+      throw new RangeError(`maxEditAgeMillis must be from 0 to 2^53-1: maxEditAgeMillis=${maxEditAgeMillis}`);
+    this.tickTimer = setInterval(() => this.runTick(), TICK_MILLIS);
     this.gateways = new GatewayList(options.connect, options.connectTo);
     this.viewRadiusChunks = options.viewRadiusChunks;
     this.cachedView =
@@ -139,9 +145,12 @@ export class PlayerClient {
     const expectedBlocks = action.expectedBlocks ?? intent?.expectedBlocks;
     const payload = intent?.payload ?? action.payload;
     const origin = this.position && this.path.createWaypoint(this.position);
+    const { editCount } = this.edits;
     const result = this.edits.addEdit({ ...action, payload, expectedBlocks }, origin, (number) =>
       predicted.markSent(number),
     );
+    // The next edit's expectations must not come from a refused one.
+    if (this.edits.editCount === editCount) this.predictedView.removeEdit(predicted);
     void result.then(({ status }) => {
       if (status === "saved") return;
       this.predictedView.removeEdit(predicted);
@@ -178,9 +187,7 @@ export class PlayerClient {
   }
 
   setViewRadius(radiusChunks: number): void {
-    if (!Number.isInteger(radiusChunks) || radiusChunks < 0 || radiusChunks >= 2 ** 32) {
-      throw new RangeError(`radiusChunks must be an unsigned 32-bit integer: radiusChunks=${radiusChunks}`);
-    }
+    validateRadius(radiusChunks);
     this.viewRadiusChunks = radiusChunks;
     this.sendRequests();
   }
@@ -199,6 +206,7 @@ export class PlayerClient {
   }
 
   close(reason = ""): void {
+    if (this.state === "closed") return;
     this.state = "closed";
     this.closeReason = reason;
     clearInterval(this.tickTimer);
@@ -412,6 +420,7 @@ export class PlayerClient {
     if (this.state === "closed") return;
     this.closeConnections();
     this.state = "connecting";
+    this.nearbyPlayers.clear();
     clearTimeout(this.reconnectTimer);
     this.reconnectTimer = setTimeout(() => this.startLogin(), minDelayMillis + Math.random() * this.backoffMillis);
     this.backoffMillis = Math.min(2 * this.backoffMillis, MAX_BACKOFF_MILLIS);
@@ -447,7 +456,11 @@ export class PlayerClient {
     for (const query of this.queries.takeSendableQueries()) this.sendFrame({ queries: [query] });
     if (this.pose && !this.isPoseSent) this.sendFrame({ pose: this.pose });
     this.isPoseSent = true;
-    if (this.unsentCloses.length > 0) this.sendFrame({ closeContainers: this.unsentCloses.splice(0) });
+    while (this.unsentCloses.length > 0) {
+      // No open may overtake a close.
+      if (!this.pacer.canSend()) return;
+      this.sendFrame({ closeContainers: this.unsentCloses.splice(0, MAX_CONTAINERS_PER_FRAME) });
+    }
     if (this.state === "connected" && this.sentRadiusChunks !== this.viewRadiusChunks) {
       this.sentRadiusChunks = this.viewRadiusChunks;
       if (this.canChangeRadius) this.sendFrame({ viewRadiusChunks: this.viewRadiusChunks });
@@ -461,8 +474,8 @@ export class PlayerClient {
         if (!edit) break;
         this.sendFrame({ edits: [edit] });
       }
-      if (this.unsentOpens.length > 0 && isSamePosition(this.gatewayPosition, this.position)) {
-        this.sendFrame({ openContainers: this.unsentOpens.splice(0) });
+      while (this.unsentOpens.length > 0 && isSamePosition(start, this.position) && this.pacer.canSend()) {
+        this.sendFrame({ openContainers: this.unsentOpens.splice(0, MAX_CONTAINERS_PER_FRAME) });
       }
       const origin = this.edits.findNextOrigin();
       const destination = origin ?? this.path.createWaypoint(this.position);
@@ -490,6 +503,12 @@ export class PlayerClient {
     const bytes = toBinary(ClientFrameSchema, message);
     this.pacer.recordFrame(message, bytes.length);
     this.connection?.send(bytes);
+  }
+}
+
+function validateRadius(radiusChunks: number): void {
+  if (!Number.isInteger(radiusChunks) || radiusChunks < 0 || radiusChunks >= 2 ** 32) {
+    throw new RangeError(`radiusChunks must be an unsigned 32-bit integer: radiusChunks=${radiusChunks}`);
   }
 }
 

@@ -79,7 +79,9 @@ export class PredictedView implements VisibleWorld {
   }
 
   addEdit(prediction: Prediction): PredictedEdit {
-    const edit = new PredictedEdit(copyPrediction(prediction));
+    const { exclusionKey } = prediction;
+    const isExcluded = exclusionKey && [...this.edits].some((edit) => edit.prediction.exclusionKey === exclusionKey);
+    const edit = new PredictedEdit(isExcluded ? { exclusionKey } : copyPrediction(prediction));
     this.edits.add(edit);
     this.state = undefined;
     return edit;

@@ -15,6 +15,8 @@ export interface Prediction {
   blocks?: { position: Position; blockType: number }[];
   removals?: ItemChange[];
   additions?: ItemChange[];
+  /** Of the pending edits with one key, at most one is saved, so only the first is predicted. */
+  exclusionKey?: string;
 }
 
 /** What a player sees. Each method returns undefined for something that has not arrived. */
@@ -29,7 +31,7 @@ export interface VisibleWorld {
 }
 
 /** Returns a copy that shares no object with `prediction`. */
-export function copyPrediction({ blocks, removals, additions }: Prediction): Prediction {
+export function copyPrediction({ blocks, removals, additions, exclusionKey }: Prediction): Prediction {
   const copyChange = ({ container, items: { type, count, uniqueId } }: ItemChange) => ({
     container: container && copyPosition(container),
     items: { type, count, uniqueId },
@@ -38,6 +40,7 @@ export function copyPrediction({ blocks, removals, additions }: Prediction): Pre
     blocks: blocks?.map(({ position, blockType }) => ({ position: copyPosition(position), blockType })),
     removals: removals?.map(copyChange),
     additions: additions?.map(copyChange),
+    exclusionKey,
   };
 }
 

@@ -23,9 +23,10 @@ export class QueryWindow {
   private lastRequestId = 0n;
 
   addQuery(queryId: number, payload: Uint8Array): Promise<QueryResult> {
-    if (queryId !== queryId >>> 0 || payload.length > MAX_PAYLOAD_BYTES || this.pending.length >= MAX_PENDING_QUERIES) {
+    const isValid = queryId === queryId >>> 0 && payload.length <= MAX_PAYLOAD_BYTES;
+    if (!isValid || this.pending.length >= MAX_PENDING_QUERIES) {
       const reason = `limit exceeded: queryId=${queryId} payloadBytes=${payload.length} pendingQueries=${this.pending.length}`;
-      return Promise.resolve({ status: "rejected", reason, payload: new Uint8Array() });
+      return Promise.resolve({ status: isValid ? "unavailable" : "rejected", reason, payload: new Uint8Array() });
     }
     return new Promise((resolve) =>
       this.pending.push({

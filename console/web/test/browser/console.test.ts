@@ -299,6 +299,75 @@ test("console", { timeout: TEST_TIMEOUT_MILLIS }, async (context) => {
     await tab.close();
   });
 
+  const joinAsGuest = async (tab: Page, guestNumber: number) => {
+    await tab.goto(address);
+    await tab.fill("#guest-number", String(guestNumber));
+    await tab.getByRole("button", { name: "Join here" }).click();
+    await tab.click("#grant-items");
+    await waitForText(tab, "#play-message", "Get starter items: saved");
+    await waitForText(tab, "#guest-position", /\d+, \d+, \d+/);
+  };
+  /** A click does nothing until the column's chunk has arrived. */
+  const clickLoadedColumn = async (tab: Page, offsetX: number) => {
+    do await clickColumn(tab, offsetX);
+    while (await tab.locator("#play-message", { hasText: "has not arrived" }).count());
+  };
+
+  await context.test("refuses a late deposit and a late break after another guest replaced the chest", async () => {
+    const [owner, visitor] = [await createPage(), await createPage()];
+    const heldFrames: (() => void)[] = [];
+    let holdsEdits = false;
+    await visitor.routeWebSocket(/\/play/, (socket) => {
+      const server = socket.connectToServer();
+      socket.onMessage((message) => {
+        if (holdsEdits && fromBinary(protocol.ClientFrameSchema, Buffer.from(message)).edits.length > 0)
+          heldFrames.push(() => server.send(message));
+        else server.send(message);
+      });
+    });
+    await joinAsGuest(owner, 8);
+    await findStack(owner, "#inventory", "Shared chest × 4").click();
+    await clickLoadedColumn(owner, 3);
+    await waitForText(owner, "#play-message", "Place Shared chest: saved");
+    await joinAsGuest(visitor, 9);
+    await clickLoadedColumn(visitor, 3);
+    await visitor.locator("#container button").first().waitFor();
+
+    holdsEdits = true;
+    await findStack(visitor, "#inventory", "Planks × 64").click();
+    await visitor.click("#close-container");
+    await clickColumn(visitor, 3, "right");
+    await waitForText(visitor, "#play-message", "Break block: pending");
+    await clickColumn(owner, 3, "right");
+    await waitForText(owner, "#play-message", "Break block: saved");
+    await clickColumn(owner, 3);
+    await waitForText(owner, "#play-message", "Place Shared chest: saved");
+    holdsEdits = false;
+    for (const sendFrame of heldFrames) sendFrame();
+
+    await waitForText(visitor, "#failed-edits", "Deposit 64 Planks: refused (container was replaced)");
+    await waitForText(visitor, "#failed-edits", "Break block: refused (container was replaced)");
+    await findStack(visitor, "#inventory", "Planks × 64").waitFor();
+    await Promise.all([owner.close(), visitor.close()]);
+  });
+
+  await context.test("moves only the chosen stack at a double click", async () => {
+    const tab = await createPage();
+    await joinAsGuest(tab, 10);
+    await findStack(tab, "#inventory", "Chest × 4").click();
+    await clickLoadedColumn(tab, 5);
+    await waitForText(tab, "#play-message", "Place Chest: saved");
+    await clickColumn(tab, 5);
+    await tab.locator("#container button").first().waitFor();
+
+    await findStack(tab, "#inventory", "Bricks × 64").dblclick();
+
+    await waitForText(tab, "#play-message", /Deposit .*: saved/);
+    assert.deepEqual(await tab.locator("#container button:enabled").allTextContents(), ["64"]);
+    await findStack(tab, "#container", "Bricks × 64").waitFor();
+    await tab.close();
+  });
+
   await context.test("zooms out to the whole world with a bounded number of tiles", async () => {
     const tileUrls = new Set<string>();
     page.on("response", (response) => {

@@ -188,6 +188,10 @@ public final class WildhearthClient {
 
     /** Logs out. Unresolved edits are reported as unknown or not sent. */
     public void close() {
+        // The logout saves the last move. One that follows a queued edit is dropped with it.
+        if (window.getQueuedCount() == 0) {
+            sender.flushRequests();
+        }
         terminate(Disconnect.newBuilder().setMessage(CLOSED_REASON).build());
     }
 

@@ -63,6 +63,15 @@ class WildhearthClientTest {
     }
 
     @Test
+    void sendsMoveThatDirectlyPrecedesLogout() {
+        client.moveTo(POSITION);
+
+        client.close();
+
+        assertThat(connection.frames).map(ClientFrame::getMove).contains(POSITION);
+    }
+
+    @Test
     void sendsEditOnlyWhenWindowHasSpace() {
         submitEdits(5);
         assertThat(connection.takeSequenceNumbers()).containsExactly(11L, 12L, 13L);

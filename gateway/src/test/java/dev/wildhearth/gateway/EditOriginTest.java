@@ -179,6 +179,24 @@ class EditOriginTest {
         assertThat(player.frames.getFirst().getWelcome().getPosition()).isEqualTo(toPosition(40));
     }
 
+    @Test
+    void appliesTeleportWhoseNumberClientHasSeenInOtherHistory() {
+        player.client.close();
+        fixture.runMillis(1000);
+        teleportPlayer(400);
+        TestClient client = fixture.createClient("1");
+        client.hello
+                .addFeatures(Feature.EDIT_ORIGINS)
+                .setCursor(new GatewayFixture().logIn("1").hello.getCursor())
+                .setTeleportNumber(
+                        fixture.log.getPlayer(1).findPendingTeleport().number());
+
+        client.logIn(0);
+
+        assertThat(client.received.getIsTeleport()).isTrue();
+        assertThat(client.received.getCorrectedPosition()).isEqualTo(toPosition(400));
+    }
+
     private void assertPlayerIsAt(int offsetX) {
         assertThat(player.client.getPosition()).contains(toPosition(offsetX));
         assertThat(fixture.log.getPlayer(1).getPosition()).contains(offsetSpawn(offsetX));

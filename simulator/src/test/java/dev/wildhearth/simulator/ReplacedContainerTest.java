@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
+import dev.wildhearth.client.EditResult;
 import dev.wildhearth.client.VisibleWorld;
+import dev.wildhearth.protocol.ExpectedBlock;
 import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.simulator.workload.PlayerClient;
@@ -16,6 +18,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacedContainerTest {
     private static final Position CHEST = Town.createPosition(2, 240, 2);
@@ -57,6 +60,32 @@ class ReplacedContainerTest {
         }
         cluster.saveEdit(player.client, view.addExpectations(deposit));
         cluster.assertInvariantsHold();
+    }
+
+    /** A chunk's blocks can reach a client before the snapshot that replaces its open container. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rejectsDepositIntoFormerOpenChestAlthoughBlocksAreCurrent(boolean isPredicted) {
+        VisibleWorld view = isPredicted ? player.view : player.client.getView();
+        Action deposit = Actions.exchangeItems(CHEST, createStone(1), null);
+        cluster.saveEdit(neighbor, installEmptyChest());
+        cluster.runMillis(500);
+        player.client.getSdk().openContainer(CHEST);
+        cluster.waitUntil(() -> view.getContainer(CHEST).isPresent());
+        ExpectedBlock formerBlock =
+                view.addExpectations(deposit).expectedBlocks().getFirst();
+        cluster.saveEdits(neighbor, List.of(Actions.breakBlock(CHEST), installEmptyChest()));
+        cluster.runMillis(500);
+        ExpectedBlock currentBlock =
+                view.addExpectations(deposit).expectedBlocks().getFirst();
+        ExpectedBlock mixedBlock = formerBlock.toBuilder()
+                .setChunkVersion(currentBlock.getChunkVersion())
+                .build();
+
+        EditResult result = cluster.runEdit(
+                player.client, new Action(deposit.actionId(), deposit.payload(), CHEST, List.of(mixedBlock)));
+
+        assertThat(result.reason()).startsWith("container was replaced");
     }
 
     @Test
