@@ -156,6 +156,18 @@ class MajorityAuditTest {
                 .isEqualTo(expected.totalsByType());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void scansBeyondTheEndOfAStaleCopy(int storeIndex) {
+        commitEdits();
+        Store staleStore = cluster.stores.get(storeIndex);
+        staleStore.feed.isStalled = true;
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(0, 3));
+        cluster.simulation.runFor(Duration.ofSeconds(1));
+
+        assertThat(scanRecords()).hasSize(11);
+    }
+
     /** A blocked link prevents the comparison that would expose both. */
     @Test
     void givesNewCopyOfWrongSourceNoVote() throws IOException {

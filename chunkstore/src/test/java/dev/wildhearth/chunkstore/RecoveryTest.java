@@ -7,6 +7,8 @@ import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -173,6 +175,26 @@ class RecoveryTest {
         cluster.flushAndTruncateLog();
         store.node.crash();
         store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, 0, new byte[] {-1})));
+
+        store.restartOn(store.rows);
+
+        cluster.assertMatchesLog(store);
+        assertThat(store.getMetric("store_damaged_copies_total")).isEqualTo(1);
+    }
+
+    /** The commit log would take a position beyond its end for a rollback of its own disks, and stop. */
+    @Test
+    void replacesACopyWhoseHeaderHasAnAlteredPosition() throws IOException {
+        cluster.commitRandomEdits(300);
+        cluster.flushAndTruncateLog();
+        store.node.crash();
+        var header = new ByteReader(store.rows.readValue(Table.HEADER, 1, 0));
+        var alteredHeader = new ByteWriter();
+        alteredHeader.writeLong(header.readLong() | 1 << 12);
+        while (header.hasRemaining()) {
+            alteredHeader.writeLong(header.readLong());
+        }
+        store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, 0, alteredHeader.toByteArray())));
 
         store.restartOn(store.rows);
 

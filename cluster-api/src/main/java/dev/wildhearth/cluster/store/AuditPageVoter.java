@@ -58,10 +58,10 @@ record AuditPageVoter(AuditQuery query, boolean requiresAllCopies) implements Ma
             }
             agreed.ifPresent(records::add);
         }
-        // Each store has replaced LATEST_POSITION by its own position.
+        // Each store has replaced LATEST_POSITION by its own position, which may be stale.
         long queryEndPosition = pages.stream()
                 .mapToLong(page -> page.nextQuery().map(AuditQuery::endPosition).orElse(page.endPosition()))
-                .min()
+                .max()
                 .orElseThrow();
         Optional<AuditQuery> nextQuery = Optional.of(query.withPositions(endPosition, queryEndPosition))
                 .filter(_ -> endPosition < queryEndPosition);

@@ -18,7 +18,7 @@ import java.util.Optional;
  */
 public record AuditQuery(
         long afterPosition, long endPosition, long[] positions, long startMillis, long endMillis, DeltaFilter filter) {
-    /** Stands for the store's applied position when the query starts. */
+    /** Stands for the store's applied position when the query starts; in a majority read, for the highest of those. */
     public static final long LATEST_POSITION = Long.MAX_VALUE;
 
     public static final AuditQuery ALL = ofPositions(0, LATEST_POSITION);
