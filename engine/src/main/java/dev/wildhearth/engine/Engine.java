@@ -314,7 +314,9 @@ public final class Engine {
     private ExecutionResult.Rejected describeFailure(Throwable failure) {
         try {
             return createRejection(failure);
-        } catch (RuntimeException | StackOverflowError _) {
+        } catch (OutOfMemoryError e) {
+            throw e;
+        } catch (Throwable _) {
             // A plug-in's exception can override getMessage, getCause and getStackTrace.
             return new ExecutionResult.Rejected("rule failed: its exception cannot be read", true);
         }

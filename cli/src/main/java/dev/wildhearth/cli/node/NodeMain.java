@@ -2,6 +2,7 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
+import dev.wildhearth.cli.plugin.PluginThreads;
 import dev.wildhearth.launcher.ClassArchive;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
@@ -64,7 +65,13 @@ public final class NodeMain {
 
         var replacement = new ProcessReplacement(flags);
         Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> failureHandler.accept(failure));
+        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
+            if (PluginThreads.isCurrentThreadOfPlugin() && !(failure instanceof OutOfMemoryError)) {
+                LOGGER.warn("a plug-in's thread has ended with an exception", failure);
+            } else {
+                failureHandler.accept(failure);
+            }
+        });
         var runtime = new NodeRuntime(
                 directory,
                 node.id(),

@@ -103,11 +103,13 @@ final class RuleGuard {
     private <A, R, E extends Exception> @Nullable R runTimed(
             RuleTimer timer, int usedCheckCount, A argument, Call<A, R, E> call) throws E {
         timer.startCall(ruleId, usedCheckCount);
+        PluginThreads.markCurrentThread(true);
         try {
             return call.runWith(argument);
         } catch (OutOfMemoryError _) {
             throw suspendAfterHeapExhaustion();
         } finally {
+            PluginThreads.markCurrentThread(false);
             if (!timer.tryFinishCall() && !hasExhaustedHeap) {
                 throw timer.hasAllocatedTooMuch() ? suspendAfterHeapExhaustion() : createTimeoutFault();
             }

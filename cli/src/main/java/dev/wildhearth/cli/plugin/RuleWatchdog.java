@@ -32,7 +32,8 @@ final class RuleWatchdog {
         }
         isStarted = true;
         heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
-        Thread.ofPlatform().name("rule-watchdog").daemon().start(this::checkTimers);
+        // It would otherwise inherit the mark of PluginThreads.
+        Thread.ofPlatform().name("rule-watchdog").daemon().inheritInheritableThreadLocals(false).start(this::checkTimers);
     }
 
     RuleTimer getEventLoopTimer() {

@@ -23,6 +23,8 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes with small heaps survive a rule that cannot be aborted, and a machine across a gigabyte of containers. */
 class RuleFaultsIT {
@@ -34,6 +36,23 @@ class RuleFaultsIT {
             public class BlockingPlugin implements GamePlugin, Rule<byte[], ActionTransaction> {
                 public void registerRules(GameRegistry registry) {
                     registry.addAction(1000, this);
+                    var registrationExecutor = java.util.concurrent.Executors.newFixedThreadPool(1);
+                    registrationExecutor.execute(() -> {});
+                    registry.addAction(1001, new Rule<Byte, ActionTransaction>() {
+                        public Byte decodePayload(byte[] payload) {
+                            return payload[0];
+                        }
+
+                        public void apply(Byte kind, ActionTransaction transaction) {
+                            Runnable task = () -> { throw new RejectionException("background failure " + kind); };
+                            switch (kind) {
+                                case 0 -> new Thread(task).start();
+                                case 1 -> Thread.startVirtualThread(task);
+                                case 2 -> java.util.concurrent.ForkJoinPool.commonPool().execute(task);
+                                default -> registrationExecutor.execute(task);
+                            }
+                        }
+                    });
                 }
 
                 public byte[] decodePayload(byte[] payload) {
@@ -78,6 +97,21 @@ class RuleFaultsIT {
                 .isOne();
         assertThat(cluster.countLogLines("acquireUninterruptibly")).isEqualTo(2);
         assertThat(cluster.countLogLines("replacing this process")).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(bytes = {0, 1, 2, 3})
+    void survivesUncaughtExceptionInThreadOfPlugin(byte threadKind) {
+        WildhearthClient player = cluster.connectPlayer(10 + threadKind);
+
+        var result = player.submitAsync(new Action(1001, ByteString.copyFrom(new byte[] {threadKind}), null));
+
+        Polling.waitUntil(
+                () -> cluster.countLogLines("background failure " + threadKind) > 0,
+                RunningCluster.TIMEOUT,
+                () -> "the exception was not logged");
+        assertThat(cluster.countLogLines("terminating after")).isZero();
+        assertThat(awaitResult(result)).matches(EditResult::isSaved);
     }
 
     @Test
