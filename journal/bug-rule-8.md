@@ -11,8 +11,7 @@ Raft state. Each lock replica also fetches the current and the previous version 
 replicas, and try the next node after a damaged copy. `cluster remove` keeps a node until a majority of the remaining
 replicas has the versions that it holds.
 
-A restored world has no deployment: its jars are in the cluster directory's `plugins/`, and not in a node's data directory.
-Its first deployment replicates them as the previous version.
+[rule-19](bug-rule-19.md) extends this to restored worlds.
 
 **Cost.** A lock replica stores up to 16 versions, and hashes two of them every minute on a background thread. A deployment
 fails if no majority of the lock replicas can write the jars.

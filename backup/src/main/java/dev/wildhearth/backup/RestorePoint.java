@@ -87,12 +87,18 @@ public final class RestorePoint {
 
     /** Returns the jars that the workers ran at this point. */
     List<Path> verifyPluginJars() throws IOException {
-        for (PluginActivation activation : listActivations().reversed()) {
-            if (includesTime(activation.wallClockMillis())) {
-                return getPluginArchive().verifyJars(activation.version());
-            }
-        }
-        return base.verifyPluginJars();
+        Optional<PluginActivation> activation = findLastActivation();
+        return activation.isPresent()
+                ? getPluginArchive().verifyJars(activation.get().version())
+                : base.verifyPluginJars();
+    }
+
+    /** Returns whether the jars of {@link #verifyPluginJars} are known to have been deployed. */
+    boolean hasDeployedPlugins() throws IOException {
+        return findLastActivation()
+                        .map(PluginActivation::rolloutNumber)
+                        .orElse(base.getManifest().rolloutNumber())
+                > 0;
     }
 
     /** Compares the subtotals of all partitions with the manifest, and returns the census at this point. */
@@ -133,6 +139,15 @@ public final class RestorePoint {
             createResources(deltas, Long.MAX_VALUE, resultCounter, consumer);
         }
         return new Subtotals(baseCounter.toSubtotal(), resultCounter.toSubtotal());
+    }
+
+    private Optional<PluginActivation> findLastActivation() throws IOException {
+        for (PluginActivation activation : listActivations().reversed()) {
+            if (includesTime(activation.wallClockMillis())) {
+                return Optional.of(activation);
+            }
+        }
+        return Optional.empty();
     }
 
     private List<PluginActivation> listActivations() {

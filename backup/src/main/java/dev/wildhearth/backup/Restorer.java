@@ -3,6 +3,7 @@ package dev.wildhearth.backup;
 import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.WorldSection;
+import dev.wildhearth.launcher.plugin.InitialDeployment;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -115,6 +116,9 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         point.getBase().verifyTerrainJar().ifPresent(jar -> DurableFiles.copyFile(jar, TerrainJar.getFile(staged)));
         for (Path jar : point.verifyPluginJars()) {
             DurableFiles.copyFile(jar, stagedRoot.resolve(Backup.PLUGIN_PREFIX + jar.getFileName()));
+        }
+        if (point.hasDeployedPlugins()) {
+            new InitialDeployment(staged).writeInstalledJars();
         }
         new StoreLoader(point, staged).prepareStores();
         DurableFiles.replaceFile(requestFile, request);

@@ -26,6 +26,7 @@ public final class LockServer implements Server {
     private final LeaderEndpoint<PlacementProtocol.Request, PlacementProtocol.Update> placementEndpoint;
     private final List<LeaderEndpoint<?, ?>> endpoints;
     private Optional<LeadershipTerm> term = Optional.empty();
+    private Optional<String> initialPluginVersion = Optional.empty();
 
     /** Starts the replica. Call this on the node's event loop. */
     public LockServer(NodeContext node, WorldSettings world, LockSettings settings, Replica.Factory replicaFactory) {
@@ -53,6 +54,11 @@ public final class LockServer implements Server {
                 sessionEndpoint::getConnectedPeers,
                 (reporter, sessionId) -> term.ifPresent(current -> current.sessions.recordExit(reporter, sessionId)));
         node.loop().scheduleRepeating(GAUGE_INTERVAL, () -> metrics.updateGauges(state.sessions));
+    }
+
+    /** Makes {@code version} the first rollout, ahead of every session. Call it in the task that created this server. */
+    public void setInitialPlugins(String version) {
+        initialPluginVersion = Optional.of(version);
     }
 
     /** Returns the latest rollout that this replica has applied. */
@@ -105,6 +111,9 @@ public final class LockServer implements Server {
         public void onLeadershipGained() {
             var newTerm = new LeadershipTerm(context);
             term = Optional.of(newTerm);
+            initialPluginVersion
+                    .filter(_ -> getRollout().number() == 0)
+                    .ifPresent(version -> context.proposeCommand(new LockCommand.ActivatePlugins(1, version, version)));
             sessionEndpoint.startServing(newTerm.sessions::acceptConnection);
             leaseEndpoint.startServing(newTerm.leases::acceptConnection);
             placementEndpoint.startServing(newTerm.placement::acceptConnection);

@@ -4,6 +4,7 @@ import dev.wildhearth.assembly.ServerAssembly;
 import dev.wildhearth.chunkstore.storage.RocksRowStore;
 import dev.wildhearth.cli.plugin.JarRuleSource;
 import dev.wildhearth.gateway.websocket.WebSocketServer;
+import dev.wildhearth.launcher.plugin.InitialDeployment;
 import dev.wildhearth.launcher.plugin.PluginReplica;
 import dev.wildhearth.protocol.auth.TokenVerifier;
 import dev.wildhearth.runtime.NodeContext;
@@ -49,6 +50,7 @@ record ServerFactory(
 
     private Server createLockServer(ServerAssembly assembly) {
         var server = assembly.createLockServer(settings.lock(), settings.consensus());
+        new InitialDeployment(directory).findVersion(context.nodeId()).ifPresent(server::setInitialPlugins);
         new PluginReplica(context, directory, server::getRollout, server::hasWorkerSession).startReplication();
         return server;
     }

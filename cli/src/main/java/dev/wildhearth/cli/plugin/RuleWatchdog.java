@@ -33,7 +33,11 @@ final class RuleWatchdog {
         isStarted = true;
         heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
         // It would otherwise inherit the mark of PluginThreads.
-        Thread.ofPlatform().name("rule-watchdog").daemon().inheritInheritableThreadLocals(false).start(this::checkTimers);
+        Thread.ofPlatform()
+                .name("rule-watchdog")
+                .daemon()
+                .inheritInheritableThreadLocals(false)
+                .start(this::checkTimers);
     }
 
     RuleTimer getEventLoopTimer() {

@@ -168,7 +168,30 @@ class DeploymentFaultsIT {
                 .isEqualTo(PluginRollout.NONE);
     }
 
-    /** A restore puts its jars into {@code plugins/} too. */
+    @Test
+    void keepsDeployedVersionOfRestoredWorldAfterAllWorkersLoseTheirDisks() throws IOException {
+        deployVersion("first");
+        cluster.runCommand("backup create", "--output", root.resolve("backup")).assertSuccess();
+        cluster.getCluster().killNodes(cluster.getCluster().getLocalNodes());
+        var restoredDirectory = new ClusterDirectory(root.resolve("restored"));
+        CommandResult.runCommand(
+                        restoredDirectory.root(),
+                        "backup restore " + TestClusters.LAYOUT_OPTIONS,
+                        root.resolve("backup"))
+                .assertSuccess();
+
+        // A worker's host has this directory on the same disk as its data.
+        DurableFiles.deleteRecursively(restoredDirectory.getPluginDirectory());
+
+        try (var restored = new RunningCluster(restoredDirectory.root())) {
+            waitForRunningJar(restored, "first.jar");
+            restored.runCommand("plugins deploy", "--from", buildVersion("second", ""))
+                    .assertSuccess();
+            restored.runCommand("plugins rollback").assertSuccess();
+            waitForRunningJar(restored, "first.jar");
+        }
+    }
+
     @Test
     void rollsBackToInstalledJarsAfterAllWorkersLoseTheirDisks() throws IOException {
         Path pluginDirectory = cluster.getCluster().getDirectory().getPluginDirectory();
@@ -262,8 +285,12 @@ class DeploymentFaultsIT {
     }
 
     private void waitForRunningJar(String name) {
+        waitForRunningJar(cluster, name);
+    }
+
+    private static void waitForRunningJar(RunningCluster target, String name) {
         Polling.waitUntil(
-                () -> RunningPlugins.groupWorkers(cluster.getCluster(), Duration.ofSeconds(3)).keySet().stream()
+                () -> RunningPlugins.groupWorkers(target.getCluster(), Duration.ofSeconds(3)).keySet().stream()
                         .flatMap(List::stream)
                         .anyMatch(jar -> jar.name().equals(name)),
                 FETCH_TIMEOUT,

@@ -25,6 +25,7 @@ import java.util.function.Consumer;
 /** The versions of the plug-ins on the disk of a worker or lock replica, each a directory of jars. */
 public final class PluginStore {
     static final List<Role> STORING_ROLES = List.of(Role.WORKER, Role.LOCK);
+    static final String VERSION_ROOT_NAME = "plugin-versions";
 
     private static final int RETAINED_VERSION_COUNT = 16;
 
@@ -55,7 +56,7 @@ public final class PluginStore {
     }
 
     static Path getVersionRoot(ClusterDirectory directory, NodeId nodeId) {
-        return directory.getDataDirectory(nodeId).resolve("plugin-versions");
+        return directory.getDataDirectory(nodeId).resolve(VERSION_ROOT_NAME);
     }
 
     /** Returns the directory of the version that {@code workerId} activated last, if its jars are intact. Blocking. */
