@@ -320,6 +320,10 @@ final class LoginAttempt {
                 case PlayerReply.EpochMismatch mismatch ->
                     requests.addRequest(new LoginRequest(start, travelOrigin, needsSpawn, mismatch.currentEpoch()));
                 case PlayerReply.Banned banned -> onRefused.accept(RefusalException.createBanned(banned.ban()));
+                // A kicked client gets Banned, so a rollback has discarded the player's first login.
+                case PlayerReply.Superseded superseded
+                when superseded.currentClientId() == Ban.NO_CLIENT_ID ->
+                    onRefused.accept(RefusalException.createDiscardedSession());
                 case PlayerReply.Superseded superseded ->
                     onRefused.accept(
                             RefusalException.createSuperseded(hello.getClientId(), superseded.currentClientId()));

@@ -214,9 +214,9 @@ final class ConnectionTask extends PlayerTask {
                 commit -> new PlayerReply.LoggedIn(login.requestId(), epoch, lastSequenceNumber, commit.position()));
     }
 
-    /** A kick refuses only the client that it disconnected. */
+    /** A kick refuses only the client that it disconnected. A record without an epoch has had no kick. */
     private Optional<Ban> findApplicableBan(PlayerRequest.Login login, PlayerRecord player) {
-        boolean wasKicked = login.isResume() && player.getClientId() == Ban.NO_CLIENT_ID;
+        boolean wasKicked = login.isResume() && player.getEpoch() > 0 && player.getClientId() == Ban.NO_CLIENT_ID;
         return Ban.readFrom(player)
                 .filter(ban -> ban.isKick()
                         ? wasKicked
