@@ -1,9 +1,7 @@
 package dev.wildhearth.gateway;
 
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.SequencedSet;
@@ -46,16 +44,5 @@ public final class RoundRobinQueue<T> {
             removeElement(source.getKey(), element);
             return element;
         });
-    }
-
-    /** Removes the newest element of the source that has most. Among equal sources, it selects the last in order. */
-    public Optional<T> evictElement() {
-        return elementsBySource.reversed().entrySet().stream()
-                .max(Map.Entry.comparingByValue(Comparator.comparingInt(SequencedSet::size)))
-                .map(source -> {
-                    T element = source.getValue().getLast();
-                    removeElement(source.getKey(), element);
-                    return element;
-                });
     }
 }

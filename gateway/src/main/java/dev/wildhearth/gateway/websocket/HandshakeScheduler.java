@@ -36,15 +36,11 @@ final class HandshakeScheduler {
         this.initializer = initializer;
     }
 
-    /** If more than {@code maxQueuedCount} channels are then queued, it closes one of the address that has most. */
-    void enqueueChannel(String sourceAddress, Channel channel, int maxQueuedCount) {
+    void enqueueChannel(String sourceAddress, Channel channel) {
         channel.config().setAutoRead(false);
         channel.pipeline().addLast(new ResetHandler());
         queue.addElement(sourceAddress, channel);
         var _ = channel.closeFuture().addListener(_ -> queue.removeElement(sourceAddress, channel));
-        if (queue.getElementCount() > maxQueuedCount) {
-            var _ = queue.evictElement().orElseThrow().close();
-        }
         scheduleHandshakes();
     }
 

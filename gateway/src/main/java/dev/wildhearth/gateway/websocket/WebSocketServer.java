@@ -61,11 +61,8 @@ public final class WebSocketServer implements Closeable {
     /** Sockets beyond {@code maxConnections} that still get a handshake, so that they can be told of the limit. */
     private static final int EXTRA_SOCKET_COUNT = 1024;
 
-    /** Per handshake thread. It equals the default length of the kernel's accept queue. */
-    private static final int MAX_QUEUED_HANDSHAKES = 4096;
-
-    /** Applies above the socket limit, so that queued sockets cannot exhaust the file descriptors. */
-    private static final int MAX_QUEUED_HANDSHAKES_ABOVE_LIMIT = 32;
+    /** A sixteenth of the heap at 2 KiB for each socket, and at least twice the default of the kernel's accept queue. */
+    private static final long MAX_QUEUED_HANDSHAKES = Math.max(8192, HeapBudget.limitBytes(Long.MAX_VALUE, 16) >> 11);
 
     private static final int ACCEPTS_PER_ITERATION = 256;
 
@@ -100,7 +97,7 @@ public final class WebSocketServer implements Closeable {
     private final EventLoopGroup handshakeThreads;
 
     private final Map<EventExecutor, HandshakeScheduler> schedulersByThread = new HashMap<>();
-    private final AtomicInteger socketCount = new AtomicInteger();
+    private final AcceptThrottle acceptThrottle;
     private int port;
 
     private WebSocketServer(
@@ -111,6 +108,7 @@ public final class WebSocketServer implements Closeable {
         this.settings = settings;
         this.sslContexts = sslContexts;
         this.acceptor = acceptor;
+        acceptThrottle = new AcceptThrottle(settings.maxConnections() + EXTRA_SOCKET_COUNT, MAX_QUEUED_HANDSHAKES);
         // Output wakes a busy thread once per interval. Its own timer is later, so that it does not wake up twice.
         Duration maxPollInterval = settings.readInterval().multipliedBy(3).dividedBy(2);
         ioThreads = new MultiThreadIoEventLoopGroup(
@@ -178,6 +176,7 @@ public final class WebSocketServer implements Closeable {
                         new ServerChannelRecvByteBufAllocator()
                                 .respectMaybeMoreData(false)
                                 .maxMessagesPerRead(ACCEPTS_PER_ITERATION))
+                .handler(acceptThrottle)
                 .childHandler(createInitializer(this::enqueueChannel));
         if (Epoll.isAvailable()) {
             bootstrap.option(TCP_MAXSEG, MAX_SEGMENT_BYTES);
@@ -221,24 +220,19 @@ public final class WebSocketServer implements Closeable {
         };
     }
 
-    private boolean exceedsSocketLimit() {
-        return socketCount.get() > settings.maxConnections() + EXTRA_SOCKET_COUNT;
-    }
-
     private void enqueueChannel(Channel channel) {
-        socketCount.incrementAndGet();
-        var _ = channel.closeFuture().addListener(_ -> socketCount.decrementAndGet());
-        int maxQueuedCount = exceedsSocketLimit() ? MAX_QUEUED_HANDSHAKES_ABOVE_LIMIT : MAX_QUEUED_HANDSHAKES;
+        acceptThrottle.onRegistered(channel);
         requireNonNull(schedulersByThread.get(channel.eventLoop()))
-                .enqueueChannel(formatSourceAddress(channel), channel, maxQueuedCount);
+                .enqueueChannel(formatSourceAddress(channel), channel);
     }
 
     private void initializeChannel(Channel channel) {
+        acceptThrottle.onHandshakeStarted(channel);
         String sourceAddress = formatSourceAddress(channel);
         UnauthenticatedConnections.Reservation reservation =
                 unauthenticatedConnections.addConnection(sourceAddress, () -> closeImmediately(channel));
         var _ = channel.closeFuture().addListener(_ -> reservation.release());
-        if (exceedsSocketLimit()) {
+        if (acceptThrottle.exceedsSocketLimit()) {
             unauthenticatedConnections.evictConnection();
         }
         if (!channel.isOpen()) {

@@ -38,19 +38,7 @@ class HandshakeSchedulerTest {
     }
 
     @Test
-    void closesNewestChannelsOfLargestSourceAboveCapacity() {
-        List<Channel> early = enqueueChannels("early", 1);
-        List<Channel> flood = enqueueChannels("flood", 100);
-        List<Channel> late = enqueueChannels("late", 2);
-
-        drainQueue();
-
-        assertThat(flood).filteredOn(Channel::isOpen).isEqualTo(flood.subList(0, CAPACITY - 3));
-        assertThat(startedChannels).hasSize(CAPACITY).containsAll(early).containsAll(late);
-    }
-
-    @Test
-    void releasesCapacityOfClosedChannels() {
+    void skipsClosedChannels() {
         enqueueChannels("proxy", CAPACITY).forEach(channel -> channel.close().syncUninterruptibly());
         List<Channel> openChannels = enqueueChannels("proxy", CAPACITY);
 
@@ -74,7 +62,7 @@ class HandshakeSchedulerTest {
     @Test
     void handlesResetOfQueuedChannel() {
         var channel = new EmbeddedChannel();
-        scheduler.enqueueChannel("flood", channel, CAPACITY);
+        scheduler.enqueueChannel("flood", channel);
 
         channel.pipeline().fireExceptionCaught(new IOException("connection reset"));
 
@@ -86,7 +74,7 @@ class HandshakeSchedulerTest {
         List<Channel> channels = Stream.<Channel>generate(EmbeddedChannel::new)
                 .limit(channelCount)
                 .toList();
-        channels.forEach(channel -> scheduler.enqueueChannel(sourceAddress, channel, CAPACITY));
+        channels.forEach(channel -> scheduler.enqueueChannel(sourceAddress, channel));
         return channels;
     }
 

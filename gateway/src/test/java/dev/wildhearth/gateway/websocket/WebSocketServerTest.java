@@ -19,6 +19,7 @@ import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.epoll.Epoll;
 import io.netty.channel.epoll.EpollIoHandler;
 import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.handler.ssl.SslContext;
 import java.io.BufferedReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -47,6 +48,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
@@ -67,6 +69,7 @@ class WebSocketServerTest {
     private final BlockingQueue<PlayerConnection> closedConnections = new LinkedBlockingQueue<>();
     private final BlockingQueue<byte[]> receivedFrames = new LinkedBlockingQueue<>();
     private volatile Runnable onHandshakeStart = () -> {};
+    private Supplier<SslContext> sslContexts;
     private WebSocketServer server;
     private HttpClient httpClient;
 
@@ -77,16 +80,8 @@ class WebSocketServerTest {
         authority.issueCredential("gateway-0", List.of("127.0.0.1")).save(tls.credentialFile());
         Credential.saveCertificates(
                 tls.trustedCertificatesFile(), List.of(authority.credential().getCertificate()));
-        var contexts = tls.createPlayerContexts();
-        server = WebSocketServer.start(
-                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                () -> {
-                    onHandshakeStart.run();
-                    return contexts.get();
-                },
-                loop,
-                GatewaySettings.DEFAULTS,
-                this::createEchoHandler);
+        sslContexts = tls.createPlayerContexts();
+        server = startServer(GatewaySettings.DEFAULTS);
         httpClient = HttpClient.newBuilder().sslContext(tls.createJdkContext()).build();
     }
 
@@ -366,6 +361,61 @@ class WebSocketServerTest {
                 socket.close();
             }
         }
+    }
+
+    /** The backlog exceeds the socket limit. Its first connections become old enough to be evicted before the new one. */
+    @Test
+    void upgradesConnectionBehindBacklogOfSameAddressAboveSocketLimit() throws Exception {
+        server.close();
+        server = startServer(createSettings(1));
+        var startedCount = new AtomicInteger();
+        onHandshakeStart = () -> LockSupport.parkNanos(
+                TimeUnit.MILLISECONDS.toNanos(startedCount.incrementAndGet() / 100 == 9 ? 60 : 0));
+        var sockets = new ArrayList<Socket>();
+        try {
+            while (sockets.size() < 1400) {
+                sockets.add(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
+            }
+
+            try (Socket socket = sendUpgradeRequest()) {
+                readUpgradeResponse(socket);
+            }
+        } finally {
+            for (Socket socket : sockets) {
+                socket.close();
+            }
+        }
+    }
+
+    private WebSocketServer startServer(GatewaySettings settings) throws IOException {
+        return WebSocketServer.start(
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                () -> {
+                    onHandshakeStart.run();
+                    return sslContexts.get();
+                },
+                loop,
+                settings,
+                this::createEchoHandler);
+    }
+
+    private static GatewaySettings createSettings(int maxConnections) {
+        GatewaySettings defaults = GatewaySettings.DEFAULTS;
+        return new GatewaySettings(
+                defaults.ioThreadCount(),
+                defaults.readInterval(),
+                defaults.routing(),
+                maxConnections,
+                defaults.batchInterval(),
+                defaults.loginTimeout(),
+                defaults.idleTimeout(),
+                defaults.maxEditsPerSecond(),
+                defaults.maxRequestsPerSecond(),
+                defaults.maxSpeedBlocksPerSecond(),
+                defaults.shedLoad(),
+                defaults.redirects(),
+                defaults.views(),
+                defaults.presence());
     }
 
     private void assertRefused(WebSocket socket, Disconnect.Code expectedCode) throws Exception {
