@@ -16,4 +16,6 @@ timeout suspends everyone for at most 4 s.
 worker. Callers that have not timed out twice can use the whole bucket, one timeout in 4 s, and so suspend others. A rule that
 ignores its abort or exhausts the heap is suspended for everyone until the worker is replaced.
 
+[access-10](bug-access-10.md) and [access-11](bug-access-11.md) narrowed these limits.
+
 **Test.** `RuleSuspensionTest.blocksOfOneEditTimeOutOnce`, `SuspendedCallersTest`.

@@ -9,4 +9,4 @@ of a first login was rejected. The worker commits such a login without the rule,
 
 **Cost.** First logins wait during a suspension. If the rule always times out, a worker admits one new player in 4 s.
 
-**Test.** `RuleSuspensionTest.timeoutsOfManyPlayersSuspendAllPlayersAndDelaySpawnRule`.
+**Test.** `RuleSuspensionTest.timeoutsOfManyPlayersSuspendSlowPlayersAndDelaySpawnRule`.

@@ -25,7 +25,7 @@ final class ProcessReplacement implements RuleFaultListener {
     private static final String REPLACED_FLAG = "--replaced";
     private static final String BLOCKING_RULE_PREFIX = "--blocking-rule=";
 
-    /** Limits the handovers that a player can cause. The faulty rule is suspended meanwhile, and all else works. */
+    /** Limits the handovers that a player can cause. The faulty rule is restricted meanwhile, and all else works. */
     private static final Duration MIN_HANDOVER_INTERVAL = Duration.ofMinutes(5);
 
     /** Workers whose rules fail at the same time rarely restart together. */

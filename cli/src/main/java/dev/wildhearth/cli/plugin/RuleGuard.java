@@ -1,10 +1,13 @@
 package dev.wildhearth.cli.plugin;
 
+import dev.wildhearth.cli.plugin.SuspendedCallers.TimeLimit;
 import dev.wildhearth.engine.RuleCaller;
 import dev.wildhearth.engine.RuleFaultException;
 import dev.wildhearth.engine.RuleNotReadyException;
 import dev.wildhearth.engine.RuleSuspendedException;
 import dev.wildhearth.engine.RuleTimeAccount;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -12,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the calls of one plug-in rule. A call that times out or exhausts the heap is rejected, and the rule is then
- * suspended (after a timeout, see {@link SuspendedCallers}), so that repeated requests cannot occupy the worker.
+ * suspended for its caller (see {@link SuspendedCallers}), so that repeated requests cannot occupy the worker.
  *
  * <p>A call normally runs on the event loop, which it can block for good. An isolated call runs on a {@link RuleThread},
  * which can be abandoned, and takes tens of microseconds longer. It is used wherever blocking is likely. An edit that has
@@ -27,7 +30,10 @@ final class RuleGuard {
     /** A rule whose class loading outlasts so many calls times out, so that no edit is deferred for ever. */
     private static final int MAX_DEFERRAL_COUNT = 20;
 
-    // The consecutive timeouts that suspend all callers. That rejects a request, but only defers a step.
+    /** Each may use a processor until the process is replaced. With so many, the rule is suspended for all callers. */
+    private static final int MAX_ABANDONED_CALL_COUNT = 3;
+
+    // The consecutive timeouts after which all callers have the short limit.
     private static final int REQUEST_BURST_COUNT = 8;
     private static final int STEP_BURST_COUNT = 2;
 
@@ -37,19 +43,30 @@ final class RuleGuard {
         R runWith(A argument) throws E;
     }
 
+    /** A call whose thread was given up. Its caller's group stays suspended while that thread lives. */
+    private static final class AbandonedCall {
+        final RuleCaller caller;
+        final TimeLimit limit;
+        final RuleThread thread;
+        boolean isRecorded;
+
+        AbandonedCall(RuleCaller caller, TimeLimit limit, RuleThread thread) {
+            this.caller = caller;
+            this.limit = limit;
+            this.thread = thread;
+        }
+    }
+
+    private final List<AbandonedCall> abandonedCalls = new ArrayList<>();
     private final int ruleId;
     private final RuleWatchdog watchdog;
     private final SuspendedCallers suspendedRequests = new SuspendedCallers(REQUEST_BURST_COUNT, System::nanoTime);
     private final SuspendedCallers suspendedSteps = new SuspendedCallers(STEP_BURST_COUNT, System::nanoTime);
     private long remainingIsolatedCallCount;
     private int deferralCount;
+
+    /** The rule may retain what it allocates, so all further calls in this process have the short limit. */
     private volatile boolean hasExhaustedHeap;
-
-    /** The rule does not run while this thread lives, so it holds at most one. */
-    private @Nullable RuleThread abandonedThread;
-
-    /** The caller of {@link #abandonedThread}, until its timeout is recorded. */
-    private @Nullable RuleCaller abandonedCaller;
 
     /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
     RuleGuard(int ruleId, RuleWatchdog watchdog, boolean hasBlocked) {
@@ -60,58 +77,80 @@ final class RuleGuard {
 
     <A, R, E extends Exception> @Nullable R runCall(
             RuleCaller caller, boolean isIsolated, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
-        requireRunnable(caller);
+        TimeLimit limit = requireRunnable(caller);
         if (isIsolated || remainingIsolatedCallCount > 0 || watchdog.hasAbandonedThread()) {
             remainingIsolatedCallCount--;
-            return runOnRuleThread(caller, argumentType, argument, call);
+            return runOnRuleThread(caller, limit, argumentType, argument, call);
         }
         RuleTimer timer = watchdog.getEventLoopTimer();
         RuleTimeAccount account = RuleTimeAccount.getCurrent();
         try {
-            return runTimed(timer, account.getUsedUnits(), argument, call);
-        } catch (RuleFaultException e) {
-            suspendAfterTimeout(caller, timer);
+            return runTimed(timer, limit, account.getUsedUnits(), argument, call);
+        } catch (RuleFaultException | RuleNotReadyException e) {
+            suspendAfterTimeout(caller, limit, timer);
             throw e;
         } finally {
             account.setUsedUnits(timer.getCheckCount());
         }
     }
 
-    private void requireRunnable(RuleCaller caller) {
-        if (hasExhaustedHeap) {
-            throw new RuleSuspendedException("rule is suspended after exhausting the heap: ruleId=" + ruleId);
-        }
-        if (abandonedThread != null) {
-            boolean isAlive = abandonedThread.isAlive();
-            if (isAlive && !abandonedThread.timer.hasTimedOut()) {
-                throw new RuleNotReadyException();
-            }
-            suspendAfterTimeout(abandonedCaller, abandonedThread.timer);
-            abandonedCaller = null;
-            abandonedThread = isAlive ? abandonedThread : null;
-        }
-        if (abandonedThread != null || selectSuspensions(caller).isSuspended(caller)) {
+    /** Returns the limit of the call, and throws if {@code caller} is suspended. */
+    private TimeLimit requireRunnable(RuleCaller caller) {
+        TimeLimit limit = !abandonedCalls.isEmpty() && isBlockedByAbandonedCall(caller)
+                ? TimeLimit.ZERO
+                : selectSuspensions(caller).selectLimit(caller, !hasExhaustedHeap);
+        if (limit == TimeLimit.ZERO) {
             // A step is deferred, because another machine or block may have caused the suspension.
             throw caller.isRequest()
-                    ? new RuleSuspendedException("rule is suspended after a timeout: ruleId=" + ruleId)
+                    ? new RuleSuspendedException("rule is suspended after %s: ruleId=%d"
+                            .formatted(hasExhaustedHeap ? "exhausting the heap" : "a timeout", ruleId))
                     : new RuleNotReadyException();
+        }
+        return limit;
+    }
+
+    /** Throws while an abandoned call is loading classes that the next call may need. */
+    private boolean isBlockedByAbandonedCall(RuleCaller caller) {
+        for (AbandonedCall call : List.copyOf(abandonedCalls)) {
+            boolean isAlive = call.thread.isAlive();
+            if (isAlive && !call.thread.timer.hasTimedOut()) {
+                throw new RuleNotReadyException();
+            }
+            recordAbandonedCall(call);
+            if (!isAlive) {
+                abandonedCalls.remove(call);
+            }
+        }
+        return abandonedCalls.size() >= MAX_ABANDONED_CALL_COUNT
+                || abandonedCalls.stream()
+                        .anyMatch(call -> call.caller.getGroup().equals(caller.getGroup()));
+    }
+
+    private void recordAbandonedCall(AbandonedCall call) {
+        if (!call.isRecorded) {
+            call.isRecorded = true;
+            suspendAfterTimeout(call.caller, call.limit, call.thread.timer);
         }
     }
 
-    /** A timeout replaces the call's own result, because the rule may have caught the abort. */
+    /** An abort replaces the call's own result, because the rule may have caught it. The short limit only defers a run. */
     @SuppressWarnings("Finally")
     private <A, R, E extends Exception> @Nullable R runTimed(
-            RuleTimer timer, int usedCheckCount, A argument, Call<A, R, E> call) throws E {
-        timer.startCall(ruleId, usedCheckCount);
+            RuleTimer timer, TimeLimit limit, int usedCheckCount, A argument, Call<A, R, E> call) throws E {
+        timer.startCall(ruleId, usedCheckCount, limit == TimeLimit.SHORT);
         PluginThreads.markCurrentThread(true);
         try {
             return call.runWith(argument);
-        } catch (OutOfMemoryError _) {
-            throw suspendAfterHeapExhaustion();
+        } catch (OutOfMemoryError e) {
+            timer.recordOutOfMemory();
+            throw e;
         } finally {
             PluginThreads.markCurrentThread(false);
-            if (!timer.tryFinishCall() && !hasExhaustedHeap) {
-                throw timer.hasAllocatedTooMuch() ? suspendAfterHeapExhaustion() : createTimeoutFault();
+            if (!timer.tryFinishCall()) {
+                if (timer.hasAllocatedTooMuch()) {
+                    throw suspendAfterHeapExhaustion();
+                }
+                throw timer.hasTimedOut() ? createTimeoutFault() : new RuleNotReadyException();
             }
         }
     }
@@ -124,28 +163,26 @@ final class RuleGuard {
     }
 
     private <A, R, E extends Exception> @Nullable R runOnRuleThread(
-            RuleCaller caller, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
+            RuleCaller caller, TimeLimit limit, Class<A> argumentType, A argument, Call<A, R, E> call) throws E {
         RuleThread thread = watchdog.getIdleThread();
         var access = new RevocableAccess();
         A revocableArgument = argumentType.isInterface() ? access.wrapTarget(argumentType, argument) : argument;
         RuleTimeAccount account = RuleTimeAccount.getCurrent();
         int usedCheckCount = account.getUsedUnits();
-        var task = new FutureTask<R>(() -> runTimed(thread.timer, usedCheckCount, revocableArgument, call));
+        var task = new FutureTask<R>(() -> runTimed(thread.timer, limit, usedCheckCount, revocableArgument, call));
         boolean hasEnded = thread.tryRunCall(task);
         access.revokeAccess();
         account.setUsedUnits(thread.timer.getCheckCount());
         if (hasEnded) {
-            suspendAfterTimeout(caller, thread.timer);
+            suspendAfterTimeout(caller, limit, thread.timer);
             return task.state() == FutureTask.State.SUCCESS ? task.resultNow() : rethrowFailure(task.exceptionNow());
         }
-        abandonedThread = thread;
-        abandonedCaller = caller;
+        abandonedCalls.add(new AbandonedCall(caller, limit, thread));
         if (!thread.timer.hasTimedOut() && ++deferralCount <= MAX_DEFERRAL_COUNT) {
             throw new RuleNotReadyException();
         }
         if (thread.timer.hasTimedOut()) {
-            suspendAfterTimeout(caller, thread.timer);
-            abandonedCaller = null;
+            recordAbandonedCall(abandonedCalls.getLast());
         }
         throw createTimeoutFault();
     }
@@ -154,9 +191,11 @@ final class RuleGuard {
         return caller.isRequest() ? suspendedRequests : suspendedSteps;
     }
 
-    private void suspendAfterTimeout(@Nullable RuleCaller caller, RuleTimer timer) {
-        if (caller != null && timer.hasTimedOut()) {
-            selectSuspensions(caller).suspendCaller(caller);
+    private void suspendAfterTimeout(RuleCaller caller, TimeLimit limit, RuleTimer timer) {
+        if (timer.hasTimedOut()) {
+            selectSuspensions(caller).suspendCaller(caller, limit);
+        } else if (timer.hasExceededShortLimit()) {
+            selectSuspensions(caller).recordAbort(caller);
         }
         if (timer.hasIgnoredAbort()) {
             remainingIsolatedCallCount = Long.MAX_VALUE;

@@ -25,6 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class RuleTimer {
     static final Duration CHECK_PERIOD = Duration.ofMillis(50);
+    static final Duration SHORT_CHECK_PERIOD = Duration.ofMillis(5);
 
     private static final Logger LOGGER = LoggerFactory.getLogger(RuleTimer.class);
     private static final int TIMEOUT_CHECKS = 10;
@@ -36,6 +37,11 @@ public final class RuleTimer {
     private static final int BLOCKED_CHECKS = TIMEOUT_CHECKS + 100;
 
     private static final int LOADING_TIMEOUT_CHECKS = 100;
+
+    /** The processor time after which a call with the short limit is aborted. */
+    private static final long SHORT_LIMIT_NANOS = Duration.ofMillis(10).toNanos();
+
+    private static final long NOT_SAMPLED = -1;
 
     /** Small objects can fill the heap without an error, while the collector pauses the process for seconds. */
     private static final long MAX_ALLOCATED_BYTES = HeapBudget.limitBytes(Long.MAX_VALUE, 4);
@@ -53,6 +59,9 @@ public final class RuleTimer {
     private int loadingCheckCount;
     private long initialAllocatedBytes;
     private boolean hasAllocatedTooMuch;
+    private boolean hasShortLimit;
+    private boolean hasExceededShortLimit;
+    private long initialCpuNanos;
 
     /** {@code onBlocked} receives the id of a rule that ignores its abort. */
     RuleTimer(IntConsumer onBlocked) {
@@ -67,16 +76,25 @@ public final class RuleTimer {
     }
 
     /** {@code usedCheckCount} is the time of the edit's earlier calls. */
-    synchronized void startCall(int newRuleId, int usedCheckCount) {
+    synchronized void startCall(int newRuleId, int usedCheckCount, boolean isLimitShort) {
         callThread = Thread.currentThread();
         ruleId = newRuleId;
         initialCheckCount = usedCheckCount;
         checkCount = usedCheckCount;
         loadingCheckCount = 0;
         hasAllocatedTooMuch = false;
+        hasShortLimit = isLimitShort;
+        hasExceededShortLimit = false;
+        initialCpuNanos = NOT_SAMPLED;
     }
 
-    /** Returns false if the call has timed out. No interrupt of this timer remains or follows. */
+    /** Treats the call as one that has allocated too much. */
+    synchronized void recordOutOfMemory() {
+        hasAllocatedTooMuch = true;
+        checkCount = Math.max(checkCount, TIMEOUT_CHECKS + 1);
+    }
+
+    /** Returns false if the call has exceeded a limit. No interrupt of this timer remains or follows. */
     synchronized boolean tryFinishCall() {
         callThread = null;
         if (abortedThread != null) {
@@ -84,7 +102,7 @@ public final class RuleTimer {
             ABORTING_TIMERS.remove(this);
             var _ = Thread.interrupted();
         }
-        return !hasTimedOut();
+        return !hasTimedOut() && !hasExceededShortLimit;
     }
 
     /** Returns the time of the latest call, including the earlier calls of its edit. */
@@ -102,6 +120,11 @@ public final class RuleTimer {
         return hasAllocatedTooMuch;
     }
 
+    /** Refers to the latest call, also after its end. */
+    synchronized boolean hasExceededShortLimit() {
+        return hasExceededShortLimit;
+    }
+
     /** Returns whether the latest call went on after its abort. */
     synchronized boolean hasIgnoredAbort() {
         return checkCount >= OVERDUE_CHECKS;
@@ -110,6 +133,26 @@ public final class RuleTimer {
     /** Returns whether a call is in progress and, with its class loading, has outlasted the timeout and an abort. */
     synchronized boolean isOverdue() {
         return callThread != null && checkCount + loadingCheckCount >= OVERDUE_CHECKS;
+    }
+
+    /**
+     * Must be called once in each {@link #SHORT_CHECK_PERIOD}. A call exceeds the short limit by computing or sleeping, but
+     * not by waiting for a processor.
+     */
+    synchronized void checkShortLimit() {
+        Thread thread = callThread;
+        if (thread == null || !hasShortLimit || abortedThread != null) {
+            return;
+        }
+        long cpuNanos = THREADS.getThreadCpuTime(thread.threadId());
+        if (initialCpuNanos == NOT_SAMPLED || isLoadingClass(thread)) {
+            initialCpuNanos = cpuNanos;
+        } else if (cpuNanos - initialCpuNanos >= SHORT_LIMIT_NANOS
+                || thread.getState() == Thread.State.WAITING
+                || thread.getState() == Thread.State.TIMED_WAITING) {
+            hasExceededShortLimit = true;
+            abortCall(thread);
+        }
     }
 
     /** Must be called once in each {@link #CHECK_PERIOD}. */
@@ -133,13 +176,10 @@ public final class RuleTimer {
         if (++checkCount <= TIMEOUT_CHECKS) {
             return;
         }
-        abortsClassLoading = loadingCheckCount == LOADING_TIMEOUT_CHECKS;
-        if (abortedThread == null) {
+        if (checkCount == TIMEOUT_CHECKS + 1) {
             LOGGER.warn("aborting a game rule that has timed out: ruleId={} stack={}", ruleId, listFrames(thread));
-            abortedThread = thread;
-            ABORTING_TIMERS.add(this);
         }
-        thread.interrupt();
+        abortCall(thread);
         if (checkCount == BLOCKED_CHECKS) {
             LOGGER.error(
                     "a game rule ignores its abort, so this worker will be replaced: ruleId={} stack={}",
@@ -147,6 +187,15 @@ public final class RuleTimer {
                     listFrames(thread));
             onBlocked.accept(ruleId);
         }
+    }
+
+    private void abortCall(Thread thread) {
+        abortsClassLoading = loadingCheckCount == LOADING_TIMEOUT_CHECKS;
+        if (abortedThread == null) {
+            abortedThread = thread;
+            ABORTING_TIMERS.add(this);
+        }
+        thread.interrupt();
     }
 
     private static void throwIfAborted() {

@@ -65,12 +65,18 @@ final class RuleWatchdog {
     }
 
     private void checkTimers() {
+        long nextCheckNanos = System.nanoTime() + RuleTimer.CHECK_PERIOD.toNanos();
         while (true) {
-            LockSupport.parkNanos(RuleTimer.CHECK_PERIOD.toNanos());
+            LockSupport.parkNanos(Math.min(RuleTimer.SHORT_CHECK_PERIOD.toNanos(), nextCheckNanos - System.nanoTime()));
             try {
-                eventLoopTimer.checkCall();
-                threads.removeIf(thread -> !thread.isAlive());
-                threads.forEach(thread -> thread.timer.checkCall());
+                eventLoopTimer.checkShortLimit();
+                threads.forEach(thread -> thread.timer.checkShortLimit());
+                if (System.nanoTime() - nextCheckNanos >= 0) {
+                    nextCheckNanos = System.nanoTime() + RuleTimer.CHECK_PERIOD.toNanos();
+                    eventLoopTimer.checkCall();
+                    threads.removeIf(thread -> !thread.isAlive());
+                    threads.forEach(thread -> thread.timer.checkCall());
+                }
             } catch (OutOfMemoryError _) {
                 // The rule that is filling the heap gets this error too, and is rejected.
             }

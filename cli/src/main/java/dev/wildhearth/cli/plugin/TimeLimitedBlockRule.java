@@ -16,7 +16,7 @@ record TimeLimitedBlockRule(BlockRule rule, RuleGuard guard, boolean isIsolated)
 
     @Override
     public void updateBlock(BlockPosition position, Transaction transaction) {
-        guard.runCall(RuleCaller.ofBlock(position), isIsolated, Transaction.class, transaction, argument -> {
+        guard.runCall(RuleCaller.ofStep(0, position), isIsolated, Transaction.class, transaction, argument -> {
             rule.updateBlock(position, argument);
             return null;
         });

@@ -5,7 +5,6 @@ import dev.wildhearth.api.InterceptorTransaction;
 import dev.wildhearth.api.WorldChange;
 import dev.wildhearth.engine.Isolatable;
 import dev.wildhearth.engine.RuleCaller;
-import dev.wildhearth.world.BlockPosition;
 import java.util.List;
 
 /** Passes every call of a plug-in's interceptor through its {@link RuleGuard}, like {@link TimeLimitedRule}. */
@@ -18,11 +17,12 @@ record TimeLimitedInterceptor(Interceptor interceptor, RuleGuard guard, boolean 
 
     @Override
     public void interceptChanges(List<WorldChange> changes, InterceptorTransaction transaction) {
-        RuleCaller caller = transaction.findActor().map(RuleCaller::ofRequest).orElseGet(() -> {
-            BlockPosition position = transaction.findSourcePosition().orElseThrow();
-            long ownerId = transaction.findAuthorId().orElse(0);
-            return ownerId == 0 ? RuleCaller.ofBlock(position) : RuleCaller.ofStep(ownerId, position);
-        });
+        RuleCaller caller = transaction
+                .findActor()
+                .map(RuleCaller::ofRequest)
+                .orElseGet(() -> RuleCaller.ofStep(
+                        transaction.findAuthorId().orElse(0),
+                        transaction.findSourcePosition().orElseThrow()));
         guard.runCall(caller, isIsolated, InterceptorTransaction.class, transaction, argument -> {
             interceptor.interceptChanges(changes, argument);
             return null;

@@ -8,6 +8,7 @@ import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -175,6 +176,27 @@ class PluginLoaderTest {
         ruleThread.join();
 
         assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "System.out.print(new long[Integer.MAX_VALUE].length);",
+                "synchronized (\"wildhearth test lock\") {}"
+            })
+    void runsRuleForOtherPlayersAfterFaultThatDamagesTheProcess(String statement) throws IOException {
+        Path markerFile = Files.createFile(directory.resolve("faulty"));
+        TestWorld world = loadPlugin("if (new java.io.File(\"%s\").exists()) { %s }".formatted(markerFile, statement));
+        synchronized (LOCK) {
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).status())
+                    .isEqualTo(Outcome.Status.REJECTED);
+            Files.delete(markerFile);
+
+            assertThat(world.runAction(new Actor(2, ACTOR.position(), List.of()), FAULTY_RULE_ID, new byte[1]))
+                    .isEqualTo(Outcome.SAVED);
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                    .startsWith("rule is suspended");
+        }
     }
 
     @Test

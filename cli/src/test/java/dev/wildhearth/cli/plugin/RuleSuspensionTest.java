@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.TestWorld;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
@@ -48,6 +47,7 @@ class RuleSuspensionTest {
                         int type = transaction.getBlock(changes.get(0).position());
                         while (type == 9) {}
                         sleepMillis(type == 21 || type == 22 ? 380 : 0);
+                        sleepMillis(transaction.findAuthorId().orElse(0) == 30 ? 100 : 0);
                     });
                     registry.addInterceptor(1005, (changes, transaction) ->
                             sleepMillis(transaction.getBlock(changes.get(0).position()) == 21 ? 380 : 0));
@@ -95,7 +95,18 @@ class RuleSuspensionTest {
     }
 
     @Test
-    void timeoutsOfManyPlayersSuspendAllPlayersAndDelaySpawnRule() {
+    void savesFastEditsAfterTimeoutsOfManyPlayers() {
+        assertThat(setBlock(40, 1)).isEqualTo(Outcome.SAVED);
+
+        for (int playerId = 1; playerId <= 20; playerId++) {
+            assertThat(setBlock(playerId, ENDLESS_TYPE).status()).isEqualTo(Outcome.Status.REJECTED);
+            assertThat(setBlock(40 + playerId, 1)).isEqualTo(Outcome.SAVED);
+        }
+    }
+
+    /** The interceptor exceeds the short limit for player 30. */
+    @Test
+    void timeoutsOfManyPlayersSuspendSlowPlayersAndDelaySpawnRule() {
         long startNanos = System.nanoTime();
         List<String> reasons = IntStream.rangeClosed(1, 20)
                 .mapToObj(playerId -> setBlock(playerId, ENDLESS_TYPE).reason())
@@ -134,7 +145,6 @@ class RuleSuspensionTest {
     }
 
     @Test
-    @KnownBug(id = "access-11", failure = "block beside a looping one")
     void updatesOtherBlocksInChunkOfLoopingBlock() {
         var position = new BlockPosition(5, 230, 5);
         world.update(transaction -> transaction.setBlock(new BlockPosition(0, 220, 0), 500));

@@ -2,8 +2,8 @@ package dev.wildhearth.cli.plugin;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cli.plugin.SuspendedCallers.TimeLimit;
 import dev.wildhearth.engine.RuleCaller;
-import dev.wildhearth.testing.KnownBug;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -12,12 +12,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class SuspendedCallersTest {
     private static final long TIMEOUT_MILLIS = 550;
+    private static final long ABORT_MILLIS = 15;
     private static final long POLL_MILLIS = 50;
     private static final RuleCaller HEALTHY_CALLER = createCaller(0);
 
     private long nowMillis;
     private int timeoutCount;
+    private int abortCount;
     private long healthySuspensionMillis;
+    private long healthyRestrictionMillis;
 
     @ParameterizedTest
     @ValueSource(ints = {2, 8})
@@ -28,7 +31,7 @@ class SuspendedCallersTest {
         runLoopingCallers(callers, 12, Duration.ofMinutes(5));
 
         assertThat(timeoutCount).isBetween(9, 10);
-        assertThat(healthySuspensionMillis).isZero();
+        assertThat(healthyRestrictionMillis).isZero();
     }
 
     @Test
@@ -41,16 +44,21 @@ class SuspendedCallersTest {
     @Test
     void singleTimeoutSuspendsCallerFor30SecondsDespiteTimeoutsOfOthers() {
         SuspendedCallers callers = createSuspensions(8);
-        callers.suspendCaller(HEALTHY_CALLER);
+        callers.suspendCaller(HEALTHY_CALLER, TimeLimit.FULL);
 
         runLoopingCallers(callers, 2, Duration.ofMinutes(2));
 
         assertThat(healthySuspensionMillis).isBetween(28_000L, 30_000L);
     }
 
-    /** Each caller times out as soon as it is not suspended. Resets the counters first. */
     @Test
-    @KnownBug(id = "access-10", failure = "suspension of a caller without a timeout")
+    void limitsRateOfAbortsOfDistinctCallers() {
+        runLoopingCallers(createSuspensions(8), 1000, Duration.ofSeconds(20));
+
+        assertThat(abortCount).isBetween(160, 64 + 160);
+    }
+
+    @Test
     void timeoutsOfDistinctCallersSuspendNoOtherCaller() {
         runLoopingCallers(createSuspensions(8), 20, Duration.ofSeconds(30));
 
@@ -59,18 +67,28 @@ class SuspendedCallersTest {
                 .isZero();
     }
 
+    /** Each caller exceeds its limit as soon as it is not suspended. Resets the counters first. */
     private void runLoopingCallers(SuspendedCallers callers, int callerCount, Duration duration) {
         timeoutCount = 0;
+        abortCount = 0;
         healthySuspensionMillis = 0;
+        healthyRestrictionMillis = 0;
         for (long endMillis = nowMillis + duration.toMillis(); nowMillis < endMillis; nowMillis += POLL_MILLIS) {
             for (int playerId = 1; playerId <= callerCount; playerId++) {
-                if (!callers.isSuspended(createCaller(playerId))) {
+                TimeLimit limit = callers.selectLimit(createCaller(playerId), true);
+                if (limit == TimeLimit.FULL) {
                     nowMillis += TIMEOUT_MILLIS;
                     timeoutCount++;
-                    callers.suspendCaller(createCaller(playerId));
+                    callers.suspendCaller(createCaller(playerId), limit);
+                } else if (limit == TimeLimit.SHORT) {
+                    nowMillis += ABORT_MILLIS;
+                    abortCount++;
+                    callers.recordAbort(createCaller(playerId));
                 }
             }
-            healthySuspensionMillis += callers.isSuspended(HEALTHY_CALLER) ? POLL_MILLIS : 0;
+            TimeLimit healthyLimit = callers.selectLimit(HEALTHY_CALLER, true);
+            healthySuspensionMillis += healthyLimit == TimeLimit.ZERO ? POLL_MILLIS : 0;
+            healthyRestrictionMillis += healthyLimit == TimeLimit.FULL ? 0 : POLL_MILLIS;
         }
     }
 

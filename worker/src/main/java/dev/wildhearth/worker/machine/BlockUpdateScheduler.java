@@ -35,6 +35,13 @@ public final class BlockUpdateScheduler implements BlockUpdateTimer {
     /** The next visit of a chunk that the index lists with {@code windowStartTick}. */
     private record IndexedVisit(long tick, ResourceId chunkId, long windowStartTick) {}
 
+    /**
+     * Where a chunk's next visit continues. Deferred updates stay at the head of the queue, so a sweep passes them, and
+     * starts again after the last update that was due at {@code tick}.
+     */
+    record Sweep(long tick, int deferredCount) {}
+
+    private final Map<ResourceId, Sweep> sweepsByChunk = new HashMap<>();
     private final NavigableMap<Long, Set<ResourceId>> localVisitsByTick = new TreeMap<>();
     private final Map<ResourceId, IndexedVisit> indexedVisitsByChunk = new HashMap<>();
     private final NavigableSet<IndexedVisit> indexedVisits =
@@ -106,6 +113,16 @@ public final class BlockUpdateScheduler implements BlockUpdateTimer {
             setIndexedVisit(
                     chunkId, new IndexedVisit(Math.min(dueTick, recheckTick), chunkId, visit.windowStartTick()));
         }
+    }
+
+    /** Removes and returns the chunk's unfinished sweep, or returns a new one. */
+    Sweep takeSweep(ResourceId chunkId) {
+        Sweep sweep = sweepsByChunk.remove(chunkId);
+        return sweep != null ? sweep : new Sweep(getCurrentTick(), 0);
+    }
+
+    void continueSweep(ResourceId chunkId, Sweep sweep) {
+        sweepsByChunk.put(chunkId, sweep);
     }
 
     void onVisitFinished(ResourceId chunkId) {

@@ -59,7 +59,10 @@ final class BlockUpdateStep extends PendingEdit implements BatchedEdit {
                 }
                 onAborted();
             }
-            case ExecutionResult.Deferred() -> getMetrics().skipped().increment();
+            case ExecutionResult.Deferred() -> {
+                getMetrics().skipped().increment();
+                visit.onStepDeferred();
+            }
             case ExecutionResult.Incomplete() -> {
                 return false;
             }

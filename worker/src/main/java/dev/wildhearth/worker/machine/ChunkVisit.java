@@ -23,6 +23,11 @@ final class ChunkVisit extends PendingEdit {
     private final boolean isIsolated;
     private final ResourceSet resources;
     private int unfinishedStepCount;
+    private long sweepTick;
+    private int deferredCount;
+
+    /** Whether the sweep may have more updates than this visit has started. */
+    private boolean isFull;
 
     ChunkVisit(
             WorkerContext worker,
@@ -52,12 +57,17 @@ final class ChunkVisit extends PendingEdit {
     protected boolean tryExecute() {
         var chunk = (Chunk) requireNonNull(context.rules().findResource(chunkId));
         long currentTick = scheduler.getCurrentTick();
-        List<Mutation.SetBlockUpdate> dueUpdates =
-                chunk.getBlockUpdates().listDueUpdates(currentTick, BlockUpdate.MAX_COUNT_PER_CHUNK_TICK);
-        if (!dueUpdates.isEmpty() && !chunk.hasTerrain()) {
+        if (!chunk.getBlockUpdates().listDueUpdates(currentTick, 1).isEmpty() && !chunk.hasTerrain()) {
             resources.addChunkWithBlocks(BlockPosition.ofBlockIndex(chunkId, 0));
             return false;
         }
+        BlockUpdateScheduler.Sweep sweep = scheduler.takeSweep(chunkId);
+        sweepTick = Math.min(sweep.tick(), currentTick);
+        deferredCount = sweep.deferredCount();
+        List<Mutation.SetBlockUpdate> dueUpdates =
+                chunk.getBlockUpdates().listDueUpdates(sweepTick, deferredCount + BlockUpdate.MAX_COUNT_PER_CHUNK_TICK);
+        dueUpdates = dueUpdates.subList(Math.min(deferredCount, dueUpdates.size()), dueUpdates.size());
+        isFull = dueUpdates.size() == BlockUpdate.MAX_COUNT_PER_CHUNK_TICK;
         scheduler.onChunkRead(chunkId, chunk.getBlockUpdates().getEarliestDueTick(), currentTick);
         unfinishedStepCount = dueUpdates.size();
         if (dueUpdates.isEmpty()) {
@@ -89,8 +99,15 @@ final class ChunkVisit extends PendingEdit {
         scheduler.retryVisit(chunkId);
     }
 
+    void onStepDeferred() {
+        deferredCount++;
+    }
+
     void onStepFinished() {
         if (--unfinishedStepCount == 0) {
+            if (isFull && deferredCount > 0) {
+                scheduler.continueSweep(chunkId, new BlockUpdateScheduler.Sweep(sweepTick, deferredCount));
+            }
             scheduler.onVisitFinished(chunkId);
         }
     }

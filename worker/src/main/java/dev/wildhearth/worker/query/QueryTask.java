@@ -93,7 +93,8 @@ final class QueryTask implements Environment {
                 answerQuery(QueryProtocol.Status.ANSWERED, "", applied.output().reply());
             case ExecutionResult.Rejected rejected ->
                 answerQuery(QueryProtocol.Status.REJECTED, rejected.reason(), PlayerRecord.NO_REPLY);
-            case ExecutionResult.Deferred() -> failQuery("rule is loading its classes");
+            case ExecutionResult.Deferred() ->
+                failQuery("rule is loading its classes, or has exceeded its short time limit");
             case ExecutionResult.Incomplete() -> readMissingResources(edit.getResources());
         }
     }
