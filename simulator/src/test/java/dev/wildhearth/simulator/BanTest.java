@@ -115,6 +115,16 @@ class BanTest {
         assertThat(disconnects).extracting(Disconnect::getMessage).containsExactly("theft");
     }
 
+    @Test
+    void refusesExtensionThatResumesSuspendedMachines() {
+        setBan(new Ban(admin.loop().getWallClockMillis() + 60_000, true, ""));
+
+        assertThatThrownBy(() -> setBan(new Ban(Ban.PERMANENT, false, ""))).hasMessageContaining("machines");
+
+        assertThat(setBan(new Ban(Ban.PERMANENT, true, ""))).isTrue();
+        assertThat(setBan(null)).isTrue();
+    }
+
     private boolean setBan(@Nullable Ban ban) {
         CompletableFuture<Boolean> result = bans.setBan(GRIEFER_ID, Optional.ofNullable(ban));
         cluster.waitUntil(result::isDone);

@@ -60,6 +60,10 @@ final class BanTask extends PlayerTask {
                         .isPresent()) {
             commitRead(_ -> new PlayerReply.BanRefused(
                     requestId, "the player has a ban that ends later; unban first to shorten it"));
+        } else if (activeBan.filter(Ban::suspendsMachines).isPresent()
+                && request.ban().filter(ban -> !ban.suspendsMachines()).isPresent()) {
+            commitRead(_ -> new PlayerReply.BanRefused(
+                    requestId, "the active ban suspends the player's machines; suspend them again, or unban first"));
         } else {
             commitBan(player, wasBanned, nowMillis);
         }
