@@ -20,6 +20,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class RecoveryTest {
     private final StoreCluster cluster = new StoreCluster(3);
@@ -182,19 +184,22 @@ class RecoveryTest {
         assertThat(store.getMetric("store_damaged_copies_total")).isEqualTo(1);
     }
 
-    /** The commit log would take a position beyond its end for a rollback of its own disks, and stop. */
-    @Test
-    void replacesACopyWhoseHeaderHasAnAlteredPosition() throws IOException {
+    /**
+     * The commit log would take a position beyond its end for a rollback of its own disks. The peers would take a later
+     * branch position for an operator's choice of this copy.
+     */
+    @ParameterizedTest
+    @CsvSource({"0, 0", "1, 3"})
+    void replacesACopyWhoseHeaderHasAnAlteredPosition(long rowKey, int fieldIndex) throws IOException {
         cluster.commitRandomEdits(300);
         cluster.flushAndTruncateLog();
         store.node.crash();
-        var header = new ByteReader(store.rows.readValue(Table.HEADER, 1, 0));
-        var alteredHeader = new ByteWriter();
-        alteredHeader.writeLong(header.readLong() | 1 << 12);
-        while (header.hasRemaining()) {
-            alteredHeader.writeLong(header.readLong());
+        var row = new ByteReader(store.rows.readValue(Table.HEADER, 1, rowKey));
+        var alteredRow = new ByteWriter();
+        for (int index = 0; row.hasRemaining(); index++) {
+            alteredRow.writeLong(row.readLong() | (index == fieldIndex ? 1 << 12 : 0));
         }
-        store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, 0, alteredHeader.toByteArray())));
+        store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, rowKey, alteredRow.toByteArray())));
 
         store.restartOn(store.rows);
 
