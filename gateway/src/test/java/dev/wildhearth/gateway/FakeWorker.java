@@ -91,6 +91,7 @@ final class FakeWorker {
                 }
                 yield new PlayerReply.LoggedOut(requestId);
             }
+            case PlayerRequest.Inquiry _ -> new PlayerReply.InquiryResult(requestId, false);
             case PlayerRequest.Edit edit when edit.epoch() == player.getEpoch() -> runEdit(edit, player);
             default -> new PlayerReply.Superseded(requestId, player.getClientId());
         };

@@ -60,23 +60,8 @@ final class BrokenAssemblies {
     /** A gateway's resends carry the next sequence number, so a worker cannot recognize them. */
     static ServerAssembly breakDeduplication(NodeContext node, WorldSettings world) {
         var sentEdits = new HashSet<List<Long>>();
-        Network network = Proxies.replaceMethod(Network.class, node.network(), "connect", arguments -> {
-            @SuppressWarnings("unchecked")
-            Connection<Object> connection = node.network()
-                    .connect((NodeId) arguments[0], (Protocol<Object, Object>) arguments[1], (ConnectionHandler<Object>)
-                            arguments[2]);
-            return Proxies.replaceVoidMethod(
-                    Connection.class,
-                    connection,
-                    "send",
-                    messages -> connection.send(
-                            messages[0] instanceof EditProtocol.Requests batch
-                                    ? new EditProtocol.Requests(batch.requests().stream()
-                                            .map(request -> renumberResend(request, sentEdits))
-                                            .toList())
-                                    : messages[0]));
-        });
-        return new ServerAssembly(Proxies.replaceDevices(node, network, node.disk()), world);
+        return new ServerAssembly(EditLinks.interceptRequests(node, (connection, message) -> connection.send(
+                new EditProtocol.Requests(message.requests().stream().map(request -> renumberResend(request, sentEdits)).toList()))), world);
     }
 
     /** A commit log replica acknowledges each write at once, and syncs it only before the next. */

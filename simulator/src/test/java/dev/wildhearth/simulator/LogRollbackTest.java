@@ -1,5 +1,6 @@
 package dev.wildhearth.simulator;
 
+import dev.wildhearth.simulator.fault.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -228,6 +229,43 @@ class LogRollbackTest {
             cluster.restartAfterPowerLoss();
             cluster.saveEdit(player, Town.changeAllChunks());
             cluster.assertInvariantsHold();
+        }
+    }
+
+    /** The log's answer is lost, so a running worker resends the batch, or the gateway or the client resends the edit. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "WORKER", "WORKER GATEWAY"})
+    void acceptedRollbackSavesUnacknowledgedEditOfStoresOnce(String restartedRoles) throws IOException {
+        try (var cluster = new TestCluster()) {
+            PlayerClient player = cluster.logIn(1);
+            PlayerClient recipient = cluster.logIn(2);
+            cluster.saveEdit(player, grantStone(recipient, 1));
+            cluster.runMillis(5000);
+            var disks = new DiskDamage(cluster.servers);
+            Fault answerLoss = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.COMMITLOG), cluster.servers.getNodeIds(Role.WORKER));
+            CompletableFuture<EditResult> result = cluster.startEdit(player, grantStone(recipient, 10));
+            cluster.runMillis(500);
+            assertThat(result).isNotDone();
+            assertThat(recipient.getView().countInventoryItems(NaturalBlocks.STONE))
+                    .as("stone in the stores' copies")
+                    .isEqualTo(11);
+
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+            cluster.servers.getNodes().stream()
+                    .filter(node -> restartedRoles.contains(node.getId().role().name()))
+                    .forEach(ClusterNode::crashProcess);
+            // The answer is still in flight, and would arrive once the link works.
+            cluster.runMillis(3000);
+            answerLoss.reversal().run();
+            cluster.runMillis(100);
+            assertThat(result).isNotDone();
+            acceptRollback(cluster, false);
+
+            cluster.waitUntilSaved(result);
+            cluster.saveEdit(player, grantStone(recipient, 100));
+            cluster.assertInvariantsHold();
+            assertThat(recipient.getView().countInventoryItems(NaturalBlocks.STONE)).isEqualTo(111);
         }
     }
 

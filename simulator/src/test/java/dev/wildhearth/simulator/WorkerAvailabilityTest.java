@@ -1,5 +1,9 @@
 package dev.wildhearth.simulator;
 
+import dev.wildhearth.world.NaturalBlocks;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.wildhearth.simulator.TestCluster.createStone;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +37,8 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** Partial partitions, expiry, overload and graceful stops. All durations are simulated. */
 class WorkerAvailabilityTest {
     private static final Duration MAX_HEALTHY_LATENCY = Duration.ofMillis(200);
+
+    private static final Action GRANT = Actions.grantItems(List.of(createStone(1)), 0, 0);
 
     /** The transport's keepalive timeout plus one session term. */
     private static final Duration MAX_TAKEOVER_TIME = Duration.ofSeconds(8);
@@ -156,22 +162,34 @@ class WorkerAvailabilityTest {
         }
     }
 
-    @Test
-    void editExpiresWithoutEffectOrResendAndDelaysNoLaterEdit() {
+    @ParameterizedTest
+    @ValueSource(ints = {0, 3})
+    void editExpiresWithoutEffectAndItsDuplicatesDelayNoLaterEdit(int duplicateCount) {
         Position chest = Town.CHESTS.getFirst();
         var isChunkUnavailable = new AtomicBoolean();
-        BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory = (context, world) ->
-                new FenceInterceptingAssembly(context, world, (worker, resourceId, token, position) -> {
-                    if (!resourceId.isChunk() || !isChunkUnavailable.get()) {
-                        worker.onFenced(resourceId, token, position);
+        var duplicatesNextMessage = new AtomicBoolean();
+        BiFunction<NodeContext, WorldSettings, ServerAssembly> assemblyFactory = (context, world) -> {
+            NodeContext duplicatingContext = EditLinks.interceptRequests(context, (connection, message) -> {
+                connection.send(message);
+                if (!message.requests().isEmpty() && duplicatesNextMessage.getAndSet(false)) {
+                    for (int count = 1; count <= duplicateCount; count++) {
+                        context.loop().schedule(Duration.ofSeconds(2L * count), () -> connection.send(message));
                     }
-                });
+                }
+            });
+            return new FenceInterceptingAssembly(duplicatingContext, world, (worker, resourceId, token, position) -> {
+                if (!resourceId.isChunk() || !isChunkUnavailable.get()) {
+                    worker.onFenced(resourceId, token, position);
+                }
+            });
+        };
         try (var cluster = new TestCluster(SimulationSettings.DEFAULTS, assemblyFactory)) {
             PlayerClient player = cluster.logIn(1);
             PlayerClient otherPlayer = cluster.logIn(2);
             Action grant = cluster.routeToWorker(0, Actions.grantItems(List.of(createStone(1)), 0, 0));
             cluster.saveEdit(player, cluster.routeToWorker(1, Town.installChest(chest, 5, 0)));
             isChunkUnavailable.set(true);
+            duplicatesNextMessage.set(true);
 
             var withdrawal = cluster.startEdit(
                     player, cluster.routeToWorker(0, Actions.exchangeItems(chest, null, createStone(5))));
@@ -181,11 +199,76 @@ class WorkerAvailabilityTest {
             }
 
             assertThat(withdrawal.join().status()).isEqualTo(EditResult.Status.EXPIRED);
-            assertThat(cluster.servers.sumMetric("gateway_resends_total")).isZero();
+            // The worker answers the transmission that a duplicate replaces with a retry.
+            assertThat(cluster.servers.sumMetric("gateway_resends_total") > 0)
+                    .as("gateway has resent the edit")
+                    .isEqualTo(duplicateCount > 0);
             assertThat(cluster.measureDuration(() -> cluster.saveEdit(player, grant)))
                     .isLessThan(MAX_HEALTHY_LATENCY);
             assertThat(cluster.countItems(player, chest)).isEqualTo(5);
             cluster.assertInvariantsHold();
+        }
+    }
+
+    /** The connection stays open and the worker answers pings, so only the timeout of 4 s reveals the loss. */
+    @ParameterizedTest
+    @CsvSource({"1, 1", "1, 20", "3, 20"})
+    void resendsRequestsThatWorkerHasNotReceived(int workerCount, int editCount) {
+        var dropsEdits = new AtomicBoolean();
+        try (var cluster = new TestCluster(
+                SimulationSettings.DEFAULTS.withWorkerCount(workerCount),
+                (context, world) -> new ServerAssembly(
+                        EditLinks.interceptRequests(context, (connection, message) -> {
+                            if (!dropsEdits.get()) {
+                                connection.send(message);
+                            }
+                        }),
+                        world))) {
+            PlayerClient player = cluster.logIn(1);
+            dropsEdits.set(true);
+            var results = Collections.nCopies(editCount, GRANT).stream()
+                    .map(player.getSdk()::submitAsync)
+                    .toList();
+            cluster.runMillis(100);
+            dropsEdits.set(false);
+
+            assertThat(results).noneMatch(CompletableFuture::isDone);
+            cluster.runMillis(4400);
+
+            assertThat(results).as("edits after 4.5 s").allMatch(result -> result.isDone() && result.join().isSaved());
+            assertThat(player.getView().countInventoryItems(NaturalBlocks.STONE)).isEqualTo(editCount);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    @Test
+    void resendsRequestThatBrokenLinkToOnlyWorkerHasLost() {
+        try (var cluster = new TestCluster(SimulationSettings.DEFAULTS.withWorkerCount(1))) {
+            PlayerClient player = cluster.logIn(1);
+            Fault cut = cluster.links.blockOneWay(
+                    cluster.servers.getNodeIds(Role.GATEWAY), cluster.servers.getNodeIds(Role.WORKER));
+            var result = cluster.startEdit(player, GRANT);
+            cluster.getWorker(0).losePower();
+            cluster.getWorker(0).ensureRunning();
+            cut.reversal().run();
+
+            assertThat(cluster.measureDuration(() -> cluster.waitUntilSaved(result))).isLessThan(MAX_TAKEOVER_TIME);
+            cluster.assertInvariantsHold();
+        }
+    }
+
+    @Test
+    void resendsNoRequestThatWaitsForItsCommit() {
+        try (var cluster = new TestCluster(SimulationSettings.DEFAULTS.withWorkerCount(1))) {
+            PlayerClient player = cluster.logIn(1);
+            cluster.saveEdit(player, GRANT);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(ClusterNode::pauseProcess);
+            var result = cluster.startEdit(player, GRANT);
+            cluster.runMillis(9000);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(ClusterNode::ensureRunning);
+
+            cluster.waitUntilSaved(result);
+            assertThat(cluster.servers.sumMetric("gateway_resends_total")).isZero();
         }
     }
 

@@ -96,6 +96,10 @@ public sealed interface PlayerReply {
     @Tag(8)
     record OutcomeUnknown(long requestId) implements PlayerReply {}
 
+    /** Answers a {@link PlayerRequest.Inquiry}. Unless {@code isInProgress}, no reply to {@code requestId} will follow. */
+    @Tag(9)
+    record InquiryResult(long requestId, boolean isInProgress) implements PlayerReply {}
+
     /** Answers no request. It is a message by itself, which precedes a connection's replies and follows each change. */
     @Tag(40)
     record Content(List<BlockDefinition> blocks, List<ItemDefinition> items, boolean hasMovementCheck)

@@ -75,6 +75,10 @@ public sealed interface PlayerRequest {
         }
     }
 
+    /** Asks whether the transmission {@code requestId}, which has no reply yet, is still in progress at the worker. */
+    @Tag(4)
+    record Inquiry(long requestId, long playerId) implements PlayerRequest {}
+
     /**
      * An administrator's ban or kick, which raises the epoch like a login, or the lifting of a ban if {@code ban} is empty.
      * The comparison with {@code expectedEpoch} stops a delayed copy from reversing a later request.

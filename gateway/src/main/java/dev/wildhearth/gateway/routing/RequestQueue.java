@@ -1,11 +1,11 @@
 package dev.wildhearth.gateway.routing;
 
+import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +16,7 @@ public final class RequestQueue {
     private static final long MIN_BACKOFF_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MAX_BACKOFF_NANOS = Duration.ofMillis(200).toNanos();
 
-    /** Number of the router's checks after which unanswered requests leave a worker that has lost their area. */
+    /** Number of the router's checks after which unanswered requests are resent, unless their worker is still running them. */
     private static final int RESEND_TIMEOUT_CHECKS = 16;
 
     /** More than a connection ever has outstanding. */
@@ -35,6 +35,9 @@ public final class RequestQueue {
     private EventLoop.@Nullable Timer backoffTimer;
     private long backoffNanos = MIN_BACKOFF_NANOS;
     private int stalledCheckCount;
+
+    /** The player of the requests in {@code sent}. */
+    private long playerId;
 
     /** The limit on {@code sent}. A retry lowers it to the number of requests that the worker has admitted. */
     private int windowSize = MAX_WINDOW_SIZE;
@@ -81,6 +84,10 @@ public final class RequestQueue {
                 requeueFrom(request);
                 sendRequests();
             }
+        } else if (reply instanceof PlayerReply.InquiryResult result) {
+            if (isCurrent && !result.isInProgress()) {
+                resendAfterBackoff();
+            }
         } else if (request.finalReply == null) {
             request.finalReply = reply;
             router.getIsolationDetector().resetSilence();
@@ -107,17 +114,23 @@ public final class RequestQueue {
         sendRequests();
     }
 
-    /** A worker answers every request of an open connection, so a resend to it would only add to its backlog. */
     void checkProgress() {
-        if (!sent.isEmpty()
-                && ++stalledCheckCount % RESEND_TIMEOUT_CHECKS == 0
-                && !Objects.equals(worker, router.selectWorker(sent.getFirst().anchorChunk))) {
-            markUnansweredRequests();
-            resendAfterBackoff();
+        if (!sent.isEmpty() && ++stalledCheckCount % RESEND_TIMEOUT_CHECKS == 0) {
+            handleResendTimeout(sent.getFirst());
         } else if (stalledCheckCount >= ADMISSION_CHECKS && sent.size() >= windowSize) {
             windowSize = Math.min(MAX_WINDOW_SIZE, windowSize + windowIncrement);
             windowIncrement = Math.min(MAX_WINDOW_SIZE, 2 * windowIncrement);
             sendRequests();
+        }
+    }
+
+    /** A resend to a worker that still has the requests would only add to its backlog, so that worker is asked first. */
+    private void handleResendTimeout(PendingRequest first) {
+        if (worker != null && worker.equals(router.selectWorker(first.anchorChunk))) {
+            worker.send(new PlayerRequest.Inquiry(first.currentRequestId, playerId));
+        } else {
+            markUnansweredRequests();
+            resendAfterBackoff();
         }
     }
 
@@ -132,10 +145,12 @@ public final class RequestQueue {
             sent.addLast(request);
             int transmission = request.transmissionCount++ & ((1 << PendingRequest.TRANSMISSION_BITS) - 1);
             request.currentRequestId = (request.key << PendingRequest.TRANSMISSION_BITS) | transmission;
-            target.send(request.createRequest(
+            PlayerRequest message = request.createRequest(
                     request.currentRequestId,
                     request.anchorChunk,
-                    request.isRedirected || !router.allowsRedirect(request.anchorChunk)));
+                    request.isRedirected || !router.allowsRedirect(request.anchorChunk));
+            playerId = message.playerId();
+            target.send(message);
         }
     }
 

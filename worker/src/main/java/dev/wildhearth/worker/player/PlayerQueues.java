@@ -149,6 +149,10 @@ final class PlayerQueues implements PlayerTask.Backlog {
         queuesByPlayer.get(playerId).stream().skip(1).forEach(this::requestResources);
     }
 
+    boolean hasRequest(long playerId) {
+        return queuesByPlayer.containsKey(playerId);
+    }
+
     boolean isEmpty() {
         return queuedCount == 0;
     }

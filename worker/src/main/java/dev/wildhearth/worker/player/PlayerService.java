@@ -1,5 +1,7 @@
 package dev.wildhearth.worker.player;
 
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.worker.commit.CommitPipeline;
@@ -72,6 +74,11 @@ public final class PlayerService {
         var tasks = new ArrayList<PlayerTask>();
         var firstTasks = new ArrayList<PlayerTask>();
         for (PlayerRequest request : requests) {
+            if (request instanceof PlayerRequest.Inquiry(long requestId, long playerId)) {
+                admitTasks(tasks, firstTasks);
+                gateway.sendReply(new PlayerReply.InquiryResult(requestId, hasRequestInProgress(playerId)));
+                continue;
+            }
             PlayerTask task = createTask(request, gateway, nowNanos);
             // A hot area's edits stay undecoded until they are admitted, and a player's later edits until dispatch.
             if (!task.isInHotArea() && (tasks.isEmpty() || tasks.getLast().getPlayerId() != task.getPlayerId())) {
@@ -101,6 +108,12 @@ public final class PlayerService {
     /** Aborts the requests that are not in the scheduler. */
     public void abortRequests() {
         queues.abortRequests();
+    }
+
+    /** A request that has left the queue guards the player's record until its batch is answered. */
+    private boolean hasRequestInProgress(long playerId) {
+        Lease lease = taskContext.leases().findLease(ResourceId.ofPlayer(playerId));
+        return queues.hasRequest(playerId) || (lease != null && lease.getUncommittedBatchNumber() != 0);
     }
 
     private PlayerTask createTask(PlayerRequest request, GatewayConnection gateway, long arrivalNanos) {
