@@ -4,6 +4,7 @@ package dev.wildhearth.checker;
 record CheckContext(
         GeneratedWorld world,
         LeaseChecker leases,
+        BatchChecker batches,
         MachineModel machines,
         UndoModel undos,
         ItemCensus census,

@@ -62,6 +62,7 @@ public final class Checker {
         var context = new CheckContext(
                 worldFactory.apply(manifest),
                 leases,
+                new BatchChecker(leases),
                 new MachineModel(),
                 new UndoModel(findings),
                 new ItemCensus(),
@@ -112,6 +113,7 @@ public final class Checker {
                 effects.readBucket(bucketIndex, checker::addEffect);
                 checker.checkEdits();
             });
+            context.batches().checkBatches(findings);
             if (hasAllRequests) {
                 context.census().checkTotals(findings);
                 context.quotas().checkTotals();

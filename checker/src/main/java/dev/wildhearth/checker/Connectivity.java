@@ -1,5 +1,6 @@
 package dev.wildhearth.checker;
 
+import java.util.HashSet;
 import dev.wildhearth.checker.format.FaultTimeline;
 import dev.wildhearth.checker.format.FaultTimeline.Fault;
 import java.util.Arrays;
@@ -16,7 +17,7 @@ import java.util.stream.Stream;
  * interval count, because messages can be relayed across a sequence of different faults. Thread-safe.
  */
 final class Connectivity {
-    /** The bound on the offset between the clocks of the timeline, the bots and the lock replicas. */
+    /** The bound on the offset between the clocks of the timeline, the bots, the workers and the lock replicas. */
     private static final long CLOCK_TOLERANCE_MILLIS = 50;
 
     private record Link(String sender, String receiver) {}
@@ -26,11 +27,20 @@ final class Connectivity {
 
     private final List<Fault> faults;
     private final long[] boundaries;
+    private final Set<String> steppedNodes = new HashSet<>();
+    private final Set<String> driftingNodes = new HashSet<>();
     /** A node that was down has a blocked link to itself. */
     private final Map<Interval, Set<Link>> blockedLinks = new ConcurrentHashMap<>();
 
     Connectivity(List<Fault> faults) {
         this.faults = faults;
+        for (Fault fault : faults) {
+            if (fault instanceof FaultTimeline.ClockStep step) {
+                steppedNodes.add(step.node());
+            } else if (fault instanceof FaultTimeline.ClockDrift drift) {
+                driftingNodes.add(drift.node());
+            }
+        }
         boundaries = faults.stream()
                 .flatMapToLong(fault -> LongStream.of(fault.startMillis(), fault.endMillis()))
                 .sorted()
@@ -39,9 +49,11 @@ final class Connectivity {
     }
 
     boolean hasAccurateClock(String node) {
-        return faults.stream()
-                .noneMatch(fault -> fault instanceof FaultTimeline.ClockStep step
-                        && step.node().equals(node));
+        return !steppedNodes.contains(node) && hasAccurateClockRate(node);
+    }
+
+    boolean hasAccurateClockRate(String node) {
+        return !driftingNodes.contains(node);
     }
 
     /** Returns whether {@code node} could not exchange messages with a majority of {@code members} in the interval. */
@@ -72,7 +84,7 @@ final class Connectivity {
                             case FaultTimeline.NodeOutage outage -> Stream.of(new Link(outage.node(), outage.node()));
                             case FaultTimeline.LinkOutage outage ->
                                 Stream.of(new Link(outage.sender(), outage.receiver()));
-                            case FaultTimeline.ClockStep _ -> Stream.<Link>empty();
+                            case FaultTimeline.ClockStep _, FaultTimeline.ClockDrift _ -> Stream.<Link>empty();
                         })
                         .collect(Collectors.toSet()));
     }

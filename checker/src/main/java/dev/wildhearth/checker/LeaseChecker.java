@@ -66,13 +66,23 @@ final class LeaseChecker {
 
     /** Returns the holder of {@code token}, if it was cut off from the lock majority from the execution of {@code edit} to its reply. The edit arrived after it was sent, which gives a lower bound on the time of its execution. */
     Optional<String> findIsolatedHolder(long token, SentEdit edit) {
-        return Optional.ofNullable(grantsByToken.get(token))
-                .map(grant -> workersBySession.get(grant.sessionId()))
+        return findHolder(token)
                 .filter(worker -> connectivity.isIsolated(
                         worker,
                         members,
-                        edit.sentMillis() + (connectivity.hasAccurateClock(worker) ? edit.workerWaitMillis() : 0),
+                        edit.sentMillis() + (connectivity.hasAccurateClockRate(worker) ? edit.workerWaitMillis() : 0),
                         edit.resolvedMillis()));
+    }
+
+    /** Returns the holder of {@code token}, if it was cut off from {@code startMillis} on its own clock to {@code endMillis}. */
+    Optional<String> findIsolatedHolder(long token, long startMillis, long endMillis) {
+        return findHolder(token)
+                .filter(worker -> connectivity.hasAccurateClock(worker)
+                        && connectivity.isIsolated(worker, members, startMillis, endMillis));
+    }
+
+    private Optional<String> findHolder(long token) {
+        return Optional.ofNullable(grantsByToken.get(token)).map(grant -> workersBySession.get(grant.sessionId()));
     }
 
     private void addRecord(LeaseRecord record) {

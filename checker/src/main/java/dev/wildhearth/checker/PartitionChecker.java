@@ -1,5 +1,6 @@
 package dev.wildhearth.checker;
 
+import org.jspecify.annotations.Nullable;
 import dev.wildhearth.checker.format.EvidenceReader;
 import dev.wildhearth.checker.format.HistoryRecord.Observation;
 import dev.wildhearth.checker.format.ResourceIds;
@@ -29,6 +30,10 @@ final class PartitionChecker {
 
     private final ItemCensus census = new ItemCensus();
     private final Long2ObjectMap<ResourceModel> resources = new Long2ObjectOpenHashMap<>();
+
+
+    /** Present until the first delta of its batch. */
+    private StorageRecord.@Nullable BatchTime batchTime;
 
     private long position;
     private long deltaCount;
@@ -93,6 +98,7 @@ final class PartitionChecker {
         EvidenceReader.readRecords(replica.resolveFile(stateDirectory), StorageRecord.class, record -> {
             switch (record) {
                 case Delta delta -> replayDelta(delta);
+                case StorageRecord.BatchTime time -> batchTime = time;
                 case TrailDigest(long startPosition, long digest) -> digests.addTo(startPosition, digest);
                 case ResourceState state -> {
                     exportedIds.add(state.resourceId());
@@ -131,6 +137,10 @@ final class PartitionChecker {
                     Invariant.FENCING, "token was not granted for the resource:" + ResourceModel.formatDelta(delta));
         }
         position = delta.commit().position();
+        if (batchTime != null && batchTime.position() == position) {
+            context.batches().registerBatch(delta, batchTime.closeMillis());
+            batchTime = null;
+        }
         deltaCount++;
         Effect effect = getResource(delta.resourceId()).applyDelta(delta, findings);
         effect.changes().forEach(context.machines()::registerChange);

@@ -1,5 +1,11 @@
 package dev.wildhearth.checker;
 
+import dev.wildhearth.protocol.game.ActionId;
+import dev.wildhearth.checker.format.EditStatus;
+import dev.wildhearth.checker.format.SentEdit;
+import java.util.List;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static dev.wildhearth.checker.RunFixture.CHUNK_ID;
 import static dev.wildhearth.checker.RunFixture.INVENTORY;
 import static dev.wildhearth.checker.RunFixture.POSITION;
@@ -133,6 +139,43 @@ class LeaseCheckTest {
         run.faults.addLinkOutage("lock-2", WORKER, FAULT_START_MILLIS, FAULT_END_MILLIS);
         assertThat(run.assertViolations(Invariant.NO_ISOLATED_SAVES).toString())
                 .contains("worker=worker-1", "sequenceNumber=2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, true", "true, false", "false, true"})
+    void detectsIsolatedBatchWithoutReply(boolean hasReplyDuringFault, boolean hasAccurateClock) {
+        addMajorityOutage();
+        if (!hasAccurateClock) {
+            run.faults.addClockStep(WORKER, 0, 0);
+        }
+        run.nowMillis = FAULT_START_MILLIS - 1000;
+        long playerId = RunFixture.PLAYER_ID;
+        var placement = RunFixture.createPlacement(POSITION);
+        long firstNumber = run.sendEdit(playerId, ActionId.PLACE_BLOCK, placement, EditStatus.UNKNOWN);
+        run.addRequest(new SentEdit(
+                playerId,
+                run.permissions,
+                firstNumber + 1,
+                ActionId.PLACE_BLOCK_VALUE,
+                placement.toByteArray(),
+                EditStatus.REJECTED,
+                run.nowMillis,
+                hasReplyDuringFault ? DURING_FAULT_MILLIS + 10 : FAULT_END_MILLIS));
+        for (long number : List.of(firstNumber, firstNumber + 1)) {
+            // Only the first batch closes during the fault, and only the second has a reply.
+            run.nowMillis = number == firstNumber ? DURING_FAULT_MILLIS : FAULT_START_MILLIS;
+            run.commitWrites(
+                    playerId, number, ActionId.PLACE_BLOCK_VALUE, RunFixture.writeOutcome(playerId, number, EditStatus.REJECTED));
+        }
+
+        if (hasReplyDuringFault && hasAccurateClock) {
+            assertThat(run.assertViolations(Invariant.NO_ISOLATED_SAVES).violations())
+                    .singleElement()
+                    .asString()
+                    .contains("worker=worker-1", "sequenceNumber=" + firstNumber);
+        } else {
+            run.assertValid();
+        }
     }
 
     private void addMajorityOutage() {

@@ -91,6 +91,7 @@ final class RunFixture {
 
     private final Path directory;
     private final Map<Long, Long> versions = new HashMap<>();
+    private final Map<Long, Long> closeMillisByPosition = new HashMap<>();
     private final Map<Long, Long> tokens = new HashMap<>();
     private final Map<Long, Long> sequenceNumbers = new HashMap<>();
     private long position;
@@ -198,6 +199,7 @@ final class RunFixture {
                         TreeMap::new,
                         Collectors.mapping(ResourceWrite::write, Collectors.toList())));
         var commit = new Commit(++position, playerId, sequenceNumber, ruleId, writesByResource.size());
+        closeMillisByPosition.put(position, nowMillis);
         writesByResource.forEach((resourceId, resourceWrites) -> {
             if (!tokens.containsKey(resourceId)) {
                 replaceLease(resourceId);
@@ -291,10 +293,15 @@ final class RunFixture {
         EvidenceWriter.writeRecords(
                 replicas.getFirst().resolveFile(stateDirectory),
                 StorageRecord.class,
-                Stream.concat(trail.stream(), records.stream()).toList());
+                Stream.concat(trail.stream().flatMap(this::prependBatchTime), records.stream()).toList());
         replicaCorruption.accept(records);
         EvidenceWriter.writeRecords(replicas.getLast().resolveFile(stateDirectory), StorageRecord.class, records);
         return new Partition(partition, trail.size(), replicas);
+    }
+
+    private Stream<StorageRecord> prependBatchTime(Delta delta) {
+        long deltaPosition = delta.commit().position();
+        return Stream.of(new StorageRecord.BatchTime(deltaPosition, closeMillisByPosition.getOrDefault(deltaPosition, 0L)), delta);
     }
 
     private static ResourceState exportResource(List<Delta> trail) {

@@ -43,6 +43,9 @@ final class ReplicaWriter {
             }
             trailDigest = BlockDigester.hashBytes(
                     Digests.combineHash(trailDigest, record.position()), ByteBuffer.wrap(record.deltas()));
+            if (withDeltas) {
+                writer.appendRecord(new StorageRecord.BatchTime(record.position(), record.wallClockMillis()));
+            }
             for (ResourceDelta delta : withDeltas ? record.decodeDeltas() : List.<ResourceDelta>of()) {
                 writer.appendRecord(StorageConverter.convertDelta(record.position(), delta));
                 deltaCount++;

@@ -249,6 +249,48 @@ class BrokenRuleTest {
     }
 
     @Test
+    void detectsProbeBeforeResend() {
+        assertViolation(BrokenHandovers::breakProbeOrder, Invariant.NO_ISOLATED_SAVES, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            List<NodeId> worker = List.of(getWorkerId(0));
+            cluster.saveEdit(player, cluster.routeToWorker(0, Town.installChest(CHEST, 1, 0)));
+            Fault requestLoss = cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.GATEWAY), worker);
+            var withdrawal = cluster.startEdit(player, cluster.routeToWorker(0, WITHDRAWAL));
+            cluster.simulation.getNetwork().resetConnections(worker.getFirst());
+            cluster.runMillis(600);
+            Fault isolation = cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.LOCK), worker);
+            cluster.runMillis(100);
+            requestLoss.reversal().run();
+            cluster.runMillis(600);
+            isolation.reversal().run();
+            cluster.waitUntilSaved(withdrawal);
+            assertThat(cluster.servers.sumMetric("gateway_resends_total")).isPositive();
+        });
+    }
+
+    @Test
+    void detectsProbeBeforeMachineStep() {
+        assertViolation(BrokenHandovers::breakProbeOrder, Invariant.NO_ISOLATED_SAVES, cluster -> {
+            PlayerClient player = cluster.logIn(1);
+            Town.MACHINE_CHESTS.forEach(position -> cluster.saveEdit(player, Town.installChest(position, 0, 2)));
+            cluster.saveEdit(player, Town.installConveyor("ring", Town.MACHINE_CHESTS, true, 4));
+            NodeId owner = cluster.findOwner(Town.MACHINE_CHESTS.getFirst());
+            Action grant = cluster.routeToWorker(
+                    (owner.index() + 1) % 3, Actions.grantItems(List.of(createStone(1)), 0, 0));
+            cluster.saveEdit(player, grant);
+            cluster.runMillis(1000);
+            long stepCount = cluster.servers.sumMetric("machine_steps_total", "outcome", "saved");
+            cluster.waitUntil(() -> cluster.servers.sumMetric("machine_steps_total", "outcome", "saved") > stepCount);
+
+            Fault isolation = cluster.links.blockOneWay(cluster.servers.getNodeIds(Role.LOCK), List.of(owner));
+            cluster.runMillis(400);
+            cluster.saveEdit(player, grant);
+            cluster.runMillis(100);
+            isolation.reversal().run();
+        });
+    }
+
+    @Test
     void detectsUnconditionalTransfer() {
         assertForkedHistory(
                 SimulationSettings.DEFAULTS,

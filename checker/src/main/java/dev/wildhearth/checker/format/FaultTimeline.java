@@ -29,6 +29,10 @@ public final class FaultTimeline {
     @Tag(3)
     public record ClockStep(String node, long startMillis, long endMillis) implements Fault {}
 
+    /** The node's clocks ran at a wrong rate, so the durations that it measured are wrong too. */
+    @Tag(4)
+    public record ClockDrift(String node, long startMillis, long endMillis) implements Fault {}
+
     private final List<Fault> faults = new ArrayList<>();
 
     public synchronized void addNodeOutage(String node, long startMillis, long endMillis) {
@@ -41,6 +45,10 @@ public final class FaultTimeline {
 
     public synchronized void addClockStep(String node, long startMillis, long endMillis) {
         faults.add(new ClockStep(node, startMillis, endMillis));
+    }
+
+    public synchronized void addClockDrift(String node, long startMillis, long endMillis) {
+        faults.add(new ClockDrift(node, startMillis, endMillis));
     }
 
     public synchronized void writeTo(Path directory) {

@@ -19,6 +19,10 @@ public sealed interface StorageRecord {
     record Delta(Commit commit, long resourceId, long version, long token, List<Write> writes)
             implements StorageRecord {}
 
+    /** Precedes the deltas of {@code position}. Their worker closed their batch at {@code closeMillis}, by its clock. */
+    @Tag(4)
+    record BatchTime(long position, long closeMillis) implements StorageRecord {}
+
     /** The digest of the trail from {@code startPosition}, a multiple of {@link #POSITION_COUNT}, if not empty. */
     @Tag(2)
     record TrailDigest(long startPosition, long digest) implements StorageRecord {

@@ -7,7 +7,7 @@ import java.util.List;
 /**
  * Edits that the commit log accepts or refuses as a whole. An accepted batch gets the next log position.
  *
- * @param wallClockMillis the worker's time, for the audit trail only
+ * @param wallClockMillis the worker's time when it closed the batch, for the audit trail only
  * @param guards one for each resource that the edits read or wrote
  * @param partitions at most one for each partition
  */

@@ -227,7 +227,9 @@ final class FaultInjector {
         if (rate > 1 && node.getId().role() == Role.WORKER) {
             // The waits in its replies are too long for the checker's bound on the time of an execution.
             cluster.getTimeline()
-                    .addClockStep(node.getId().toString(), cluster.getClockMillis(), cluster.getClockMillis());
+                    .addClockDrift(node.getId().toString(), cluster.getClockMillis(), cluster.getClockMillis());
+        } else {
+            recordWallClockError(node);
         }
         return new Fault(
                 node + " rate=" + rate, () -> node.getMachine().getClock().setRate(1));
@@ -237,7 +239,16 @@ final class FaultInjector {
         ClusterNode node = drawClockNode();
         Duration step = choices.drawDuration(100, 3_600_000).multipliedBy(choices.drawEvent(0.5) ? 1 : -1);
         node.getMachine().getClock().stepWallClock(step);
+        recordWallClockError(node);
         return Fault.ofEvent(node + " step=" + step);
+    }
+
+    /** The checker compares the times of a worker's batches with the timeline. */
+    private void recordWallClockError(ClusterNode node) {
+        if (node.getId().role() == Role.WORKER) {
+            cluster.getTimeline()
+                    .addClockStep(node.getId().toString(), cluster.getClockMillis(), cluster.getClockMillis());
+        }
     }
 
     private @Nullable Fault replaceReplica() {

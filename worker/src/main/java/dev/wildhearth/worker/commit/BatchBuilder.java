@@ -75,6 +75,7 @@ final class BatchBuilder {
     PendingBatch closeBatch() {
         PendingBatch closedBatch = batch;
         closedBatch.closeNanos = worker.loop().getMonotonicNanos();
+        closedBatch.closeWallClockMillis = worker.loop().getWallClockMillis();
         closedBatch.deltas = deltas.drainDeltas();
         batch = new PendingBatch(closedBatch.number + 1);
         return closedBatch;

@@ -135,7 +135,7 @@ public final class CommitPipeline {
             submittedBatches.add(batch);
             batch.submitNanos = worker.loop().getMonotonicNanos();
             worker.metrics().probeLatency.recordNanos(batch.submitNanos - batch.closeNanos);
-            worker.commitStream().submitBatch(batch.takeBatch(worker.loop().getWallClockMillis()));
+            worker.commitStream().submitBatch(batch.takeBatch());
         }
     }
 

@@ -26,6 +26,9 @@ final class PendingBatch {
     long closeNanos;
     long submitNanos;
 
+    /** The wall clock after the batch's edits ran, and before its probe was sent. */
+    long closeWallClockMillis;
+
     /** Present from the close until the submission. */
     List<Batch.PartitionDeltas> deltas = List.of();
     /** The probe that must be confirmed before submission. */
@@ -72,7 +75,7 @@ final class PendingBatch {
     }
 
     /** Returns the batch to submit, and gives up its deltas. */
-    Batch takeBatch(long wallClockMillis) {
+    Batch takeBatch() {
         var guards = new ArrayList<Batch.Guard>(leases.size());
         for (int index = 0; index < leases.size(); index++) {
             guards.add(new Batch.Guard(
@@ -81,7 +84,7 @@ final class PendingBatch {
                     expectedVersions.getLong(index),
                     writeCounts.getInt(index)));
         }
-        var batch = new Batch(wallClockMillis, guards, deltas);
+        var batch = new Batch(closeWallClockMillis, guards, deltas);
         deltas = List.of();
         return batch;
     }
