@@ -191,6 +191,11 @@ public final class CommitLogServer implements Server {
         public List<NodeId> listConnectedClients() {
             return mapService.streamPeers().distinct().toList();
         }
+
+        @Override
+        public boolean hasUsableWorker() {
+            return commitService.hasUsableWorker();
+        }
     }
 
     private final class CommandListener implements LogStateMachine.Listener {

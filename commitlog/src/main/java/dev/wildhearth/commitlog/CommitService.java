@@ -1,5 +1,7 @@
 package dev.wildhearth.commitlog;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.lock.LockWitness;
@@ -30,6 +32,7 @@ final class CommitService extends LeaderService<CommitRequest> {
     private LeaderMessage.BlockedPartitions blockedPartitions =
             new LeaderMessage.BlockedPartitions(List.of(), List.of());
 
+    private final Set<Connection<LeaderMessage>> usableConnections = new HashSet<>();
     private final StorePositionGuard positionGuard;
     private final BatchPermits permits;
 
@@ -55,6 +58,13 @@ final class CommitService extends LeaderService<CommitRequest> {
                 }
             }
             case CommitRequest.RequestPermit(int byteCount) -> permits.requestPermit(connection, byteCount);
+            case CommitRequest.ReportUsability(boolean isUsable) -> {
+                if (isUsable) {
+                    usableConnections.add(connection);
+                } else {
+                    usableConnections.remove(connection);
+                }
+            }
             case CommitRequest.ReleasePermit() -> permits.releasePermit(connection);
             case CommitRequest.ExpectHistory(LogWitness witness) ->
                 positionGuard.checkClient(connection.getPeer(), witness);
@@ -84,6 +94,11 @@ final class CommitService extends LeaderService<CommitRequest> {
     void onDisconnect(Connection<LeaderMessage> connection) {
         permits.releasePermit(connection);
         unbindSession(connection);
+        usableConnections.remove(connection);
+    }
+
+    boolean hasUsableWorker() {
+        return !usableConnections.isEmpty();
     }
 
     void sendAnswer(SessionId sessionId, LeaderMessage answer) {

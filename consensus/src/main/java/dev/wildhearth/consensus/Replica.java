@@ -28,6 +28,11 @@ public interface Replica extends Server {
         default Collection<NodeId> listConnectedClients() {
             return List.of();
         }
+
+        /** Returns whether a connected worker could save edits if this replica led. That outranks any number of clients. */
+        default boolean hasUsableWorker() {
+            return true;
+        }
     }
 
     /**

@@ -189,7 +189,6 @@ class BrokenLinkTest {
 
     /** The followers, the stores and two workers reach one another, but every replica lacks one worker. */
     @Test
-    @KnownBug(id = "hang-15", failure = "edit is saved")
     void savesEditsWhileLeadersShareNoUsableWorker() {
         try (var cluster = new TestCluster()) {
             PlayerClient player = cluster.logIn(1);

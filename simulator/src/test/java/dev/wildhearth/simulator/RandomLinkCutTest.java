@@ -1,5 +1,7 @@
 package dev.wildhearth.simulator;
 
+import java.util.function.BiConsumer;
+import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
@@ -45,6 +47,16 @@ class RandomLinkCutTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void savesAndShowsEditsWhileLinksStayCut(long seed) {
+        runScenario(seed, this::cutLinks);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void savesAndShowsEditsWhileEachLeaderLacksWorker(long seed) {
+        runScenario(seed, this::cutWorkerLinks);
+    }
+
+    private void runScenario(long seed, BiConsumer<TestCluster, Choices> linkCutter) {
         try (var cluster = new TestCluster(new Simulation(seed), SimulationSettings.DEFAULTS, ServerAssembly::new)) {
             Choices choices = cluster.servers.getChoices();
             List<PlayerClient> players = LongStream.rangeClosed(1, PLAYER_COUNT)
@@ -52,7 +64,7 @@ class RandomLinkCutTest {
                     .toList();
             openChests(cluster, players);
 
-            cutLinks(cluster, choices);
+            linkCutter.accept(cluster, choices);
             assertEditsSavedAndVisible(cluster, players, 1);
             ClusterNode leader = cluster.findLeader(choices.drawElement(List.of(Role.LOCK, Role.COMMITLOG)));
             leader.pauseProcess();
@@ -83,6 +95,27 @@ class RandomLinkCutTest {
                                 default -> cluster.links.blockBothWays(node, peer);
                             });
                 }
+            }
+        }
+    }
+
+    /** Each leader lacks one of two workers, and the third worker lacks random followers, stores and gateways. */
+    private void cutWorkerLinks(TestCluster cluster, Choices choices) {
+        List<NodeId> workers = new ArrayList<>(cluster.servers.getNodeIds(Role.WORKER));
+        Collections.shuffle(workers, choices.random());
+        List<NodeId> outsider = List.of(workers.removeLast());
+        for (Role role : List.of(Role.LOCK, Role.COMMITLOG)) {
+            NodeId leader = cluster.findLeader(role).getId();
+            cuts.add(cluster.links.blockBothWays(List.of(leader), List.of(choices.drawElement(workers))));
+            for (NodeId replica : cluster.servers.getNodeIds(role)) {
+                if (!replica.equals(leader) && choices.drawEvent(0.7)) {
+                    cuts.add(cluster.links.blockBothWays(List.of(replica), outsider));
+                }
+            }
+        }
+        for (Role role : List.of(Role.CHUNKSTORE, Role.GATEWAY)) {
+            if (choices.drawEvent(0.4)) {
+                cuts.add(cluster.links.blockBothWays(outsider, cluster.servers.getNodeIds(role)));
             }
         }
     }

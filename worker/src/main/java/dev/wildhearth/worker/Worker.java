@@ -38,6 +38,7 @@ import org.slf4j.LoggerFactory;
 /** A stateless worker: it runs edits under leases, and keeps nothing that it could not read again. */
 public final class Worker implements Server {
     private static final int TICKS_PER_LOAD_REPORT = 10;
+    private static final Duration USABILITY_REPORT_PERIOD = Duration.ofMillis(500);
     private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final WorkerContext worker;
@@ -58,6 +59,7 @@ public final class Worker implements Server {
             RuleRegistry rules,
             RuleSource ruleSource,
             WorkerClients clients) {
+        var messages = new MessagePublisher(context);
         worker = new WorkerContext(
                 context.nodeId(),
                 context.loop(),
@@ -68,7 +70,7 @@ public final class Worker implements Server {
                 clients.commitStreamFactory().apply(new CommitEvents()),
                 clients.resourceReader(),
                 clients.placement(),
-                new MessagePublisher(context),
+                messages,
                 new SuspendedOwners(context.loop(), clients.resourceReader()),
                 new EditFailures(context.loop(), context.metrics(), this::replaceSession),
                 new WorkerMetrics(context.metrics()));
@@ -82,6 +84,7 @@ public final class Worker implements Server {
             lastReportTick = clock.getCurrentTick();
             clock.startTicking(this::runTick);
         });
+        context.loop().scheduleRepeating(USABILITY_REPORT_PERIOD, () -> reportUsability(messages.probeGateways()));
         worker.placement().addListener(() -> rollout.followRollout(session));
         context.slowNodes().addListener(() -> setSlow(context.slowNodes().contains(context.nodeId())));
         context.network()
@@ -209,6 +212,18 @@ public final class Worker implements Server {
         worker.lockSession()
                 .setUnreachablePartitionCount(
                         canEdit ? stores.unreachablePartitionCount() : LockSession.ALL_PARTITIONS);
+    }
+
+    /**
+     * The two groups choose their leaders independently, and could otherwise have no usable worker in common. The lock
+     * leader has most workers, and the log's leadership follows it. A worker without a partition map needs only the log.
+     */
+    private void reportUsability(boolean reachesGateway) {
+        StoreReachability stores = worker.resourceReader().getReachability();
+        worker.commitStream()
+                .reportUsability(reachesGateway
+                        && worker.lockSession().reachesLeaderAndMajority()
+                        && (stores.isComplete() || stores.disconnectedStores().isEmpty()));
     }
 
     private void dropSession() {

@@ -79,6 +79,19 @@ public final class LeaderConnection<Q, R> {
         }
     }
 
+    /** Sends {@code request} to each replica that has answered on its current connection. */
+    public void broadcastRequest(Q request) {
+        links.values().stream()
+                .filter(link -> link.hasAnswered)
+                .forEach(link -> requireNonNull(link.connection).send(request));
+    }
+
+    /** Returns whether the leader and a majority of the replicas have answered on their current connections. */
+    public boolean reachesLeaderAndMajority() {
+        return leaderLink != null
+                && 2 * links.values().stream().filter(link -> link.hasAnswered).count() > links.size();
+    }
+
     public long getEpoch() {
         return epoch;
     }

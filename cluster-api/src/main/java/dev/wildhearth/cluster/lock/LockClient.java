@@ -118,6 +118,11 @@ public final class LockClient implements LockSession {
     }
 
     @Override
+    public boolean reachesLeaderAndMajority() {
+        return sessionConnection.reachesLeaderAndMajority();
+    }
+
+    @Override
     public boolean isValid() {
         return context.loop().getMonotonicNanos() < validUntilNanos;
     }

@@ -56,6 +56,11 @@ public interface LockSession {
      */
     void setUnreachablePartitionCount(int partitionCount);
 
+    /** Returns whether this process has the connections that renewals and probes need, with or without a session. */
+    default boolean reachesLeaderAndMajority() {
+        return true;
+    }
+
     /** Returns whether a session is open and its local deadline has not passed. */
     boolean isValid();
 

@@ -86,6 +86,10 @@ public sealed interface CommitRequest extends Idempotent {
     @Tag(31)
     record ReleasePermit() implements CommitRequest {}
 
+    /** Tells every replica, periodically, whether the worker reaches everything but the log that an edit needs. */
+    @Tag(40)
+    record ReportUsability(boolean isUsable) implements CommitRequest {}
+
     /** A fence whose holder uses the image that the lease with {@code previousToken} ended with. */
     record Transfer(Fence fence, FencingToken previousToken) {}
 

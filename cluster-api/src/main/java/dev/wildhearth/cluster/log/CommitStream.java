@@ -44,6 +44,9 @@ public interface CommitStream {
     /** No batch of a session that had ended in {@code sessions} is accepted after a later batch of this stream. */
     default void endOtherSessions(OpenSessions sessions) {}
 
+    /** Tells every replica whether this worker could save edits through it, so that the log elects a leader with such a worker. */
+    default void reportUsability(boolean isUsable) {}
+
     /** Abandons all unanswered requests, which may still land, and sends later ones under {@code sessionId}. */
     void startSession(SessionId sessionId);
 

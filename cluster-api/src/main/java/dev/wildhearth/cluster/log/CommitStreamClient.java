@@ -99,6 +99,11 @@ public final class CommitStreamClient implements CommitStream {
     }
 
     @Override
+    public void reportUsability(boolean isUsable) {
+        leader.broadcastRequest(new CommitRequest.ReportUsability(isUsable));
+    }
+
+    @Override
     public void startSession(SessionId sessionId) {
         this.sessionId = sessionId;
         unsentFences.clear();

@@ -6,7 +6,7 @@ import dev.wildhearth.runtime.Role;
 /** The commit log's wire protocols. Every replica accepts them all, but only the feed is answered by followers. */
 public final class LogProtocols {
     public static final Protocol<CommitRequest, LeaderMessage> COMMIT =
-            Protocol.of("log-commit", 7, CommitRequest.class, LeaderMessage.class, Role.WORKER);
+            Protocol.of("log-commit", 8, CommitRequest.class, LeaderMessage.class, Role.WORKER);
 
     public static final Protocol<FeedRequest, FeedMessage> FEED =
             Protocol.of("log-feed", 5, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);

@@ -221,7 +221,7 @@ public final class RaftReplica implements Replica {
     }
 
     private void handleTick() {
-        clientRank = ClientRank.of(listener.listConnectedClients(), context.topology());
+        clientRank = ClientRank.of(listener.listConnectedClients(), listener.hasUsableWorker(), context.topology());
         raft.peers().updateConnections(isParticipating() ? retirement.listPeers() : List.of());
         if (leader != null) {
             leader.handleTick(clientRank);

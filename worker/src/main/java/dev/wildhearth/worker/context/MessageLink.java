@@ -38,12 +38,20 @@ final class MessageLink implements ConnectionHandler<MessageProtocol.Accepted> {
                         "worker_dropped_messages_total", "Messages that a slow or unreachable gateway was not sent");
     }
 
-    void sendPublications(List<MessageProtocol.Publication> newPublications) {
+    boolean isAccepted() {
+        return connection != null && nextConnectNanos == 0;
+    }
+
+    void ensureConnected() {
         long nowNanos = context.loop().getMonotonicNanos();
         if (connection == null && nowNanos >= nextConnectNanos) {
             nextConnectNanos = nowNanos + CONNECT_INTERVAL_NANOS;
             connection = context.network().connect(gatewayId, MessageProtocol.PROTOCOL, this);
         }
+    }
+
+    void sendPublications(List<MessageProtocol.Publication> newPublications) {
+        ensureConnected();
         for (MessageProtocol.Publication publication : newPublications) {
             if (connection != null && queuedBytes < MAX_QUEUED_BYTES) {
                 publications.add(publication);

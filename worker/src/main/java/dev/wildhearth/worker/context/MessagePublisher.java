@@ -1,5 +1,6 @@
 package dev.wildhearth.worker.context;
 
+import java.util.stream.Stream;
 import dev.wildhearth.cluster.edit.MessageProtocol;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -13,7 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Sends transient messages to all gateways. It connects with the first message, so a game without any has no cost. */
+/** Sends transient messages to all gateways. */
 public final class MessagePublisher implements MessageSink {
     private static final Duration SEND_INTERVAL = Duration.ofMillis(10);
 
@@ -36,11 +37,22 @@ public final class MessagePublisher implements MessageSink {
         }
     }
 
-    private void sendPublications() {
-        for (NodeId gatewayId : context.topology().getNodes(Role.GATEWAY)) {
-            links.computeIfAbsent(gatewayId, _ -> new MessageLink(context, gatewayId))
-                    .sendPublications(publications);
+    /** Returns whether some gateway has accepted a connection. If none has, connects to all for a later call. */
+    public boolean probeGateways() {
+        if (streamLinks().anyMatch(MessageLink::isAccepted)) {
+            return true;
         }
+        streamLinks().forEach(MessageLink::ensureConnected);
+        return false;
+    }
+
+    private void sendPublications() {
+        streamLinks().forEach(link -> link.sendPublications(publications));
         publications = new ArrayList<>();
+    }
+
+    private Stream<MessageLink> streamLinks() {
+        return context.topology().getNodes(Role.GATEWAY).stream()
+                .map(gatewayId -> links.computeIfAbsent(gatewayId, _ -> new MessageLink(context, gatewayId)));
     }
 }
