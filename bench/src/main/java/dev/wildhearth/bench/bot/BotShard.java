@@ -27,8 +27,6 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Runs one shard's players through a scenario on one event loop, and writes its history, samples and summary. */
 public final class BotShard {
@@ -36,21 +34,12 @@ public final class BotShard {
     private static final int CONCURRENT_LOGINS_PER_GATEWAY = 256;
 
     private static final Duration LOGIN_PROGRESS_TIMEOUT = Duration.ofSeconds(90);
-    /**
-     * A longer drain invalidates the run. It continues while the number of pending edits falls within each such period,
-     * so that convergence can still be checked.
-     */
-    private static final Duration DRAIN_PERIOD = Duration.ofSeconds(40);
-
-    private static final int MAX_DRAIN_PERIODS = 8;
 
     /** The time that viewers get to receive the last edits of all shards. */
     private static final Duration CONVERGENCE_DELAY = Duration.ofSeconds(3);
 
     /** Shorter than the default, so that a due send does not wait for another thread's slice to end. */
     private static final Duration TIME_SLICE = Duration.ofNanos(500_000);
-
-    private static final Logger LOGGER = LoggerFactory.getLogger(BotShard.class);
 
     private final ScenarioSource source;
     private final ShardId shard;
@@ -132,7 +121,10 @@ public final class BotShard {
         double cpuCores = process.getCpuTimePerShard().minus(initialCpuTime).toMillis() / 1e3 / durationSeconds;
         double stealCores = (StealTime.readSeconds() - initialStealSeconds) / durationSeconds;
         control.awaitRepair();
-        awaitSettlement(loop, fleet);
+        DrainWaiter.awaitDrain(
+                timeout -> Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), timeout),
+                () -> callOnLoop(loop, fleet::countPendingEdits),
+                message -> loop.execute(() -> fleet.getRecorder().recordError(message)));
         control.awaitDrain();
         double clockDriftRatio = (double) (control.measureClockOffsetNanos() - clockOffsetNanos)
                 / (System.nanoTime() - offsetMeasurementNanos);
@@ -154,29 +146,6 @@ public final class BotShard {
                     recorder.listErrors(),
                     recorder.getRejectionCounts());
         });
-    }
-
-    /** An edit that is saved after the final views were recorded would appear as a violation of convergence. */
-    private static void awaitSettlement(ClientLoop loop, BotFleet fleet) {
-        int pendingCount = callOnLoop(loop, fleet::countPendingEdits);
-        for (int period = 1; !Polling.pollUntil(() -> callOnLoop(loop, fleet::isSettled), DRAIN_PERIOD); period++) {
-            int previousCount = pendingCount;
-            pendingCount = callOnLoop(loop, fleet::countPendingEdits);
-            String state =
-                    "pending_edit_count=%d elapsed_s=%d".formatted(pendingCount, period * DRAIN_PERIOD.toSeconds());
-            if (pendingCount >= previousCount || period == MAX_DRAIN_PERIODS) {
-                loop.execute(() -> fleet.getRecorder()
-                        .recordError(
-                                "drain timeout: players were offline or had pending edits or incomplete views, so convergence cannot be checked: "
-                                        + state));
-                return;
-            }
-            if (period == 1) {
-                loop.execute(() -> fleet.getRecorder()
-                        .recordError("slow drain: edits were still pending after the load: " + state));
-            }
-            LOGGER.warn("still draining: {}", state);
-        }
     }
 
     private long getReferenceMillis() {
