@@ -61,4 +61,9 @@ sealed interface LockCommand {
     /** Tells later leaders how much of the session's term has elapsed. A renewal is answered only once this is 0 again. */
     @Tag(100)
     record RecordSilence(SessionId sessionId, long silenceNanos) implements LockCommand {}
+
+    /** Tells later leaders how long the session has left the revocation of one lease unanswered. */
+    @Tag(101)
+    record RecordRevocationWait(SessionId sessionId, long resourceId, long token, long waitNanos)
+            implements LockCommand {}
 }

@@ -169,6 +169,8 @@ final class LockState implements DecidingStateMachine {
             case LockCommand.RecordSilence silence ->
                 sessions.findSession(silence.sessionId())
                         .ifPresent(session -> session.silenceNanos = silence.silenceNanos());
+            case LockCommand.RecordRevocationWait wait ->
+                sessions.findSession(wait.sessionId()).ifPresent(session -> session.revocationWait = Optional.of(wait));
             case LockCommand.DrainSession drain ->
                 sessions.findSession(drain.sessionId()).ifPresent(this::drainSession);
             case LockCommand.ApplyRequests requests ->

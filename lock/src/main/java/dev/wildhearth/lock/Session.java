@@ -4,6 +4,7 @@ import dev.wildhearth.cluster.lock.SessionId;
 import dev.wildhearth.cluster.placement.WorkerSession;
 import dev.wildhearth.runtime.NodeId;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import java.util.Optional;
 
 /** The replicated state of an open session. */
 final class Session {
@@ -33,6 +34,9 @@ final class Session {
 
     /** See {@link LockCommand.RecordSilence}. A snapshot resets it, which only delays an expiry, so it must not affect replicated state. */
     long silenceNanos;
+
+    /** Like {@link #silenceNanos}, it is not in a snapshot. It may name a lease that has been released since. */
+    Optional<LockCommand.RecordRevocationWait> revocationWait = Optional.empty();
 
     Session(WorkerSession placement, long processId, int termMillis) {
         this(new Image(placement, processId, termMillis, 0, 0, 0, 0));

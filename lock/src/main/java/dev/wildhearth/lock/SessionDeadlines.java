@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
  * was paused or isolated, and no worker could renew, does not count against the workers.
  *
  * <p>A long silence is recorded in the log, so that a new leader continues the count. The next renewal is answered only after
- * the reset of that record has committed.
+ * the reset of that record has committed. The wait for an unanswered revocation is recorded too.
  *
  * <p>The exception to the whole term is a session whose worker has exited, according to the {@link ExitDetector} of a majority. A firewall can
  * forge that evidence. Fencing tokens then still protect the data, and the limit on early expiries protects the cluster.
@@ -69,6 +69,9 @@ final class SessionDeadlines {
         /** The quorum time at which {@link #revokedToken} took its value. */
         long revokedAtQuorumNanos;
 
+        /** The wait for {@link #revokedToken} that a later leader may find in the log. */
+        long recordedRevocationWaitNanos;
+
         /** Once set, the expiry may commit at any time, so no renewal may be answered. */
         boolean isExpiryDecided;
 
@@ -103,6 +106,7 @@ final class SessionDeadlines {
             deadline.recordedSilenceNanos = session.silenceNanos;
             deadline.monotonicNanos -= session.silenceNanos;
             deadline.quorumNanos -= session.silenceNanos;
+            session.revocationWait.ifPresent(wait -> inheritRevocationWait(session, wait));
             inheritedSessions.add(session.getId());
         }
         remainingReconnectGraceNanos =
@@ -146,6 +150,22 @@ final class SessionDeadlines {
                     && silenceNanos >= deadline.recordedSilenceNanos + stepNanos) {
                 deadline.recordedSilenceNanos = silenceNanos;
                 records.add(new LockCommand.RecordSilence(session.getId(), silenceNanos));
+            }
+        }
+        return records;
+    }
+
+    /** Returns the waits for revocations to record, in the same steps as silences. Follows {@link #decideExpiries}. */
+    List<LockCommand.RecordRevocationWait> decideRevocationRecords() {
+        var records = new ArrayList<LockCommand.RecordRevocationWait>();
+        for (Session session : state.sessions.getSessions()) {
+            Deadline deadline = getDeadline(session);
+            long stepNanos = TimeUnit.MILLISECONDS.toNanos(session.termMillis) / SILENCE_RECORDS_PER_TERM;
+            long waitNanos = quorumNanos - deadline.revokedAtQuorumNanos;
+            if (deadline.revokedToken != 0 && waitNanos >= deadline.recordedRevocationWaitNanos + stepNanos) {
+                deadline.recordedRevocationWaitNanos = waitNanos;
+                records.add(new LockCommand.RecordRevocationWait(
+                        session.getId(), session.contendedResources.firstLong(), deadline.revokedToken, waitNanos));
             }
         }
         return records;
@@ -235,6 +255,17 @@ final class SessionDeadlines {
         lastConfirmationNanos = nowNanos;
     }
 
+    private void inheritRevocationWait(Session session, LockCommand.RecordRevocationWait wait) {
+        if (session.contendedResources.contains(wait.resourceId())
+                && state.leases.getToken(wait.resourceId()) == wait.token()) {
+            session.contendedResources.addAndMoveToFirst(wait.resourceId());
+            Deadline deadline = getDeadline(session);
+            deadline.revokedToken = wait.token();
+            deadline.revokedAtQuorumNanos = quorumNanos - wait.waitNanos();
+            deadline.recordedRevocationWaitNanos = wait.waitNanos();
+        }
+    }
+
     private void trackOldestRevocation(Session session, Deadline deadline) {
         long token = session.contendedResources.isEmpty()
                 ? 0
@@ -242,6 +273,7 @@ final class SessionDeadlines {
         if (token != deadline.revokedToken) {
             deadline.revokedToken = token;
             deadline.revokedAtQuorumNanos = quorumNanos;
+            deadline.recordedRevocationWaitNanos = 0;
         }
     }
 

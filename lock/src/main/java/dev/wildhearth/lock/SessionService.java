@@ -53,6 +53,7 @@ final class SessionService implements LockState.Observer {
                     .decideExpiries(context.getMonotonicNanos())
                     .forEach(sessionId -> context.proposeCommand(new LockCommand.ExpireSession(sessionId)));
             deadlines.decideSilenceRecords().forEach(context::proposeCommand);
+            deadlines.decideRevocationRecords().forEach(context::proposeCommand);
         });
     }
 

@@ -13,6 +13,8 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FailoverTest {
     private static final ResourceId CHUNK = ResourceId.ofChunk(3, 4);
@@ -183,6 +185,31 @@ class FailoverTest {
         assertThat(cluster.placement.hasSessionEnded(worker.sessionIds.getFirst()))
                 .as("the paused worker's session has expired")
                 .isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1000, 5000})
+    void unansweredRevocationEndsSessionDespiteRepeatedElections(int electionIntervalMillis) {
+        var cluster = new LockCluster(1, 3, 3);
+        RecordingWorker holder = cluster.workers.getFirst();
+        RecordingWorker waiter = cluster.workers.getLast();
+        ResourceId resourceId = ResourceId.ofPlayer(1);
+        cluster.acquireLease(holder, resourceId);
+        waiter.acquireLease(resourceId);
+
+        for (int elapsedMillis = 0; elapsedMillis < 30_000; elapsedMillis += electionIntervalMillis + 500) {
+            if (elapsedMillis < 8000) {
+                assertThat(holder.sessionIds).hasSize(1);
+            }
+            cluster.runMillis(electionIntervalMillis);
+            SimulatedNode leader = cluster.awaitLeader();
+            leader.pause();
+            cluster.runMillis(500);
+            leader.resume();
+        }
+
+        assertThat(waiter.leases).as("leases of the waiter").containsKey(resourceId);
+        assertThat(waiter.sessionIds).hasSize(1);
     }
 
     @Test
