@@ -16,8 +16,7 @@ had both leaders. The other three belong to hang-4.
 
 **Cost.** One broken link between a leader and a client now moves the leadership once. The Raft protocol's version rose.
 
-**Limit.** The groups choose their leaders independently, and a worker counts even if it reaches no store. If every replica of both groups
-lacks a worker, the leaders can therefore have no usable worker in common. No seed has shown that, but six chosen cuts do (hang-15).
+**Limit.** The groups chose their leaders independently, which left [hang-15](bug-hang-15.md).
 
 **Tests.** `BrokenLinkTest.savesEditsWhileLeaderReachesNoWorker`, `savesEditsWhileNewLogLeaderReachesNoStore` and
 `slowLeaderKeepsLeadingWhileNoFollowerReachesWorkers` fail without the fix. `RandomLinkCutTest` failed 15 of 100 seeds before this fix and

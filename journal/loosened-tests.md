@@ -12,6 +12,8 @@ A model that wrote neither version of these tests compared them.
 | `PromisesIT` | It lacks two checks | Both are in the simulator |
 | `BrokenAssemblies.breakDeltaPosition` | Yes | None |
 | `UndoFaultTest` | Yes | None |
+| `LogRollbackIT` | No | Its lost case is in the simulator |
+| `WorkerAvailabilityTest` | No | Restored |
 
 ## `PinningTest.crowdNeitherStarvesNorLivelocks`
 
@@ -27,7 +29,7 @@ a stall of the whole crowd for less than a second. Now more than half of the pla
 
 Waiting longer was right: views that were recorded while edits were pending showed false violations of convergence. But the change also
 let a run pass whose backlog lasted up to 320 s, if its scenario had no limit on failed edits. A drain of over 40 s is an error again
-(`slow drain`), and the shards still wait, so that the invariants are checked. No load test was repeated for this change.
+(`slow drain`), and the shards still wait, so that the invariants are checked. `DrainWaiterTest` checks both limits.
 
 ## Slow readers and `failed_fraction` (2838ad79)
 
@@ -62,6 +64,15 @@ each of 960 edits and 16 viewers on two gateways, with both routing modes. It om
 
 The gateway gained a second defense against an older snapshot, so the injected fault had to disable both. The scenario and the expected
 invariant are unchanged, and the same scenario must still pass on the unbroken assembly.
+
+## `LogRollbackIT` (4437cbab)
+
+The test now stops the log while no edit is in flight, because a rollback may lose an edit that no store has. That dropped the case of an edit
+which the stores have and whose answer is lost. `LogRollbackTest.acceptedRollbackSavesUnacknowledgedEditOfStoresOnce` builds it deterministically, with a resend by the worker, the gateway and the client.
+
+## `WorkerAvailabilityTest` (d310c053)
+
+Gateways stopped resending a blocked edit, so the test no longer had duplicates. It now injects them, with the original limit on the next edit's latency. See also [hang-16](bug-hang-16.md).
 
 ## `UndoFaultTest` (5387c8c3)
 

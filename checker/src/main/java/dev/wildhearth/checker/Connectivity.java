@@ -1,9 +1,9 @@
 package dev.wildhearth.checker;
 
-import java.util.HashSet;
 import dev.wildhearth.checker.format.FaultTimeline;
 import dev.wildhearth.checker.format.FaultTimeline.Fault;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

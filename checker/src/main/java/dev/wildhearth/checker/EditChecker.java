@@ -107,7 +107,8 @@ final class EditChecker {
         }
         checkCommit(effects);
         Commit commit = effects.getFirst().commit();
-        answeredRequests.forEach(request -> context.batches().registerReply(commit.position(), request.resolvedMillis()));
+        answeredRequests.forEach(
+                request -> context.batches().registerReply(commit.position(), request.resolvedMillis()));
         statistics.merge(storedStatus == EditStatus.SAVED ? "saved_edit_count" : "unsaved_edit_count", 1L, Long::sum);
         if (requests.isEmpty()) {
             if (hasAllRequests) {

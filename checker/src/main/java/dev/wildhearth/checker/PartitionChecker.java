@@ -1,6 +1,5 @@
 package dev.wildhearth.checker;
 
-import org.jspecify.annotations.Nullable;
 import dev.wildhearth.checker.format.EvidenceReader;
 import dev.wildhearth.checker.format.HistoryRecord.Observation;
 import dev.wildhearth.checker.format.ResourceIds;
@@ -17,6 +16,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Replays one partition's audit trail, and compares the result with every replica and every observation. */
 final class PartitionChecker {
@@ -30,7 +30,6 @@ final class PartitionChecker {
 
     private final ItemCensus census = new ItemCensus();
     private final Long2ObjectMap<ResourceModel> resources = new Long2ObjectOpenHashMap<>();
-
 
     /** Present until the first delta of its batch. */
     private StorageRecord.@Nullable BatchTime batchTime;

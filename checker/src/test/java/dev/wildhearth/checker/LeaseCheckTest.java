@@ -1,11 +1,5 @@
 package dev.wildhearth.checker;
 
-import dev.wildhearth.protocol.game.ActionId;
-import dev.wildhearth.checker.format.EditStatus;
-import dev.wildhearth.checker.format.SentEdit;
-import java.util.List;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static dev.wildhearth.checker.RunFixture.CHUNK_ID;
 import static dev.wildhearth.checker.RunFixture.INVENTORY;
 import static dev.wildhearth.checker.RunFixture.POSITION;
@@ -13,13 +7,19 @@ import static dev.wildhearth.checker.RunFixture.SESSION_ID;
 import static dev.wildhearth.checker.RunFixture.WORKER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.LeaseRecord;
 import dev.wildhearth.checker.format.LeaseRecord.EventKind;
 import dev.wildhearth.checker.format.LeaseRecord.LeaseEvent;
+import dev.wildhearth.checker.format.SentEdit;
+import dev.wildhearth.protocol.game.ActionId;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class LeaseCheckTest {
     private static final long SECOND_SESSION_ID = 2;
@@ -165,7 +165,10 @@ class LeaseCheckTest {
             // Only the first batch closes during the fault, and only the second has a reply.
             run.nowMillis = number == firstNumber ? DURING_FAULT_MILLIS : FAULT_START_MILLIS;
             run.commitWrites(
-                    playerId, number, ActionId.PLACE_BLOCK_VALUE, RunFixture.writeOutcome(playerId, number, EditStatus.REJECTED));
+                    playerId,
+                    number,
+                    ActionId.PLACE_BLOCK_VALUE,
+                    RunFixture.writeOutcome(playerId, number, EditStatus.REJECTED));
         }
 
         if (hasReplyDuringFault && hasAccurateClock) {

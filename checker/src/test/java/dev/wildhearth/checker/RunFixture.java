@@ -293,7 +293,8 @@ final class RunFixture {
         EvidenceWriter.writeRecords(
                 replicas.getFirst().resolveFile(stateDirectory),
                 StorageRecord.class,
-                Stream.concat(trail.stream().flatMap(this::prependBatchTime), records.stream()).toList());
+                Stream.concat(trail.stream().flatMap(this::prependBatchTime), records.stream())
+                        .toList());
         replicaCorruption.accept(records);
         EvidenceWriter.writeRecords(replicas.getLast().resolveFile(stateDirectory), StorageRecord.class, records);
         return new Partition(partition, trail.size(), replicas);
@@ -301,7 +302,9 @@ final class RunFixture {
 
     private Stream<StorageRecord> prependBatchTime(Delta delta) {
         long deltaPosition = delta.commit().position();
-        return Stream.of(new StorageRecord.BatchTime(deltaPosition, closeMillisByPosition.getOrDefault(deltaPosition, 0L)), delta);
+        return Stream.of(
+                new StorageRecord.BatchTime(deltaPosition, closeMillisByPosition.getOrDefault(deltaPosition, 0L)),
+                delta);
     }
 
     private static ResourceState exportResource(List<Delta> trail) {

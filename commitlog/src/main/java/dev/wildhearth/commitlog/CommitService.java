@@ -1,7 +1,5 @@
 package dev.wildhearth.commitlog;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.lock.LockWitness;
@@ -16,8 +14,10 @@ import dev.wildhearth.codec.DecodingException;
 import dev.wildhearth.runtime.Connection;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -13,13 +13,8 @@ import dev.wildhearth.commitlog.CommitLogServer;
 import dev.wildhearth.commitlog.CommitLogSettings;
 import dev.wildhearth.consensus.ConsensusSettings;
 import dev.wildhearth.consensus.RaftReplicaFactory;
-import dev.wildhearth.runtime.Connection;
-import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.Disk;
-import dev.wildhearth.runtime.Network;
 import dev.wildhearth.runtime.NodeContext;
-import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.runtime.Protocol;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.ResourceId;
@@ -60,8 +55,13 @@ final class BrokenAssemblies {
     /** A gateway's resends carry the next sequence number, so a worker cannot recognize them. */
     static ServerAssembly breakDeduplication(NodeContext node, WorldSettings world) {
         var sentEdits = new HashSet<List<Long>>();
-        return new ServerAssembly(EditLinks.interceptRequests(node, (connection, message) -> connection.send(
-                new EditProtocol.Requests(message.requests().stream().map(request -> renumberResend(request, sentEdits)).toList()))), world);
+        return new ServerAssembly(
+                EditLinks.interceptRequests(
+                        node,
+                        (connection, message) -> connection.send(new EditProtocol.Requests(message.requests().stream()
+                                .map(request -> renumberResend(request, sentEdits))
+                                .toList()))),
+                world);
     }
 
     /** A commit log replica acknowledges each write at once, and syncs it only before the next. */

@@ -275,8 +275,8 @@ class BrokenRuleTest {
             Town.MACHINE_CHESTS.forEach(position -> cluster.saveEdit(player, Town.installChest(position, 0, 2)));
             cluster.saveEdit(player, Town.installConveyor("ring", Town.MACHINE_CHESTS, true, 4));
             NodeId owner = cluster.findOwner(Town.MACHINE_CHESTS.getFirst());
-            Action grant = cluster.routeToWorker(
-                    (owner.index() + 1) % 3, Actions.grantItems(List.of(createStone(1)), 0, 0));
+            Action grant =
+                    cluster.routeToWorker((owner.index() + 1) % 3, Actions.grantItems(List.of(createStone(1)), 0, 0));
             cluster.saveEdit(player, grant);
             cluster.runMillis(1000);
             long stepCount = cluster.servers.sumMetric("machine_steps_total", "outcome", "saved");

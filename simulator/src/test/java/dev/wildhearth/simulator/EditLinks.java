@@ -19,14 +19,16 @@ final class EditLinks {
             NodeContext node, BiConsumer<Connection<EditProtocol.Requests>, EditProtocol.Requests> sender) {
         Network network = Proxies.replaceMethod(Network.class, node.network(), "connect", arguments -> {
             Connection<?> connection = node.network()
-                    .connect((NodeId) arguments[0], (Protocol<Object, Object>) arguments[1], (ConnectionHandler<Object>) arguments[2]);
+                    .connect((NodeId) arguments[0], (Protocol<Object, Object>) arguments[1], (ConnectionHandler<Object>)
+                            arguments[2]);
             return arguments[1].equals(EditProtocol.PROTOCOL)
                     ? Proxies.replaceVoidMethod(
                             Connection.class,
                             connection,
                             "send",
                             messages -> sender.accept(
-                                    (Connection<EditProtocol.Requests>) connection, (EditProtocol.Requests) messages[0]))
+                                    (Connection<EditProtocol.Requests>) connection,
+                                    (EditProtocol.Requests) messages[0]))
                     : connection;
         });
         return Proxies.replaceDevices(node, network, node.disk());

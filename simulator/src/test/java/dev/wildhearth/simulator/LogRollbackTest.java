@@ -1,6 +1,5 @@
 package dev.wildhearth.simulator;
 
-import dev.wildhearth.simulator.fault.Fault;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -21,6 +20,7 @@ import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
+import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.world.BlockPosition;
@@ -265,7 +265,8 @@ class LogRollbackTest {
             cluster.waitUntilSaved(result);
             cluster.saveEdit(player, grantStone(recipient, 100));
             cluster.assertInvariantsHold();
-            assertThat(recipient.getView().countInventoryItems(NaturalBlocks.STONE)).isEqualTo(111);
+            assertThat(recipient.getView().countInventoryItems(NaturalBlocks.STONE))
+                    .isEqualTo(111);
         }
     }
 

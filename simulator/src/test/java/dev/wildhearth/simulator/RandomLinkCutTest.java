@@ -1,7 +1,5 @@
 package dev.wildhearth.simulator;
 
-import java.util.function.BiConsumer;
-import java.util.Collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.assembly.ServerAssembly;
@@ -21,7 +19,9 @@ import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;

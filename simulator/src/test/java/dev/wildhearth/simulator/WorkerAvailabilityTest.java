@@ -1,9 +1,5 @@
 package dev.wildhearth.simulator;
 
-import dev.wildhearth.world.NaturalBlocks;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.wildhearth.simulator.TestCluster.createStone;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,17 +18,21 @@ import dev.wildhearth.simulator.fault.Fault;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
 import dev.wildhearth.worker.context.WorkerSettings;
+import dev.wildhearth.world.NaturalBlocks;
 import dev.wildhearth.world.WorldSettings;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Partial partitions, expiry, overload and graceful stops. All durations are simulated. */
 class WorkerAvailabilityTest {
@@ -235,8 +235,11 @@ class WorkerAvailabilityTest {
             assertThat(results).noneMatch(CompletableFuture::isDone);
             cluster.runMillis(4400);
 
-            assertThat(results).as("edits after 4.5 s").allMatch(result -> result.isDone() && result.join().isSaved());
-            assertThat(player.getView().countInventoryItems(NaturalBlocks.STONE)).isEqualTo(editCount);
+            assertThat(results)
+                    .as("edits after 4.5 s")
+                    .allMatch(result -> result.isDone() && result.join().isSaved());
+            assertThat(player.getView().countInventoryItems(NaturalBlocks.STONE))
+                    .isEqualTo(editCount);
             cluster.assertInvariantsHold();
         }
     }
@@ -252,7 +255,8 @@ class WorkerAvailabilityTest {
             cluster.getWorker(0).ensureRunning();
             cut.reversal().run();
 
-            assertThat(cluster.measureDuration(() -> cluster.waitUntilSaved(result))).isLessThan(MAX_TAKEOVER_TIME);
+            assertThat(cluster.measureDuration(() -> cluster.waitUntilSaved(result)))
+                    .isLessThan(MAX_TAKEOVER_TIME);
             cluster.assertInvariantsHold();
         }
     }

@@ -10,11 +10,18 @@ import java.util.Comparator;
  * How well a replica could serve as the leader, judged by the clients that are connected to it. Each replica computes its own,
  * so all agree on the order, and transfers to a higher rank form no cycle.
  */
-record ClientRank(boolean hasUsableWorker, boolean hasMostWorkers, boolean hasMostStores, int workerCount, int storeCount, int gatewayCount) {
+record ClientRank(
+        boolean hasUsableWorker,
+        boolean hasMostWorkers,
+        boolean hasMostStores,
+        int workerCount,
+        int storeCount,
+        int gatewayCount) {
     static final ClientRank LOWEST = new ClientRank(false, false, false, 0, 0, 0);
 
     /** What any edit needs comes first. */
-    private static final Comparator<ClientRank> ORDER = Comparator.comparing(ClientRank::hasUsableWorker).thenComparing(ClientRank::hasMostWorkers)
+    private static final Comparator<ClientRank> ORDER = Comparator.comparing(ClientRank::hasUsableWorker)
+            .thenComparing(ClientRank::hasMostWorkers)
             .thenComparing(ClientRank::hasMostStores)
             .thenComparing(rank -> rank.gatewayCount() > 0)
             .thenComparingInt(ClientRank::workerCount)

@@ -1,7 +1,7 @@
 package dev.wildhearth.gateway.routing;
 
-import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.cluster.edit.PlayerReply;
+import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeContext;
 import java.time.Duration;

@@ -215,7 +215,9 @@ final class WorkerLink implements ConnectionHandler<EditProtocol.Replies> {
         hasCompletedSinceCheck |= message.replies().isEmpty() && unansweredCount > 0;
         unansweredCount -= message.replies().size();
         for (PlayerReply reply : message.replies()) {
-            hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry || reply instanceof PlayerReply.Redirect || reply instanceof PlayerReply.InquiryResult);
+            hasCompletedSinceCheck |= !(reply instanceof PlayerReply.Retry
+                    || reply instanceof PlayerReply.Redirect
+                    || reply instanceof PlayerReply.InquiryResult);
             router.handleReply(reply);
         }
     }

@@ -1,6 +1,5 @@
 package dev.wildhearth.worker.context;
 
-import java.util.stream.Stream;
 import dev.wildhearth.cluster.edit.MessageProtocol;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.NodeId;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Sends transient messages to all gateways. */
 public final class MessagePublisher implements MessageSink {

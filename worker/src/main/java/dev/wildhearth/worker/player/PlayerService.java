@@ -1,16 +1,16 @@
 package dev.wildhearth.worker.player;
 
-import dev.wildhearth.world.ResourceId;
-import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.worker.commit.CommitPipeline;
 import dev.wildhearth.worker.context.WorkerContext;
+import dev.wildhearth.worker.lease.Lease;
 import dev.wildhearth.worker.routing.ChunkLookahead;
 import dev.wildhearth.worker.routing.EditRouter;
 import dev.wildhearth.worker.scheduling.EditScheduler;
 import dev.wildhearth.worker.scheduling.LargeEditLimiter;
 import dev.wildhearth.worker.scheduling.RuleRunner;
+import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
