@@ -204,7 +204,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     private static ReadProtocol.Vote readView(ReadProtocol.Call call, ReadProtocol.ReadView read, CacheEntry entry) {
         ResourceImage image = entry.encodeViewImage(read.isBlocksOnly());
-        ReadDigest digest = ReadHasher.hashImage(entry, image, 0, call.recheck().isPresent());
+        ReadDigest digest = ReadHasher.hashImage(entry, image, 0, call.needsExactHash());
         return createVote(call, digest, () -> new ReadProtocol.Image(image, 0, digest.position()));
     }
 
@@ -221,8 +221,7 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
         boolean mayOmitCustomData = !read.needsCustomData() && entry.id.isChunk();
         boolean omitsCustomData = mayOmitCustomData && customDataBytes > CustomDataDemand.MAX_SMALL_BYTES;
         ResourceImage image = entry.encodeImage(includesTerrain(read) && entry.terrain != null, !omitsCustomData);
-        ReadDigest digest = ReadHasher.hashImage(
-                entry, image, customDataBytes, call.recheck().isPresent());
+        ReadDigest digest = ReadHasher.hashImage(entry, image, customDataBytes, call.needsExactHash());
         int paddedChunkBytes = entry.partition.generation.plan().getChunkBytes(entry.id);
         return createVote(
                 call,

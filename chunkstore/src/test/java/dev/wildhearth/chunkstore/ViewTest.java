@@ -72,6 +72,33 @@ class ViewTest {
         assertThat(viewer.snapshotCount).isEqualTo(2);
     }
 
+    @Test
+    void movesNoViewWhileStoresLagInTurn() {
+        viewer.subscribe(CHUNK_ID, 0);
+        runWithEdits(3000);
+
+        for (int storeIndex : new int[] {1, 0, 2, 0, 1, 0}) {
+            cluster.stores.get(storeIndex).feed.isStalled = true;
+            runWithEdits(500);
+            assertThat(preferredStore.getMetric("store_subscriptions")).isOne();
+            cluster.stores.get(storeIndex).feed.isStalled = false;
+            runWithEdits(500);
+        }
+    }
+
+    @Test
+    void leavesStalledStoreAlthoughAnotherHasStalledToo() {
+        viewer.subscribe(CHUNK_ID, 0);
+        cluster.stores.get(1).feed.isStalled = true;
+        runWithEdits(500);
+
+        preferredStore.feed.isStalled = true;
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, 2));
+
+        cluster.simulation.waitUntil(
+                () -> cluster.stores.get(2).getMetric("store_subscriptions") == 1, Duration.ofMillis(1500));
+    }
+
     /** Each partition has more subscriptions than move at once. */
     @Test
     void loginAndThenBusiestViewsLeaveSilentStoreFirst() {
@@ -176,6 +203,13 @@ class ViewTest {
                 .filter(resourceId -> StoreCluster.WORLD.getPartition(resourceId) == partition)
                 .findFirst()
                 .orElseThrow();
+    }
+
+    private void runWithEdits(int durationMillis) {
+        for (int index = 0; index < durationMillis / 10; index++) {
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, index));
+            cluster.simulation.runFor(Duration.ofMillis(10));
+        }
     }
 
     private void subscribeToChunks(int chunkCount) {

@@ -155,6 +155,13 @@ final class Section {
         }
     }
 
+    /** Writes each block's type as a 16-bit integer, starting at {@code byteOffset}. */
+    void writeBlockTypes(ByteBuffer target, int byteOffset) {
+        for (int index = 0; index < BLOCK_COUNT; index++) {
+            target.putChar(byteOffset + index * Character.BYTES, (char) getBlock(index));
+        }
+    }
+
     int getBlock(int index) {
         return palette.length == 0
                 ? (blocks[2 * index] & 0xFF) | ((blocks[2 * index + 1] & 0xFF) << 8)

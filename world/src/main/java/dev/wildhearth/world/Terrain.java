@@ -94,8 +94,11 @@ public final class Terrain {
     /** Returns all block types after {@code blockChanges}, by block index, as big-endian 16-bit integers. */
     public byte[] encodeBlockTypes(int[] blockChanges) {
         var blockTypes = ByteBuffer.allocate(SECTION_COUNT * Section.BLOCK_COUNT * Character.BYTES);
-        for (int blockIndex = 0; blockTypes.hasRemaining(); blockIndex++) {
-            blockTypes.putChar((char) getBlock(blockIndex));
+        for (int sectionIndex = 0; sectionIndex < SECTION_COUNT; sectionIndex++) {
+            Section section = getSection(sectionIndex);
+            if (!section.equals(Section.AIR)) {
+                section.writeBlockTypes(blockTypes, sectionIndex * Section.BLOCK_COUNT * Character.BYTES);
+            }
         }
         for (int change : blockChanges) {
             SetBlock block = SetBlock.unpack(change);

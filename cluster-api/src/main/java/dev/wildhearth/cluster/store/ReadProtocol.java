@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Reads and machine listings, from a worker or gateway to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 6, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 7, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -38,10 +38,18 @@ public final class ReadProtocol {
      *
      * @param needsContent if false, the store returns only a digest
      */
-    public record Call(long callId, long minPosition, Query query, boolean needsContent, Optional<Recheck> recheck) {}
+    public record Call(long callId, long minPosition, Query query, boolean needsContent, Optional<Recheck> recheck) {
+        public boolean needsExactHash() {
+            return recheck.isPresent() && recheck.get().needsExactHash();
+        }
+    }
 
-    /** Requests an exact hash, at {@code targetPosition} if the store reaches that within {@code maxWaitNanos}. */
-    public record Recheck(long targetPosition, long maxWaitNanos) {}
+    /**
+     * Requests an answer at {@code targetPosition}, if the store reaches that within {@code maxWaitNanos}.
+     *
+     * @param needsExactHash whether the store must decode a chunk's blocks for {@link ReadDigest#exactHash}
+     */
+    public record Recheck(long targetPosition, long maxWaitNanos, boolean needsExactHash) {}
 
     /** What a call reads. */
     public sealed interface Query {

@@ -29,6 +29,10 @@ final class ReadVotes {
     private long roundStartNanos;
     private long roundStartPosition;
     private long maxPosition;
+
+    /** Whether two digests of one version have differed. Lag explains other differences without a decoding of blocks. */
+    private boolean needsExactHash;
+
     private Optional<ReadProtocol.Recheck> recheck = Optional.empty();
 
     int getRoundNumber() {
@@ -55,6 +59,10 @@ final class ReadVotes {
     void addDigest(NodeId store, ReadDigest digest, int requestRoundNumber) {
         if (entries.size() == MAX_ENTRY_COUNT) {
             entries.removeFirst();
+        }
+        for (Entry entry : entries) {
+            needsExactHash |= entry.digest().version() == digest.version()
+                    && !entry.digest().matchesDigest(digest);
         }
         entries.add(new Entry(store, digest));
         maxPosition = Math.max(maxPosition, digest.position());
@@ -97,14 +105,15 @@ final class ReadVotes {
      */
     void startRound(long nowNanos) {
         if (roundNumber == 0) {
-            recheck = Optional.of(new ReadProtocol.Recheck(maxPosition, MAX_WAIT_NANOS));
+            recheck = Optional.of(new ReadProtocol.Recheck(maxPosition, MAX_WAIT_NANOS, needsExactHash));
         } else {
             long roundNanos = Math.max(1, nowNanos - roundStartNanos);
             long leadNanos = Math.min(ROUND_GROWTH_FACTOR * roundNanos, MAX_WAIT_NANOS * 3 / 4);
             long leadPositions = (long) ((double) (maxPosition - roundStartPosition) * leadNanos / roundNanos);
             recheck = Optional.of(new ReadProtocol.Recheck(
                     maxPosition + Math.max(1, leadPositions),
-                    Math.clamp(2 * leadNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS)));
+                    Math.clamp(2 * leadNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS),
+                    needsExactHash));
         }
         roundNumber++;
         roundStartNanos = nowNanos;

@@ -87,10 +87,15 @@ final class StoreLinks<Q, R, S> {
     StoreReachability computeReachability(Predicate<S> isCurrent) {
         int reachableCount = 0;
         for (List<Link> copies : linksByPartition) {
-            long voterCount = copies.stream()
-                    .filter(link -> link.state != null && isCurrent.test(link.state))
-                    .count();
-            boolean areAllConnected = !copies.isEmpty() && copies.stream().allMatch(link -> link.state != null);
+            int connectedCount = 0;
+            int voterCount = 0;
+            for (Link link : copies) {
+                if (link.state != null) {
+                    connectedCount++;
+                    voterCount += isCurrent.test(link.state) ? 1 : 0;
+                }
+            }
+            boolean areAllConnected = !copies.isEmpty() && connectedCount == copies.size();
             if (areAllConnected
                     || 2 * voterCount > copies.size()
                     || (voterCount > 0 && ReadQuorum.allowsFallback(copies.size()))) {

@@ -55,6 +55,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
     private static final int MAX_HEDGE_BUDGET = 128;
 
+    /** Each check continues where the previous one ended, so that its cost does not grow with the backlog. */
+    private static final int MAX_HEDGE_CANDIDATES_PER_CHECK = 4 * MAX_HEDGE_BUDGET;
+
     /** With more active calls, retries are attempted less often in proportion, so that a backlog adds no work. */
     private static final int RETRIED_CALLS_PER_CHECK = 64;
 
@@ -241,14 +244,16 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     private void sendToNextStore(PendingCall pending, long nowNanos, boolean isHedge) {
         long latestOpenNanos =
                 nowNanos - SLOW_START_DELAY_NANOS - SLOW_START_NANOS * pending.partition / world.partitionCount();
-        Predicate<Store> isEligible = copy -> copy.suspectedUntilNanos <= nowNanos && pending.canSendTo(copy);
+        long waitNanos = nowNanos - pending.lastSendNanos;
+        Predicate<Store> isUsable = copy -> pending.canSendTo(copy) && !(isHedge && copy.hasBacklog(waitNanos));
+        Predicate<Store> isEligible = copy -> copy.suspectedUntilNanos <= nowNanos && isUsable.test(copy);
         Store store =
                 links.findStore(pending.partition, copy -> copy.openNanos <= latestOpenNanos && isEligible.test(copy));
         if (store == null) {
             store = links.findStore(pending.partition, isEligible);
         }
         if (store == null) {
-            store = links.findStore(pending.partition, pending::canSendTo);
+            store = links.findStore(pending.partition, isUsable);
         }
         if (store == null) {
             return;
@@ -260,7 +265,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         boolean needsContent = pending.votes.getRoundNumber() > 0
                 || (pending.candidate == null
                         && (isHedge || pending.requests.stream().noneMatch(SentRequest::needsContent)));
-        pending.requests.add(new SentRequest(store, pending.votes.getRoundNumber(), needsContent, isHedge));
+        pending.requests.add(new SentRequest(store, pending.votes.getRoundNumber(), needsContent, isHedge, nowNanos));
+        store.outstandingCount++;
         pending.lastSendNanos = nowNanos;
         store.unsentCalls.add(
                 new Call(pending.callId, pending.minPosition, pending.query, needsContent, pending.votes.getRecheck()));
@@ -288,10 +294,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             checksSinceRetry = 0;
             retryCalls(nowNanos);
         }
-        for (PendingCall pending : activeCalls.values()) {
-            if (hedgeBudget <= 0) {
-                break;
-            }
+        int candidateCount = Math.min(activeCalls.size(), MAX_HEDGE_CANDIDATES_PER_CHECK);
+        for (int index = 0; index < candidateCount && hedgeBudget > 0; index++) {
+            PendingCall pending = activeCalls.getAndMoveToLast(activeCalls.firstLongKey());
             if (needsHedge(pending, nowNanos)) {
                 sendToNextStore(pending, nowNanos, true);
             }
@@ -342,6 +347,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     private void handleReply(Store store, ReadProtocol.Reply reply, long nowNanos) {
+        store.outstandingCount--;
         PendingCall pending = activeCalls.get(reply.callId());
         if (pending == null) {
             AgreedRead agreed = store.agreedReads.remove(reply.callId());
@@ -353,6 +359,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
             return;
         }
         SentRequest request = requireNonNull(pending.removeRequest(store));
+        if (request.roundNumber() == 0) {
+            store.lastLatencyNanos = nowNanos - request.sendNanos();
+        }
         if (reply.result() instanceof Vote vote) {
             pending.hasAnsweredHedge |= request.isHedge();
             addVote(pending, store.connection.getPeer(), vote, request.roundNumber());
@@ -474,7 +483,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         store.watchedPartitions.set(partition);
     }
 
-    private record SentRequest(Store store, int roundNumber, boolean needsContent, boolean isHedge) {}
+    private record SentRequest(Store store, int roundNumber, boolean needsContent, boolean isHedge, long sendNanos) {}
 
     private record AgreedRead(int partition, ReadDigest digest) {}
 
@@ -490,6 +499,8 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
 
         final long openNanos;
         boolean hasLogLeader = true;
+        int outstandingCount;
+        long lastLatencyNanos;
         long lastReplyNanos;
         long suspectedUntilNanos;
 
@@ -499,6 +510,11 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         Store(Connection<ReadProtocol.Request> connection, long openNanos) {
             this.openNanos = openNanos;
             this.connection = connection;
+        }
+
+        /** Returns whether a further request would probably wait for longer than {@code waitNanos}. */
+        boolean hasBacklog(long waitNanos) {
+            return outstandingCount > 0 && lastLatencyNanos > waitNanos;
         }
     }
 
@@ -550,9 +566,9 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         }
 
         private @Nullable SentRequest findRequest(Store store) {
-            for (SentRequest request : requests) {
-                if (request.store().equals(store)) {
-                    return request;
+            for (int index = 0; index < requests.size(); index++) {
+                if (requests.get(index).store().equals(store)) {
+                    return requests.get(index);
                 }
             }
             return null;

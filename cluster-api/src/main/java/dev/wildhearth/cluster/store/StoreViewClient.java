@@ -201,7 +201,7 @@ public final class StoreViewClient implements ViewSource {
             if (currentLink == null || bestLink == null || route.isEmpty()) {
                 route.refusingLinks.clear();
                 routesToMove.add(route);
-            } else if (currentLink.shouldYieldTo(bestLink)) {
+            } else if (currentLink.shouldYieldTo(bestLink, isOnlySuspect(route))) {
                 routesToMove.add(route);
             } else if (isFailbackDue && !route.isRoutedTo(bestLink) && bestLink.isStable()) {
                 isFailbackDue = false;
@@ -213,6 +213,11 @@ public final class StoreViewClient implements ViewSource {
         routesToMove.sort(ViewRoute.MOVE_ORDER);
         moveRoutes();
         links.forEachStore(ViewLink::sendCommands);
+    }
+
+    private boolean isOnlySuspect(ViewRoute route) {
+        return links.findStore(route.getPartition(), link -> !route.isRoutedTo(link) && link.wasRecentlyUnhealthy())
+                == null;
     }
 
     /**

@@ -11,7 +11,7 @@ final class ViewLink {
     /** A store is unhealthy if it is silent for this many checks, or behind where another was that many checks ago. */
     static final int FAILURE_CHECK_COUNT = 3;
 
-    private static final int RELIABLE_CHECK_COUNT = 40;
+    private static final int STALL_CHECK_COUNT = 20;
     private static final int STABLE_CHECK_COUNT = 200;
     private static final int MAX_COMMANDS_PER_MESSAGE = 4096;
     private static final int ACKNOWLEDGEMENT_BYTES = ViewProtocol.SNAPSHOT_WINDOW_BYTES / 4;
@@ -25,8 +25,13 @@ final class ViewLink {
     /** Health is counted in checks instead of elapsed time, so that a local pause does not count against the store. */
     private int silentCheckCount;
 
-    private int healthyCheckCount = RELIABLE_CHECK_COUNT;
+    private int healthyCheckCount = 1;
     private int unhealthyCheckCount;
+
+    /** The consecutive unhealthy checks before which {@code minPosition} has not advanced. */
+    private int stalledCheckCount;
+
+    private boolean hasBeenUnhealthy;
 
     /** Whether an earlier check has seen part of the next update, so that {@code minPosition} is outdated. */
     private boolean hasPartialUpdate;
@@ -67,6 +72,7 @@ final class ViewLink {
     void recordUpdate(ViewProtocol.Update update) {
         silentCheckCount = 0;
         hasPartialUpdate = false;
+        stalledCheckCount = update.minPosition() > minPosition ? 0 : stalledCheckCount;
         minPosition = update.minPosition();
     }
 
@@ -82,14 +88,27 @@ final class ViewLink {
         boolean isHealthy =
                 silentCheckCount < FAILURE_CHECK_COUNT && isCurrent && !slowNodes.contains(connection.getPeer());
         healthyCheckCount = isHealthy ? Math.min(healthyCheckCount + 1, STABLE_CHECK_COUNT) : 0;
-        unhealthyCheckCount = isHealthy ? 0 : Math.min(unhealthyCheckCount + 1, RELIABLE_CHECK_COUNT);
+        unhealthyCheckCount = isHealthy ? 0 : Math.min(unhealthyCheckCount + 1, STABLE_CHECK_COUNT);
+        stalledCheckCount = isHealthy ? 0 : Math.min(stalledCheckCount + 1, STALL_CHECK_COUNT);
+        hasBeenUnhealthy |= !isHealthy;
     }
 
-    /** When all stores lag now and then, a move only adds work, so the difference in health must have lasted. */
-    boolean shouldYieldTo(ViewLink other) {
+    /**
+     * Returns whether the subscriptions should move to {@code other}. When several stores lag now and then, the cluster is
+     * overloaded and a move only adds work, so this store must have stalled or the difference in health must have lasted.
+     *
+     * @param isOnlySuspect whether no other copy {@link #wasRecentlyUnhealthy}
+     */
+    boolean shouldYieldTo(ViewLink other, boolean isOnlySuspect) {
         return !isHealthy()
                 && other.isHealthy()
-                && unhealthyCheckCount + other.healthyCheckCount >= RELIABLE_CHECK_COUNT;
+                && (isOnlySuspect
+                        || stalledCheckCount == STALL_CHECK_COUNT
+                        || (unhealthyCheckCount == STABLE_CHECK_COUNT && other.isStable()));
+    }
+
+    boolean wasRecentlyUnhealthy() {
+        return hasBeenUnhealthy && !isStable();
     }
 
     void resetStability() {

@@ -23,6 +23,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Three fake stores serve every partition. All durations are simulated. */
 class StoreReadClientTest {
     private static final int CALL_COUNT = 2400;
+    private static final ReadDigest AGREED_DIGEST = ReadDigest.ofExactHash(0, 0, 0);
     private static final WorldSettings WORLD = new WorldSettings(1, 1, 64 * AreaId.SIDE_CHUNKS, 64, 0, 1);
 
     private final Simulation simulation = new Simulation(1);
@@ -64,6 +65,34 @@ class StoreReadClientTest {
         runMillis(150);
 
         assertThat(resultCount).isEqualTo(2 * CALL_COUNT);
+    }
+
+    @Test
+    void sendsNoHedgesToStoresWithEqualBacklog() {
+        runMillis(100);
+        stores.forEach(store -> store.delayMillis = 1000);
+        submitCallsSteadily(0, 150);
+        int initialCallCount = countReceivedCalls();
+
+        submitCallsSteadily(150, 450);
+
+        assertThat(countReceivedCalls() - initialCallCount).isLessThan(2 * 300 + 30);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void requestsExactHashOnlyIfDigestsOfOneVersionDiffer(boolean hasOneVersion) {
+        runMillis(100);
+        for (int index = 0; index < stores.size(); index++) {
+            stores.get(index).firstRoundDigest =
+                    new ReadDigest(index, hasOneVersion ? 0 : index, index + 1, Optional.empty());
+        }
+
+        submitCall(0);
+        runMillis(100);
+
+        assertThat(resultCount).isOne();
+        assertThat(stores).allMatch(store -> store.hasExactHashRequest == hasOneVersion);
     }
 
     /** Each attempt to advance a call looks up its copies. */
@@ -109,9 +138,20 @@ class StoreReadClientTest {
 
     private void submitCalls() {
         for (int index = 0; index < CALL_COUNT; index++) {
-            ResourceId chunkId = ResourceId.ofChunk(index % 64 * AreaId.SIDE_CHUNKS, index / 64 * AreaId.SIDE_CHUNKS);
-            client.listMachines(AreaId.ofChunk(chunkId), List.of(), 0, _ -> resultCount++);
+            submitCall(index);
         }
+    }
+
+    private void submitCallsSteadily(int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            submitCall(index);
+            runMillis(10);
+        }
+    }
+
+    private void submitCall(int index) {
+        ResourceId chunkId = ResourceId.ofChunk(index % 64 * AreaId.SIDE_CHUNKS, index / 64 * AreaId.SIDE_CHUNKS);
+        client.listMachines(AreaId.ofChunk(chunkId), List.of(), 0, _ -> resultCount++);
     }
 
     private int countReceivedCalls() {
@@ -127,6 +167,8 @@ class StoreReadClientTest {
         long delayMillis = 1;
         long maxRefusedCallId;
         int callCount;
+        ReadDigest firstRoundDigest = AGREED_DIGEST;
+        boolean hasExactHashRequest;
 
         FakeStore(int index) {
             node = simulation.addNode(new NodeId(Role.CHUNKSTORE, index));
@@ -139,7 +181,7 @@ class StoreReadClientTest {
                     call.callId() <= maxRefusedCallId
                             ? new ReadProtocol.Unavailable()
                             : new ReadProtocol.Vote(
-                                    ReadDigest.ofExactHash(0, 0, 0),
+                                    call.recheck().isPresent() ? AGREED_DIGEST : firstRoundDigest,
                                     Optional.<ReadProtocol.Content>of(new ReadProtocol.Machines(
                                                     new MachineIndex.Listing(List.of(), true)))
                                             .filter(_ -> call.needsContent())));
@@ -155,6 +197,7 @@ class StoreReadClientTest {
                     var replies = new ReadProtocol.Replies(
                             calls.stream().map(FakeStore.this::createReply).toList());
                     callCount += calls.size();
+                    hasExactHashRequest |= calls.stream().anyMatch(ReadProtocol.Call::needsExactHash);
                     node.getContext().loop().schedule(Duration.ofMillis(delayMillis), () -> connection.send(replies));
                 }
 
