@@ -14,7 +14,9 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -27,11 +29,15 @@ final class PeerService {
         Response runOn(AuditReader reader) throws IOException;
     }
 
+    private record CopyKey(NodeId peer, int partition) {}
+
     private static final Logger LOGGER = LoggerFactory.getLogger(PeerService.class);
 
     private final StoreContext context;
     private final SnapshotRegistry snapshots;
     private final BlockingExecutor executor;
+    /** The snapshot with which each copy started. A later one at that position can divide a resource among its rows differently. */
+    private final Map<CopyKey, Long> captureNumbers = new HashMap<>();
 
     PeerService(StoreContext context, SnapshotRegistry snapshots) {
         this.context = context;
@@ -62,15 +68,20 @@ final class PeerService {
                                 ? new PeerProtocol.Description(
                                         partition.flushedPosition, context.isAssigned(index, peer), plan)
                                 : new PeerProtocol.Unavailable());
-            case PeerProtocol.StartCopy(int index) ->
+            case PeerProtocol.StartCopy(int index) -> {
+                long position = snapshots.captureAtLeast(partition, partition.getPosition());
+                captureNumbers.put(new CopyKey(peer, index), snapshots.getCaptureNumber(partition, position));
                 scanSnapshot(
+                        peer,
                         partition,
-                        snapshots.captureAtLeast(partition, partition.getPosition()),
+                        position,
                         responder,
                         rows -> new PeerProtocol.CopyStarted(
                                 new PartitionScanner(rows, index).readHeader(), plan, status));
+            }
             case PeerProtocol.ReadRows(int index, long position, Table table, long startKey, int maxBytes) ->
                 scanSnapshot(
+                        peer,
                         partition,
                         position,
                         responder,
@@ -78,6 +89,7 @@ final class PeerService {
                                 rows.scanRows(table, index, startKey, maxBytes), value -> value.length, maxBytes));
             case PeerProtocol.ReadChecksums(int index, long position, Table table, long startKey, int maxBytes) ->
                 scanSnapshot(
+                        peer,
                         partition,
                         position,
                         responder,
@@ -86,7 +98,7 @@ final class PeerService {
                                 RowChecksums::getValueBytes,
                                 maxBytes));
             case PeerProtocol.ReadValues read ->
-                scanSnapshot(partition, read.position(), responder, rows -> readValues(rows, read));
+                scanSnapshot(peer, partition, read.position(), responder, rows -> readValues(rows, read));
             case PeerProtocol.ReadRecords(int _, long afterPosition, int maxBytes) ->
                 readAuditTrail(
                         partition,
@@ -173,7 +185,16 @@ final class PeerService {
     }
 
     private void scanSnapshot(
-            Partition partition, long position, Consumer<Response> responder, SnapshotRegistry.Scan<Response> scan) {
+            NodeId peer,
+            Partition partition,
+            long position,
+            Consumer<Response> responder,
+            SnapshotRegistry.Scan<Response> scan) {
+        if (captureNumbers.getOrDefault(new CopyKey(peer, partition.index), 0L)
+                != snapshots.getCaptureNumber(partition, position)) {
+            responder.accept(new PeerProtocol.Unavailable());
+            return;
+        }
         snapshots.scanSnapshot(
                 executor,
                 partition,

@@ -53,6 +53,7 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         final List<Runnable> waiters = new ArrayList<>();
 
         RowStore.@Nullable Snapshot snapshot;
+        long captureNumber;
         long expiryNanos;
         boolean isReleased;
 
@@ -67,6 +68,8 @@ final class SnapshotRegistry implements PartitionTable.Listener {
 
     /** Entries by position, least recently used first. */
     private final Map<Key, SequencedMap<Long, Entry>> entries = new LinkedHashMap<>();
+
+    private long captureCount;
 
     SnapshotRegistry(StoreContext context, Checkpointer checkpointer) {
         this.context = context;
@@ -91,6 +94,12 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         }
         captureSnapshot(partition, Kind.SCAN, partition.getPosition());
         return partition.getPosition();
+    }
+
+    /** Returns a number that differs between successive {@link Kind#SCAN} snapshots at {@code position}, or 0 if there is none. */
+    long getCaptureNumber(Partition partition, long position) {
+        Entry entry = touchEntry(partition, Kind.SCAN, position);
+        return entry == null ? 0 : entry.captureNumber;
     }
 
     /** Runs {@code scan}. The result is empty if there is no such snapshot. */
@@ -177,6 +186,7 @@ final class SnapshotRegistry implements PartitionTable.Listener {
                 entries.computeIfAbsent(new Key(partition, kind), _ -> new LinkedHashMap<>());
         if (!byPosition.containsKey(position)) {
             var entry = new Entry();
+            entry.captureNumber = ++captureCount;
             byPosition.put(position, entry);
             checkpointer.startCheckpoint(partition, snapshot -> {
                 entry.snapshot = snapshot;

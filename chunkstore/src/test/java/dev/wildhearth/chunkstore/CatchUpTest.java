@@ -10,7 +10,11 @@ import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
+import dev.wildhearth.cluster.store.StoreCaller;
 import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.runtime.NodeContext;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Server;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
@@ -18,6 +22,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -285,6 +290,35 @@ class CatchUpTest {
                         cluster.admin.readAuditTrail(store.node.getId(), partition, AuditQuery.ALL, _ -> {})))
                 .as("reported end of the missing records")
                 .isEqualTo(firstKey);
+    }
+
+    /** A flush can rewrite rows without advancing the position, so two snapshots of one position may not be mixed. */
+    @Test
+    void sendsNoPageFromLaterSnapshotOfSamePosition() {
+        cluster.commitRandomEdits(100);
+        cluster.flushAndTruncateLog();
+        NodeContext firstReceiver =
+                cluster.simulation.addNode(new NodeId(Role.CHUNKSTORE, 4)).start();
+        NodeContext secondReceiver =
+                cluster.simulation.addNode(new NodeId(Role.CHUNKSTORE, 5)).start();
+        var request = new PeerProtocol.ReadRows(0, cluster.log.getPosition(), Table.STATE, 0, 1);
+        callStore(firstReceiver, new PeerProtocol.StartCopy(0));
+        assertThat(callStore(firstReceiver, request)).isInstanceOf(PeerProtocol.Rows.class);
+
+        store.restartOn(store.rows);
+        store.waitUntilServing();
+        callStore(secondReceiver, new PeerProtocol.StartCopy(0));
+
+        assertThat(callStore(secondReceiver, request)).isInstanceOf(PeerProtocol.Rows.class);
+        assertThat(callStore(firstReceiver, request)).isInstanceOf(PeerProtocol.Unavailable.class);
+    }
+
+    private PeerProtocol.Response callStore(NodeContext caller, PeerProtocol.Request request) {
+        var response = new CompletableFuture<PeerProtocol.Response>();
+        new StoreCaller<>(caller, store.node.getId(), PeerProtocol.PROTOCOL, StoreCluster.TIMEOUT)
+                .sendRequest(
+                        request, response::complete, reason -> response.completeExceptionally(new IOException(reason)));
+        return cluster.awaitResult(response);
     }
 
     /** Removes the last byte of each audit block in the partition of player 1. */
