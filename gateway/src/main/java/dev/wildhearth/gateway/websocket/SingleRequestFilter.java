@@ -1,9 +1,11 @@
 package dev.wildhearth.gateway.websocket;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.ssl.SslHandler;
 import io.netty.util.ReferenceCountUtil;
 
 /**
@@ -16,6 +18,11 @@ final class SingleRequestFilter extends ChannelInboundHandlerAdapter {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof ByteBuf) {
+            // The upgrade removes the HTTP decoder, which passes on its unread input. The frame decoder precedes it.
+            context.pipeline().context(SslHandler.class).fireChannelRead(message);
+            return;
+        }
         if (message instanceof HttpRequest request) {
             request.setUri(new QueryStringDecoder(request.uri()).rawPath());
             if (++requestCount == 2) {

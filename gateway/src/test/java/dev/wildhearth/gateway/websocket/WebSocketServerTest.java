@@ -177,6 +177,18 @@ class WebSocketServerTest {
     }
 
     @Test
+    void echoesFrameInSameRecordAsUpgradeRequest() throws IOException {
+        byte[] frame = HexFormat.of().parseHex("8281000000002a");
+        try (Socket socket =
+                sendUpgradeRequest(new Socket(InetAddress.getLoopbackAddress(), server.getPort()), frame)) {
+            BufferedReader response = readUpgradeResponse(socket);
+
+            assertThat(List.of(response.read(), response.read(), response.read()))
+                    .containsExactly(0x82, 1, 0x2a);
+        }
+    }
+
+    @Test
     void refusesMessageThatIsSentInRecordsOfOneByte() throws IOException {
         try (var tcpSocket = new BufferingSocket(server.getPort());
                 Socket socket = sendUpgradeRequest(tcpSocket)) {
@@ -429,7 +441,7 @@ class WebSocketServerTest {
         return sendUpgradeRequest(new Socket(InetAddress.getLoopbackAddress(), server.getPort()));
     }
 
-    private Socket sendUpgradeRequest(Socket tcpSocket) throws IOException {
+    private Socket sendUpgradeRequest(Socket tcpSocket, byte... trailingBytes) throws IOException {
         String request = String.join(
                 "\r\n",
                 "GET /play HTTP/1.1",
@@ -442,7 +454,9 @@ class WebSocketServerTest {
         Socket socket =
                 httpClient.sslContext().getSocketFactory().createSocket(tcpSocket, "localhost", server.getPort(), true);
         socket.setSoTimeout(30_000);
-        socket.getOutputStream().write(request.getBytes(StandardCharsets.US_ASCII));
+        socket.getOutputStream()
+                .write((request + new String(trailingBytes, StandardCharsets.ISO_8859_1))
+                        .getBytes(StandardCharsets.ISO_8859_1));
         return socket;
     }
 
