@@ -16,7 +16,7 @@ while the file is unreadable, since a typing error would otherwise disconnect ev
 any key of their algorithm goes.
 
 **Test.** `TokenRenewalTest.endsTheConnectionOfARevokedToken`; `TokenVerifierFactoryTest.revokesVerifiedIdentityWithItsKey`
-and `reportsFailedReloadWithoutLogin`.
+and `reportsFailedReloadWithoutLogin`. The first fails if the connection's check is removed.
 
 The model-run tester `membership-access` noted a further cost: an unreadable file also blocks renewals, so connections end as their
 tokens expire. Accepting a renewal would let the removed key extend its own access.

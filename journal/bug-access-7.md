@@ -37,11 +37,29 @@ four per iteration, round-robin. A started handshake holds no permit, so idle co
 **Failed attempts.** Raising `maxMessagesPerRead` changed nothing until `respectMaybeMoreData` was off. The first version also logged a
 warning for every reset of a queued socket, 6.8 MB in one run.
 
-**Cost.** A full queue closes connections that the kernel would have delayed, which is the last row: a flood through the players' own proxy.
-The gateway cannot see another address without draining the accept queue. Bursts from one address are as before. All of 1,500 simultaneous
+**Regression.** A full queue closed connections that the kernel would have delayed, which is the last row: a flood through the players' own proxy.
+Bursts from one address are as before. All of 1,500 simultaneous
 WebSocket upgrades succeed in 0.9-1.1 s, against 1.1-1.3 s. Of 3,000, the memory budget admits about 1,950 at the first attempt in both versions.
 
-**Tests.** `WebSocketServerTest.startsHandshakeBeforeBacklogOfAnotherAddress` and `HandshakeSchedulerTest`.
+**Second fix.** No queued socket is closed. The queue may use the whole socket limit and a sixteenth of the heap, and beyond that
+`AcceptThrottle` leaves connections in the kernel. These runs had 12,000 connections from the player's own address for 25 s, from another
+flood program and at load averages of 112-171:
+
+| Version | Failed logins | Median and maximum of the others, s |
+|---|---|---|
+| 0.2.0 | 0 of 18 | 1.0, 1.9 |
+| First fix | 16 of 21 | 1.6, 4.2 |
+| Second fix, three runs | 4 of 9; 0 of 7; 0 of 12 | 3.8, 9.9; 3.6, 9.2; 0.3, 8.2 |
+
+The run with failures had the highest load. They were not traced, but the memory budget closes the newest handshake of an address that has
+about 2,000 unfinished ones, in every version. A slower flood, which sent its ClientHello late, failed 6 of 12 logins with 0.2.0, and 24 of 34
+with either fix. With the second fix, the faster flood from another address failed none of 40, at 0.2 s and 0.5 s.
+
+**Cost.** A login waits behind the whole flood of its own address, of which the kernel used to drop a part. A flood beyond the queue delays
+all addresses again. Before a handshake the gateway knows only the address, so only the proxy can separate a flood from its other clients.
+
+**Tests.** `WebSocketServerTest.startsHandshakeBeforeBacklogOfAnotherAddress` and `upgradesConnectionBehindBacklogOfSameAddressAboveSocketLimit`,
+which failed before the second fix; `HandshakeSchedulerTest` and `AcceptThrottleTest`.
 
 ## Storage totals: unchanged
 

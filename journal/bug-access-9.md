@@ -18,4 +18,5 @@ ignores its abort or exhausts the heap is suspended for everyone until the worke
 
 [access-10](bug-access-10.md) and [access-11](bug-access-11.md) narrowed these limits.
 
-**Test.** `RuleSuspensionTest.blocksOfOneEditTimeOutOnce`, `SuspendedCallersTest`.
+**Test.** `RuleSuspensionTest.blocksOfOneEditTimeOutOnce`, `SuspendedCallersTest`, each of whose tests fails if its
+mechanism is removed.

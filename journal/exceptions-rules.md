@@ -6,7 +6,7 @@ the code for a wrong result, a loss or a leak under default settings. This file 
 | Id | Exception | Verdict |
 |---|---|---|
 | X24 | A flood of handshakes delayed all logins. | Fixed between addresses with [access-7](bug-access-7.md). |
-| X24 | Behind a proxy, all clients share one address. | A delay, and no wrong result. Before a handshake the gateway knows nothing else of a client. |
+| X24 | Behind a proxy, all clients share one address. | A flood delays or fails login attempts, which is no wrong result. Before a handshake the gateway knows nothing else of a client. |
 | X25 | Blocks and shared chests have no total for a player. | No wrong result. They are bounded in rate and for each chunk; the measured growth is 17 MB a day. |
 | X25 | Neither have custom data, named records, block updates and what machines install. | Open as [access-7](bug-access-7.md). It takes a plug-in that stores whatever a player sends. A fix is possible, but needs an owner for each stored byte. |
 | X27 | An expired or revoked token kept its connection. | Fixed with [access-2](bug-access-2.md). It ends within 2 s of its key's removal, or 60 s after its expiry. |
