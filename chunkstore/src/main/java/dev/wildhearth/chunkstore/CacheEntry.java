@@ -30,6 +30,9 @@ final class CacheEntry {
 
     byte @Nullable [] terrain;
 
+    /** Whether another load of {@link #terrain} would run the generator, instead of reading a row. */
+    boolean isTerrainComputed;
+
     /** Is set once the resource is loaded, unless its rows are known to be so small that each flush rewrites them. */
     @Nullable
     AppendedChanges appendedChanges;

@@ -69,15 +69,20 @@ final class ResourceCache {
         return entry;
     }
 
-    /** Releases one pin, and accounts for any change of the entry's size. */
+    /**
+     * Releases one pin, and accounts for any change of the entry's size. In a full cache the entry loses its stored terrain,
+     * which would displace about ten of the states that the feed needs.
+     */
     void unpinEntry(CacheEntry entry) {
         entry.pinCount--;
         if (entry.partition.isClosed()) {
             return;
         }
-        long entryBytes = entry.estimateHeapBytes();
-        byteCount += entryBytes - entry.accountedBytes;
-        entry.accountedBytes = entryBytes;
+        updateSize(entry);
+        if (byteCount > capacityBytes && entry.pinCount == 0 && !entry.isTerrainComputed) {
+            entry.terrain = null;
+            updateSize(entry);
+        }
         if (entry.pinCount == 0 && !entry.isRetained) {
             removeEntry(entry);
         }
@@ -86,6 +91,12 @@ final class ResourceCache {
 
     long getByteCount() {
         return byteCount;
+    }
+
+    private void updateSize(CacheEntry entry) {
+        long entryBytes = entry.estimateHeapBytes();
+        byteCount += entryBytes - entry.accountedBytes;
+        entry.accountedBytes = entryBytes;
     }
 
     private void evictEntries() {

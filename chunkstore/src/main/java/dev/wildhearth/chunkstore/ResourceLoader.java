@@ -140,6 +140,7 @@ final class ResourceLoader {
         }
         entry.isRetained |= load.isTerrainComputed || entry.getResource().getVersion() > 0;
         if (load.isTerrainComputed) {
+            entry.isTerrainComputed = true;
             computedTerrains.increment();
         }
         if (load.hasStoredRow && entry.id.isChunk()) {
