@@ -22,7 +22,14 @@ final class ReadHasher {
     static ReadDigest hashImage(CacheEntry entry, ResourceImage image, int omittedBytes, boolean isExact) {
         byte[] state =
                 entry.resource instanceof Chunk chunk ? ResourceImage.encodeStateWithoutBlocks(chunk) : image.state();
-        return addBlocks(entry, image, addBytes(addBytes(omittedBytes, state), image.customData()), isExact);
+        long hash = addBytes(addBytes(omittedBytes, state), image.customData());
+        return addBlocks(entry, image, entry.getResource().getVersion(), hash, isExact);
+    }
+
+    /** Like {@link #hashImage}, for only a chunk's blocks. The digest's version is the block version. */
+    static ReadDigest hashBlocks(CacheEntry entry, ResourceImage image, boolean isExact) {
+        long blockVersion = ((Chunk) entry.getResource()).getBlockVersion();
+        return addBlocks(entry, image, blockVersion, addValue(0, blockVersion), isExact);
     }
 
     static ReadDigest hashVersion(Resource resource, boolean isBlocksOnly, long position) {
@@ -40,9 +47,8 @@ final class ReadHasher {
         return ReadDigest.ofExactHash(position, position, hash);
     }
 
-    private static ReadDigest addBlocks(CacheEntry entry, ResourceImage image, long hash, boolean isExact) {
+    private static ReadDigest addBlocks(CacheEntry entry, ResourceImage image, long version, long hash, boolean isExact) {
         long position = entry.partition.getPosition();
-        long version = entry.getResource().getVersion();
         if (image.terrain().length == 0) {
             return ReadDigest.ofExactHash(position, version, hash);
         }

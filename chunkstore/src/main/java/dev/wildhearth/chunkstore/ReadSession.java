@@ -217,6 +217,11 @@ final class ReadSession implements ConnectionHandler<ReadProtocol.Request> {
 
     private static ReadProtocol.Vote readResource(
             ReadProtocol.Call call, ReadProtocol.ReadResource read, CacheEntry entry, byte[] padding) {
+        if (read.isBlocksOnly() && entry.terrain != null) {
+            ResourceImage image = entry.encodeViewImage(true);
+            ReadDigest digest = ReadHasher.hashBlocks(entry, image, call.needsExactHash());
+            return createVote(call, digest, () -> new ReadProtocol.Image(image, 0, digest.position()));
+        }
         int customDataBytes = entry.getResource().getCustomDataBytes();
         boolean mayOmitCustomData = !read.needsCustomData() && entry.id.isChunk();
         boolean omitsCustomData = mayOmitCustomData && customDataBytes > CustomDataDemand.MAX_SMALL_BYTES;

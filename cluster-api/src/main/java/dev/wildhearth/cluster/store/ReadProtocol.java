@@ -14,7 +14,7 @@ import java.util.Optional;
 /** Reads and machine listings, from a worker or gateway to a chunk store. The store sends empty {@link Replies} as it accepts. */
 public final class ReadProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-read", 7, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
+            Protocol.of("store-read", 8, Request.class, Response.class, Role.WORKER, Role.GATEWAY, Role.ADMIN);
 
     private ReadProtocol() {}
 
@@ -60,10 +60,16 @@ public final class ReadProtocol {
      * Answered by {@link Image}.
      *
      * @param needsCustomData if false, the store may omit a chunk's large custom data
+     * @param isBlocksOnly if true, only the image's blocks and block version are valid. Copies then agree however often
+     *     the chunk's other contents change.
      */
     @Tag(1)
-    public record ReadResource(ResourceId resourceId, boolean includesTerrain, boolean needsCustomData)
+    public record ReadResource(ResourceId resourceId, boolean includesTerrain, boolean needsCustomData, boolean isBlocksOnly)
             implements Query {
+        public ReadResource(ResourceId resourceId, boolean includesTerrain, boolean needsCustomData) {
+            this(resourceId, includesTerrain, needsCustomData, false);
+        }
+
         @Override
         public int getPartition(WorldSettings world) {
             return world.getPartition(resourceId);

@@ -72,7 +72,7 @@ final class ResourceLoader {
         lease.minReadPosition = Math.max(lease.minReadPosition, minReadPosition);
         ReadProtocol.Image image = takeDeferredImage(lease);
         if (image != null) {
-            onRead(lease, image);
+            onRead(lease, image, false);
         } else if (!lease.isAbandoned) {
             readMissingParts(lease);
         }
@@ -89,18 +89,20 @@ final class ResourceLoader {
         boolean needsTerrain = lease.needsTerrain && lease.terrainFailure.isEmpty();
         if (!lease.isReading && !lease.hasParts(needsTerrain, lease.needsCustomData)) {
             lease.isReading = true;
+            boolean lacksCustomData = lease.needsCustomData && !lease.hasCustomData();
             var query = new ReadProtocol.ReadResource(
                     lease.resourceId,
                     needsTerrain && !lease.hasTerrain(),
-                    lease.needsCustomData && !lease.hasCustomData());
+                    lacksCustomData,
+                    lease.resource != null && !lacksCustomData);
             worker.resourceReader().readImage(query, Math.max(0, lease.minReadPosition), image -> {
                 lease.terrainFailure = lease.terrainFailure.or(() -> image.findTerrainFailure(query));
-                onRead(lease, image);
+                onRead(lease, image, query.isBlocksOnly());
             });
         }
     }
 
-    private void onRead(Lease lease, ReadProtocol.Image image) {
+    private void onRead(Lease lease, ReadProtocol.Image image, boolean isBlocksOnly) {
         if (lease.isAbandoned) {
             return;
         }
@@ -113,7 +115,7 @@ final class ResourceLoader {
         if (lease.resource == null && image.position() < lease.minReadPosition) {
             worker.metrics().staleReads.increment();
             readMissingParts(lease);
-        } else if (installCopy(lease, image.toResource())) {
+        } else if (installCopy(lease, image.toResource(), isBlocksOnly)) {
             readMissingParts(lease);
             onLoaded.accept(lease);
         } else {
@@ -137,7 +139,7 @@ final class ResourceLoader {
      *
      * @return false if the copy's blocks differ from the cached chunk's
      */
-    private static boolean installCopy(Lease lease, Resource copy) {
+    private static boolean installCopy(Lease lease, Resource copy, boolean isBlocksOnly) {
         if (!(lease.resource instanceof Chunk cached && copy instanceof Chunk stored)) {
             lease.resource = copy;
             return true;
@@ -148,7 +150,7 @@ final class ResourceLoader {
             }
             cached.takeBlocks(stored);
         }
-        if (!cached.hasCustomData() && stored.hasCustomData()) {
+        if (!isBlocksOnly && !cached.hasCustomData() && stored.hasCustomData()) {
             cached.copyCustomData(stored);
         }
         return true;
