@@ -47,7 +47,8 @@ final class ReadHasher {
         return ReadDigest.ofExactHash(position, position, hash);
     }
 
-    private static ReadDigest addBlocks(CacheEntry entry, ResourceImage image, long version, long hash, boolean isExact) {
+    private static ReadDigest addBlocks(
+            CacheEntry entry, ResourceImage image, long version, long hash, boolean isExact) {
         long position = entry.partition.getPosition();
         if (image.terrain().length == 0) {
             return ReadDigest.ofExactHash(position, version, hash);

@@ -25,6 +25,8 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
     private static final long FIXED_MIB_PER_NODE = 160;
     /** The rest of the remaining memory is for the collector, socket buffers and RocksDB. */
     private static final double HEAP_FRACTION = 0.8;
+    /** Workers need nothing beyond their fixed allowance, so many of them leave more of the remainder for heaps. */
+    private static final double MANY_WORKERS_HEAP_FRACTION = 0.85;
     /** Heaps get at least this part of the whole budget, since a small cluster does not use its fixed allowance. */
     private static final double MIN_HEAP_FRACTION = 0.55;
 
@@ -176,24 +178,25 @@ record NodeCommandLine(ClusterDirectory directory, JvmSettings settings, Collect
                             .formatted(limitMib, machineNodes.size(), MIN_MIB_PER_NODE));
         }
         double budgetMib = (settings.memoryLimitBytes() > 0 ? 1 : DEFAULT_MEMORY_FRACTION) * limitMib;
+        double heapFraction = hasManyWorkers() ? MANY_WORKERS_HEAP_FRACTION : HEAP_FRACTION;
         double totalHeapMib = Math.max(
-                MIN_HEAP_FRACTION * budgetMib, HEAP_FRACTION * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
+                MIN_HEAP_FRACTION * budgetMib, heapFraction * (budgetMib - FIXED_MIB_PER_NODE * machineNodes.size()));
         int totalWeight = machineNodes.stream().mapToInt(this::getMemoryWeight).sum();
         return Math.clamp(
                 (long) (totalHeapMib * getMemoryWeight(nodeId) / totalWeight), MIN_HEAP_MIB, getMaxHeapMib(nodeId));
     }
 
-    /** Beside many workers memory is scarce, so the weights follow the live data. See journal/steady-cost.md. */
+    /** Beside many workers memory is scarce, so the weights follow the live data. See journal/bug-hang-7.md. */
     private int getMemoryWeight(NodeId nodeId) {
         if (!hasManyWorkers()) {
             return getMaxHeapMib(nodeId);
         }
         return switch (nodeId.role()) {
-            case LOCK, ADMIN -> 4;
-            case COMMITLOG -> 6;
-            case WORKER -> 7;
-            case GATEWAY -> 18;
-            case CHUNKSTORE -> 23;
+            case LOCK, ADMIN -> 7;
+            case COMMITLOG -> 11;
+            case WORKER -> 12;
+            case GATEWAY -> 32;
+            case CHUNKSTORE -> 58;
         };
     }
 

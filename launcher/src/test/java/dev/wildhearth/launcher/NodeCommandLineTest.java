@@ -54,8 +54,8 @@ class NodeCommandLineTest {
                 .distinct()
                 .toList();
 
-        // 80% of (6,760 - 11 * 160) is 4,000, and the weights add up to 100.
-        assertThat(computeHeapsMib(6760, nodeIds)).startsWith(160, 240, 920, 720, 280);
+        // 85% of (6,278 - 11 * 160) is 3,840, and the weights add up to 192.
+        assertThat(computeHeapsMib(6278, nodeIds)).startsWith(140, 220, 1160, 640, 240);
     }
 
     @Test

@@ -156,6 +156,24 @@ class CustomDataTest {
     }
 
     @Test
+    void takesNoDataFromReadOfBlocks() {
+        startCluster();
+        incrementCounter(0, 0, LARGE_BYTES);
+        assertThat(installChest(0, 240).isSaved()).isTrue();
+        Action withdrawal = Actions.exchangeItems(Actions.createPosition(0, 240, 0), null, TestCluster.createStone(1));
+        cluster.saveEdit(players.get(1), cluster.routeToWorker(1, withdrawal));
+        chunkReads.clear();
+
+        incrementCounter(1, 0, BLOCK);
+
+        assertThat(chunkReads)
+                .singleElement()
+                .matches(read -> read.toResource().getContainers().isEmpty());
+        incrementCounter(1, 0, LARGE_BYTES);
+        assertThat(queryCounts(1, 0)).isEqualTo("[1, 2]");
+    }
+
+    @Test
     void usesContendedChunkWhoseTwoReadsExceedPinTimeout() {
         startCluster();
         incrementCounter(2, 0, LARGE_BYTES);

@@ -52,7 +52,7 @@ public final class BlockUpdateQueue {
     }
 
     List<SetBlockUpdate> listUpdates() {
-        return listDueUpdates(Long.MAX_VALUE, Integer.MAX_VALUE);
+        return isEmpty() ? List.of() : listDueUpdates(Long.MAX_VALUE, Integer.MAX_VALUE);
     }
 
     long estimateHeapBytes() {

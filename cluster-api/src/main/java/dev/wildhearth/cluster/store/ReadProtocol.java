@@ -64,7 +64,8 @@ public final class ReadProtocol {
      *     the chunk's other contents change.
      */
     @Tag(1)
-    public record ReadResource(ResourceId resourceId, boolean includesTerrain, boolean needsCustomData, boolean isBlocksOnly)
+    public record ReadResource(
+            ResourceId resourceId, boolean includesTerrain, boolean needsCustomData, boolean isBlocksOnly)
             implements Query {
         public ReadResource(ResourceId resourceId, boolean includesTerrain, boolean needsCustomData) {
             this(resourceId, includesTerrain, needsCustomData, false);
