@@ -26,10 +26,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** What a saved action must change, derived from the request that the client sent. */
 final class ActionModel {
+    /** The block data that the land claims example, which a benchmark can install, adds to the edits of any rule. */
+    private static final Pattern LAND_CLAIM_KEY =
+            Pattern.compile("wildhearth/block/\\d+/(client/claim|claims/member/.+)");
+
     private final SentEdit edit;
     private final EditChanges changes;
     private final Location inventory;
@@ -43,6 +48,9 @@ final class ActionModel {
     /** Returns what remains of {@code effects} after the changes that {@code edit} defines are taken out. */
     static EditChanges explainEdit(SentEdit edit, List<Effect> effects) {
         var changes = new EditChanges(effects);
+        changes.getData()
+                .keySet()
+                .removeIf(key -> LAND_CLAIM_KEY.matcher(key.key()).matches());
         try {
             new ActionModel(edit, changes).expectAction();
             if (edit.actionId() < GameDefinitions.FIRST_PLUGIN_RULE_ID) {

@@ -72,6 +72,16 @@ class ActionCheckTest {
     }
 
     @Test
+    void allowsOnlyBlockDataOfLandClaimsInBuiltInAction() {
+        installChestWithBlockData(createPosition(60), "claims/member/1");
+        installChestWithBlockData(createPosition(61), "client/claim");
+        run.assertValid();
+
+        installChestWithBlockData(createPosition(62), "client/sign");
+        run.assertViolations(Invariant.ATOMICITY);
+    }
+
+    @Test
     void detectsBlockBrokenTwice() {
         var action = BreakBlock.newBuilder().setPosition(POSITION).build();
         run.placeStone(POSITION, 9);
@@ -247,6 +257,14 @@ class ActionCheckTest {
                 writeBlock(action.getPosition(), GameDefinitions.REINFORCED_CHEST),
                 writeContainer(Location.ofBlock(action.getPosition())),
                 slot);
+    }
+
+    private void installChestWithBlockData(Position position, String key) {
+        installContainer(
+                InstallContainer.newBuilder().setPosition(position).build(),
+                new ResourceWrite(
+                        Location.ofBlock(position).resourceId(),
+                        new Write.DataWrite("wildhearth/block/7/" + key, new byte[] {1})));
     }
 
     private void installUniqueItem(Position position) {
