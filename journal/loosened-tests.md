@@ -4,7 +4,7 @@ A model that wrote neither version of these tests compared them.
 
 | Test | As strict? | Action |
 |---|---|---|
-| `PinningTest`, random routing | No, but 250 ms per player was a wrong limit | Added a 250 ms limit for the crowd |
+| `PinningTest`, random routing | No | Tightened from 1 s to 500 ms per player, with 250 ms for the crowd |
 | `bench`'s drain | No | Restored |
 | `bench`'s slow readers | No, but the scenario format requires the exemption | None |
 | `ReadinessTest` | No | Restored two cases; two assertions contradict the documented behavior |
@@ -17,13 +17,13 @@ A model that wrote neither version of these tests compared them.
 
 ## `PinningTest.crowdNeitherStarvesNorLivelocks`
 
-With random routing, 250 ms per player still fails. It is not restored. Three workers pass four chunks and 60 player records
-around, and an edit waits for several handovers in lock order. In a run with 250 ms intervals, most players saved an edit in each
-interval, and the slowest were about ten times slower than the fastest. Each saved one in every second. That is queueing, and the
-guarantee against starvation and livelock has no latency for this test-only routing mode. Shorter queues would be an optimization.
+Random routing is a test mode, in which three workers pass four chunks and 60 player records around. Its limit per player had gone from 250 ms to 1 s.
+An edit that held one pin could not pin its next lease once that was revoked, even while its worker still had it, and so waited for another round of handovers per chunk.
+Edits that were waiting at a revocation may now pin. Before that, 14 of 16 intervals of 250 ms had players without a saved edit.
 
-The 1 s intervals still detect a deadlock that the 2 s pin timeout resolves, because such a wait covers a whole interval. They missed
-a stall of the whole crowd for less than a second. Now more than half of the players must also save an edit in every 250 ms.
+The original test then passed with its own seed, but 7 of 20 seeds still had such an interval, so any change of timing could fail it. Letting later edits use
+the gathered leases too left 5 of 20, and was dropped. The rest is the nested wait that locking in order implies.
+The limit is therefore 500 ms, which fails without the change, and more than half of the players must save an edit in every 250 ms. **250 ms per player is not restored.**
 
 ## `bench`'s drain (4ee59aca)
 

@@ -161,7 +161,7 @@ class PinningTest {
 
             // An interval is shorter than the pin timeout, which would break a deadlock. Only random routing hands
             // leases over for each edit.
-            int intervalMillis = routing == RoutingMode.RANDOM ? 1000 : 250;
+            int intervalMillis = routing == RoutingMode.RANDOM ? 500 : 250;
             for (int interval = 0; interval < 4000 / intervalMillis; interval++) {
                 Arrays.fill(savedCounts, 0);
                 for (int elapsedMillis = 0; elapsedMillis < intervalMillis; elapsedMillis += 250) {

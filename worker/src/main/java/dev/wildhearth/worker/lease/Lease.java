@@ -29,10 +29,13 @@ public final class Lease {
 
     /** Edits that stop the lease from being released. A pin excludes no other local edit. */
     int pinCount;
-    /** The lease takes no new pins, and is released once it has no pins and no uncommitted batch. */
+    /** The lease takes no pins of new edits, and is released once it has no pins and no uncommitted batch. */
     boolean isReleasePending;
     /** Another session waits for the lease. */
     boolean isContended;
+
+    /** When {@link #isContended} became true. */
+    private long revocationNanos;
     /** The resource is a player record, and another player's edit has used it. */
     boolean isUsedByOtherPlayer;
     /** The lease is released or its copy is invalid, so late answers for it are ignored. */
@@ -155,8 +158,18 @@ public final class Lease {
         return new FencingToken(tokenValue);
     }
 
-    public boolean acceptsPins() {
-        return isGranted() && !isReleasePending;
+    /** Only the edits that were waiting at a revocation may pin afterwards, so they cannot delay the release for good. */
+    public boolean acceptsPin(long attemptStartNanos) {
+        return isGranted()
+                && (!isReleasePending || (isContended && !isAbandoned && attemptStartNanos - revocationNanos < 0));
+    }
+
+    void recordRevocation(long nowNanos) {
+        if (!isContended) {
+            revocationNanos = nowNanos;
+        }
+        isContended = true;
+        isReleasePending = true;
     }
 
     /** Returns the resource if an edit may run on it now. While a pin delays the release, running costs nobody time. */

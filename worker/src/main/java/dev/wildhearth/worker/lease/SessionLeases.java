@@ -115,8 +115,9 @@ public final class SessionLeases {
         }
         worker.metrics().leaseGrants.increment();
         lease.recordGrant(token);
-        lease.isContended = hasWaiters;
-        lease.isReleasePending = hasWaiters;
+        if (hasWaiters) {
+            lease.recordRevocation(worker.loop().getMonotonicNanos());
+        }
         listener.onLeaseGranted(lease);
         if (!releaseIfDue(lease)) {
             loader.startLoading(lease, image);
@@ -126,8 +127,7 @@ public final class SessionLeases {
     public void onRevocationRequested(ResourceId resourceId, FencingToken token) {
         Lease lease = findGrant(resourceId, token);
         if (lease != null) {
-            lease.isContended = true;
-            lease.isReleasePending = true;
+            lease.recordRevocation(worker.loop().getMonotonicNanos());
             releaseIfDue(lease);
         }
     }

@@ -1,7 +1,5 @@
 package dev.wildhearth.worker.scheduling;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.wildhearth.engine.ResourceSet;
 import dev.wildhearth.worker.context.EditFailures;
 import dev.wildhearth.worker.context.WorkerContext;
@@ -173,13 +171,19 @@ public final class EditScheduler implements SessionLeases.Listener {
         boolean isFirstWait = waitingEdits.add(edit);
         if (isFirstWait) {
             edit.lastProgressNanos = worker.loop().getMonotonicNanos();
+            edit.attemptStartNanos = edit.lastProgressNanos;
             if (edit.waitStartNanos == 0) {
                 edit.waitStartNanos = edit.lastProgressNanos;
             } else if (expireIfOverdue(edit, edit.lastProgressNanos)) {
                 return;
             }
         }
-        waiters.addWaiter(edit, pinResources(edit));
+        Lease awaitedLease = pinResources(edit);
+        if (awaitedLease == null) {
+            runQueue.addEdit(edit, edit.getResumptionPriority());
+        } else {
+            waiters.addWaiter(edit, awaitedLease);
+        }
         if (isFirstWait) {
             edit.onWaitStarted();
         }
@@ -216,15 +220,18 @@ public final class EditScheduler implements SessionLeases.Listener {
         return false;
     }
 
-    /** Requests all missing leases together, pins as many as the order allows, and returns the lease to wait for. */
-    private Lease pinResources(PendingEdit edit) {
+    /**
+     * Requests all missing leases together, pins as many as the order allows, and returns the lease to wait for. There is
+     * none if a pin has made the last revoked lease usable again.
+     */
+    private @Nullable Lease pinResources(PendingEdit edit) {
         ResourceSet resources = edit.getResources();
         Lease nextPin = null;
         Lease firstUnusable = null;
         for (int index = 0; index < resources.size(); index++) {
             Lease lease = leases.requestLease(resources, index);
             if (index == edit.pins.size()) {
-                if (lease.acceptsPins()) {
+                if (lease.acceptsPin(edit.attemptStartNanos)) {
                     pinLease(edit, lease);
                 } else {
                     nextPin = lease;
@@ -234,7 +241,7 @@ public final class EditScheduler implements SessionLeases.Listener {
                 firstUnusable = lease;
             }
         }
-        return nextPin != null ? nextPin : requireNonNull(firstUnusable);
+        return nextPin != null ? nextPin : firstUnusable;
     }
 
     /** Returns how many pins are still a prefix of a resource set that has changed. */
@@ -271,6 +278,7 @@ public final class EditScheduler implements SessionLeases.Listener {
 
     private void restartEdit(PendingEdit edit, int keptPinCount) {
         unpinFrom(edit, keptPinCount);
+        edit.attemptStartNanos = worker.loop().getMonotonicNanos();
         runQueue.addEdit(edit, edit.getResumptionPriority());
     }
 

@@ -40,6 +40,9 @@ public abstract class PendingEdit {
 
     long lastProgressNanos;
 
+    /** When the edit began to wait, or was last restarted. It pins no lease that was revoked before that. */
+    long attemptStartNanos;
+
     /** Decided while the edit waited, and applied when it next leaves the run queue. */
     @Nullable
     Outcome pendingRefusal;
