@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.CustomData;
 import dev.wildhearth.api.MachineTransaction;
-import dev.wildhearth.runtime.Role;
-import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Machine;
@@ -65,15 +63,22 @@ class MachineTickTest {
         assertThat(repeatedTicks).isEmpty();
     }
 
+    @Test
+    void machineContinuesAfterItHasPausedUnderClockThatWasAhead() {
+        restartWorker(Duration.ofHours(1));
+        for (int count = 0; count < 3; count++) {
+            restartWorker(Duration.ofMinutes(2));
+        }
+        restartWorker(Duration.ofMinutes(-66));
+
+        assertThat(repeatedTicks).isEmpty();
+        restartWorker(Duration.ofSeconds(-8));
+        assertThat(repeatedTicks).isEmpty();
+    }
+
     /** Returns once the new process has saved some steps. */
     private void restartWorker(Duration clockStep) {
-        ClusterNode worker = cluster.getWorker(0);
-        worker.crashProcess();
-        worker.getMachine().getClock().stepWallClock(clockStep);
-        cluster.servers
-                .getNodes(Role.LOCK)
-                .forEach(node -> node.getMachine().getClock().stepWallClock(clockStep));
-        worker.ensureRunning();
+        ClockSteps.restartWorker(cluster, clockStep);
         LongSupplier stepCount = () -> cluster.servers.sumMetric("machine_steps_total", "outcome", "saved");
         long initialCount = stepCount.getAsLong();
         cluster.waitUntil(() -> stepCount.getAsLong() > initialCount + 5);

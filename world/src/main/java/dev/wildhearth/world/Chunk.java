@@ -130,13 +130,19 @@ public final class Chunk extends Resource {
         installations.put(installation.blockIndex(), installation);
     }
 
-    List<MachineTicks> listMachineTicks() {
+    List<MachineTicks.Entry> listMachineTicks() {
         return machineTicks == null
                 ? List.of()
-                : List.copyOf(machineTicks.asMap().values());
+                : machineTicks.asMap().values().stream()
+                        .flatMap(MachineTicks::streamEntries)
+                        .toList();
     }
 
-    void setMachineTicks(MachineTicks ticks) {
+    void addMachineTicks(MachineTicks.Entry entry) {
+        setMachineTicks(getMachineTicks(entry.blockIndex()).withEntry(entry));
+    }
+
+    private void setMachineTicks(MachineTicks ticks) {
         if (machineTicks == null) {
             machineTicks = new SortedIntMap<>();
         }

@@ -1,28 +1,76 @@
 package dev.wildhearth.world;
 
+import java.util.List;
+import java.util.stream.Stream;
+
 /**
- * The ticks in which a machine may still make a step: those after {@code lastTick}, and those strictly inside the latest
- * long gap between two steps. The gap lets a machine continue after a worker whose clock was far ahead has run it.
+ * The ticks in which a machine may still make a step: those after {@code lastTick}, and those strictly inside a long gap
+ * between two steps. The gaps let a machine continue after a worker whose clock was far ahead has run it.
  */
-record MachineTicks(int blockIndex, long lastTick, long gapStartTick, long gapEndTick) {
+record MachineTicks(int blockIndex, long lastTick, List<Gap> gaps) {
     /** One minute. A step that is late by less than this never follows the step of a later tick. */
     private static final int GAP_MARGIN_TICKS = 1200;
 
+    record Gap(long startTick, long endTick) {
+        boolean containsTick(long tick) {
+            return tick > startTick && tick < endTick;
+        }
+
+        /**
+         * If a clock error caused this gap, the true time has passed it once the wrong clock is one gap length further.
+         * The remaining gaps grow exponentially with their age, so a machine has few.
+         */
+        boolean isExpired(long tick) {
+            return tick - endTick > endTick - startTick + GAP_MARGIN_TICKS;
+        }
+    }
+
+    /** The stored form. A machine has one entry for each of its gaps, or one with an empty gap. */
+    record Entry(int blockIndex, long lastTick, long gapStartTick, long gapEndTick) {}
+
     static MachineTicks createInitial(int blockIndex) {
-        return new MachineTicks(blockIndex, 0, 0, 0);
+        return new MachineTicks(blockIndex, 0, List.of());
     }
 
     boolean allowsStep(long tick) {
-        return tick > lastTick || (tick > gapStartTick && tick < gapEndTick);
+        return tick > lastTick || gaps.stream().anyMatch(gap -> gap.containsTick(tick));
     }
 
     /** Requires {@link #allowsStep}. */
     MachineTicks withStep(long tick, int periodTicks) {
         if (tick < lastTick) {
-            return new MachineTicks(blockIndex, lastTick, tick, gapEndTick);
+            return new MachineTicks(
+                    blockIndex,
+                    lastTick,
+                    gaps.stream()
+                            .map(gap -> gap.containsTick(tick) ? new Gap(tick, gap.endTick()) : gap)
+                            .toList());
         }
-        return tick - lastTick - periodTicks > GAP_MARGIN_TICKS
-                ? new MachineTicks(blockIndex, tick, lastTick, tick - GAP_MARGIN_TICKS)
-                : new MachineTicks(blockIndex, tick, gapStartTick, gapEndTick);
+        if (tick - lastTick - periodTicks <= GAP_MARGIN_TICKS) {
+            return new MachineTicks(blockIndex, tick, gaps);
+        }
+        return withGap(
+                tick,
+                gaps.stream().filter(gap -> !gap.isExpired(lastTick)),
+                new Gap(lastTick, tick - GAP_MARGIN_TICKS));
+    }
+
+    MachineTicks withEntry(Entry entry) {
+        return entry.gapEndTick() == 0
+                ? new MachineTicks(blockIndex, entry.lastTick(), gaps)
+                : withGap(entry.lastTick(), gaps.stream(), new Gap(entry.gapStartTick(), entry.gapEndTick()));
+    }
+
+    Stream<Entry> streamEntries() {
+        return gaps.isEmpty()
+                ? Stream.of(new Entry(blockIndex, lastTick, 0, 0))
+                : gaps.stream().map(gap -> new Entry(blockIndex, lastTick, gap.startTick(), gap.endTick()));
+    }
+
+    private MachineTicks withGap(long newLastTick, Stream<Gap> earlierGaps, Gap gap) {
+        return new MachineTicks(
+                blockIndex,
+                newLastTick,
+                Stream.concat(earlierGaps, Stream.of(gap)).toList());
     }
 }

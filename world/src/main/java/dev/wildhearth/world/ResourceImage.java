@@ -62,7 +62,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             implements Details {}
 
     @Tag(21)
-    record ChunkDetailsWithMachineTicks(ExtendedChunkDetails details, List<MachineTicks> machineTicks)
+    record ChunkDetailsWithMachineTicks(ExtendedChunkDetails details, List<MachineTicks.Entry> machineTicks)
             implements Details {}
 
     @Tag(27)
@@ -202,7 +202,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
     }
 
     private static Details extendDetails(ChunkDetails details, Chunk chunk) {
-        List<MachineTicks> machineTicks = chunk.listMachineTicks();
+        List<MachineTicks.Entry> machineTicks = chunk.listMachineTicks();
         List<ContainerInstallation> installations = chunk.listInstallations();
         if (chunk.getBlockData().isEmpty()
                 && chunk.getBlockUpdates().isEmpty()
@@ -249,7 +249,7 @@ public record ResourceImage(ResourceId resourceId, byte[] state, byte[] terrain,
             case ChunkDetailsWithMachineTicks(var extended, var machineTicks)
             when resource instanceof Chunk chunk -> {
                 restoreExtendedChunk(chunk, extended);
-                machineTicks.forEach(chunk::setMachineTicks);
+                machineTicks.forEach(chunk::addMachineTicks);
             }
             case ChunkDetailsWithInstallations(var withTicks, var installations)
             when resource instanceof Chunk chunk -> {
