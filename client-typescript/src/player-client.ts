@@ -87,8 +87,10 @@ export class PlayerClient {
   /** The player's custom data whose keys start with `client/`, such as trade offers. */
   readonly playerData = this.view.playerData;
   playerId?: bigint;
+  /** A copy, which each move, correction and login replaces. Changing it moves nobody. */
   position?: Position;
 
+  private currentPosition?: Position;
   private clientId = (crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n) >> 1n;
   private readonly edits = new EditWindow();
   private readonly queries = new QueryWindow();
@@ -144,7 +146,7 @@ export class PlayerClient {
     const predicted = this.predictedView.addEdit(intent?.prediction ?? {});
     const expectedBlocks = action.expectedBlocks ?? intent?.expectedBlocks;
     const payload = intent?.payload ?? action.payload;
-    const origin = this.position && this.path.createWaypoint(this.position);
+    const origin = this.currentPosition && this.path.createWaypoint(this.currentPosition);
     const { editCount } = this.edits;
     const result = this.edits.addEdit({ ...action, payload, expectedBlocks }, origin, (number) =>
       predicted.markSent(number),
@@ -180,8 +182,9 @@ export class PlayerClient {
 
   /** Moves to the block in the world that is nearest to the given position. */
   moveTo(position: Position): void {
-    this.position = this.view.clampPosition(position);
-    this.path.recordMove(this.position);
+    this.currentPosition = this.view.clampPosition(position);
+    this.position = copyPosition(this.currentPosition);
+    this.path.recordMove(this.currentPosition);
     this.moveNumber++;
     this.sendRequests();
   }
@@ -254,7 +257,7 @@ export class PlayerClient {
     if (!source || this.connection !== source) return;
     this.standby?.cancel();
     this.standby = new Standby(address, connectTo, {
-      createHello: () => this.createHello(token, { position: this.position }),
+      createHello: () => this.createHello(token, { position: this.currentPosition }),
       onReady: (connection) => {
         this.standby = undefined;
         this.closeConnections();
@@ -293,7 +296,7 @@ export class PlayerClient {
     const gatewayAddress = (this.options.connectTo && this.connection?.address) ?? "";
     this.sendFrame({
       hello: {
-        ...this.createHello(token, this.edits.selectLoginPositions(this.path.teleportNumber, this.position)),
+        ...this.createHello(token, this.edits.selectLoginPositions(this.path.teleportNumber, this.currentPosition)),
         gatewayAddress,
         acceptsLoginRedirect: gatewayAddress !== "" && !resume && !this.wasLoginRedirected,
       },
@@ -354,15 +357,17 @@ export class PlayerClient {
   private applyPositions(frame: ServerFrame): void {
     if (frame.content) this.path.hasMovementCheck = frame.content.hasMovementCheck;
     if (frame.correctedPosition) {
-      this.position = this.gatewayPosition = frame.correctedPosition;
+      this.currentPosition = this.gatewayPosition = copyPosition(frame.correctedPosition);
       this.unacknowledgedCorrectionNumber = frame.correctionNumber;
-      this.path.applyCorrection(this.position, frame);
+      this.path.applyCorrection(this.currentPosition, frame);
     }
-    if (frame.welcome && this.position && this.gatewayPosition) {
-      this.path.recordMove(this.position);
+    if (frame.welcome && this.currentPosition && this.gatewayPosition) {
+      this.path.recordMove(this.currentPosition);
       this.edits.setMissingOrigins(this.path.createWaypoint(this.gatewayPosition));
       this.path.startConnection(this.gatewayPosition, this.edits.findNextOrigin()?.index);
     }
+    if (frame.welcome ?? frame.correctedPosition)
+      this.position = this.currentPosition && copyPosition(this.currentPosition);
   }
 
   /** The gateway repeats its request, so a failure needs no retry here. */
@@ -385,7 +390,7 @@ export class PlayerClient {
     this.isPoseSent = false;
     this.unsentCloses = [];
     this.view.setWorldSide(welcome.worldSideChunks);
-    this.position &&= this.view.clampPosition(this.position);
+    this.currentPosition &&= this.view.clampPosition(this.currentPosition);
     this.edits.mapOrigins((origin) => this.view.clampPosition(origin));
     this.maxSilentTicks = MAX_SILENT_TICKS;
     this.state = "connected";
@@ -393,14 +398,14 @@ export class PlayerClient {
     this.gateways.recordWelcome(welcome.gatewayAddresses, this.connection?.address);
     this.backoffMillis = MIN_BACKOFF_MILLIS;
     this.edits.startConnection(welcome.lastSequenceNumber, welcome.maxOutstandingEdits);
-    this.gatewayPosition = welcome.position;
+    this.gatewayPosition = welcome.position && copyPosition(welcome.position);
     this.sentMoveNumber = this.unacknowledgedCorrectionNumber = 0n;
     this.canChangeRadius = welcome.features.includes(Feature.VIEW_RADIUS);
     this.speedLimit = welcome.speedLimit && new SpeedLimit(welcome.speedLimit);
     this.unsentOpens = this.view
       .listContainers()
       .flatMap(({ position, closeReason }) => (closeReason ? [] : [position]));
-    this.position ??= welcome.position;
+    this.currentPosition ??= this.gatewayPosition;
   }
 
   private applyDisconnect(disconnect: Disconnect): void {
@@ -466,7 +471,7 @@ export class PlayerClient {
       if (this.canChangeRadius) this.sendFrame({ viewRadiusChunks: this.viewRadiusChunks });
       else this.scheduleReconnect();
     }
-    while (this.state === "connected" && this.gatewayPosition && this.position && this.pacer.canSend()) {
+    while (this.state === "connected" && this.gatewayPosition && this.currentPosition && this.pacer.canSend()) {
       const start: Position = this.gatewayPosition;
       // One frame per edit, so that a resend cannot exceed the frame size limit.
       while (!this.needsResend && this.pacer.canSendEdit()) {
@@ -474,11 +479,11 @@ export class PlayerClient {
         if (!edit) break;
         this.sendFrame({ edits: [edit] });
       }
-      while (this.unsentOpens.length > 0 && isSamePosition(start, this.position) && this.pacer.canSend()) {
+      while (this.unsentOpens.length > 0 && isSamePosition(start, this.currentPosition) && this.pacer.canSend()) {
         this.sendFrame({ openContainers: this.unsentOpens.splice(0, MAX_CONTAINERS_PER_FRAME) });
       }
       const origin = this.edits.findNextOrigin();
-      const destination = origin ?? this.path.createWaypoint(this.position);
+      const destination = origin ?? this.path.createWaypoint(this.currentPosition);
       let step = start;
       if (this.path.needsMove(start, destination)) {
         const target = this.path.selectNextWaypoint(start, destination);
@@ -486,7 +491,8 @@ export class PlayerClient {
         if (isSamePosition(step, target.position)) this.path.reachedIndex = target.index;
       }
       const move = isSamePosition(start, step) ? undefined : step;
-      const hasNewNumber = !origin && isSamePosition(step, this.position) && this.moveNumber > this.sentMoveNumber;
+      const hasNewNumber =
+        !origin && isSamePosition(step, this.currentPosition) && this.moveNumber > this.sentMoveNumber;
       if (!move && !hasNewNumber) return;
       if (hasNewNumber) this.sentMoveNumber = this.moveNumber;
       this.gatewayPosition = step;

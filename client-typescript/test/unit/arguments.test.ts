@@ -31,6 +31,38 @@ test("reopens a container whose position object has changed", async (context) =>
   assert.equal(gateway.frames.flatMap((frame) => frame.openContainers)[0]?.x, 1);
 });
 
+test("shares no position object with the application", async (context) => {
+  const gateway = new FakeGateway(context, {
+    onFrame: ({ welcome, correctedPosition }) => {
+      for (const position of [welcome?.position, correctedPosition]) if (position) position.y = 99;
+    },
+  });
+  const { client } = gateway;
+  const stepAndEdit = () => {
+    assert.ok(client.position);
+    client.position.x++;
+    client.moveTo(client.position);
+    void gateway.submitEdits(1);
+  };
+  await gateway.acceptLogin(0n);
+
+  stepAndEdit();
+  stepAndEdit();
+  gateway.sendFrame({ correctedPosition: { x: 7, y: 2, z: 3 } });
+  stepAndEdit();
+
+  assert.deepEqual(
+    gateway.frames.flatMap(({ move }) => (move ? `${move.x},${move.y}` : [])),
+    ["2,2", "3,2", "8,2"],
+  );
+  gateway.handler?.onClose();
+  await gateway.acceptLogin(3n);
+  assert.deepEqual(
+    gateway.listEdits().map(({ origin }) => origin?.x),
+    [2, 3, 8],
+  );
+});
+
 test("refuses an edit that cannot be encoded, and sends the next", async (context) => {
   const gateway = new FakeGateway(context);
   await gateway.acceptLogin(0n);

@@ -48,7 +48,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
     private final PlayerPresence presence;
     private final PositionSaver positionSaver;
     private final DeferredFrames deferredFrames;
-    private final Runnable contentSender = this::sendContent;
+    private final Runnable contentListener = this::applyContent;
     private final EventLoop.@Nullable Timer stampTimer;
 
     /** Sends the welcome and starts the views. */
@@ -66,7 +66,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
         movement = login.movement();
         limits = login.limits();
         Actor actor = movement.getActor();
-        positionSaver = new PositionSaver(movement, requests, epoch);
+        positionSaver = new PositionSaver(services.loop(), movement, requests, epoch);
         deferredFrames = new DeferredFrames(services.loop(), this, onRefused);
 
         int radius = services.limitViewRadius(hello.getViewRadiusChunks());
@@ -129,8 +129,8 @@ final class ActivePlayer implements DeferredFrames.Handler {
         stampTimer = sender.getFeatures().contains(Feature.VIEW_STAMPS) ? startStamps() : null;
         if (sender.getFeatures().contains(Feature.CONTENT)) {
             sendContent();
-            services.router().getContent().addListener(contentSender);
         }
+        services.router().getContent().addListener(contentListener);
         if (movement.hasPendingTeleport()) {
             sendCorrection();
         } else if (playerRecord.findPendingTeleport() != null) {
@@ -260,7 +260,7 @@ final class ActivePlayer implements DeferredFrames.Handler {
         if (stampTimer != null) {
             stampTimer.cancel();
         }
-        services.router().getContent().removeListener(contentSender);
+        services.router().getContent().removeListener(contentListener);
         services.presence().removePlayer(presence);
         services.messages().removeRecipient(recipient);
         positionSaver.savePosition(onLoggedOut);
@@ -307,6 +307,14 @@ final class ActivePlayer implements DeferredFrames.Handler {
     /** Until this request has run, a worker rejects edits from other positions than the destination. */
     private void saveCompletedTeleport() {
         positionSaver.savePosition(() -> {});
+    }
+
+    /** A deployment may have enabled the movement check, under which unsaved moves cannot be repeated. */
+    private void applyContent() {
+        if (sender.getFeatures().contains(Feature.CONTENT)) {
+            sendContent();
+        }
+        positionSaver.scheduleSaveIfMoved();
     }
 
     private void sendContent() {

@@ -265,7 +265,7 @@ final class Movement {
         return services.router().getContent().getDefinitions();
     }
 
-    private boolean isCheckedAgainstBlocks() {
+    boolean isCheckedAgainstBlocks() {
         return getContent().hasMovementCheck() && !actor.hasPermission(Actor.TELEPORT_PERMISSION);
     }
 

@@ -4,14 +4,20 @@ import dev.wildhearth.cluster.edit.PlayerReply;
 import dev.wildhearth.cluster.edit.PlayerRequest;
 import dev.wildhearth.gateway.routing.PendingRequest;
 import dev.wildhearth.gateway.routing.RequestQueue;
+import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Mutation.SetTravelOrigin;
 import dev.wildhearth.world.ResourceId;
+import java.time.Duration;
 
 /** Saves the position of a player who moves without editing, so that a gateway crash sets the player back by little. */
 final class PositionSaver {
     private static final int MAX_UNSAVED_BLOCKS = 32;
 
+    /** With the movement check, a resuming client repeats the unsaved moves, which blocks that were set since can stop. */
+    private static final Duration MAX_UNSAVED_DURATION = Duration.ofSeconds(1);
+
+    private final EventLoop loop;
     private final Movement movement;
     private final RequestQueue requests;
     private final long epoch;
@@ -26,9 +32,11 @@ final class PositionSaver {
     private double savedPathBlocks;
 
     private boolean isSavePending;
+    private boolean isSaveScheduled;
 
     /** The login has not saved the position to which its hello moved the player. */
-    PositionSaver(Movement movement, RequestQueue requests, long epoch) {
+    PositionSaver(EventLoop loop, Movement movement, RequestQueue requests, long epoch) {
+        this.loop = loop;
         this.movement = movement;
         this.requests = requests;
         this.epoch = epoch;
@@ -58,6 +66,25 @@ final class PositionSaver {
                 saveIfDistant();
             });
         }
+        scheduleSaveIfMoved();
+    }
+
+    void scheduleSaveIfMoved() {
+        if (!isSaveScheduled && hasUnsavedCheckedMove()) {
+            isSaveScheduled = true;
+            loop.schedule(MAX_UNSAVED_DURATION, () -> {
+                isSaveScheduled = false;
+                if (hasUnsavedCheckedMove()) {
+                    isSavedPositionOld = true;
+                    saveIfDistant();
+                }
+            });
+        }
+    }
+
+    private boolean hasUnsavedCheckedMove() {
+        return movement.isCheckedAgainstBlocks()
+                && !savedPosition.equals(movement.getActor().position());
     }
 
     /** Saves the position after the admitted edits. */

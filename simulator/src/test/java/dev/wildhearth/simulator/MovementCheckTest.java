@@ -225,6 +225,21 @@ class MovementCheckTest {
         assertThat(player.getPosition()).contains(createPosition(104, 220, 40));
     }
 
+    @Test
+    void staysBehindDoorThatWasClosedBeforeGatewayCrashed() {
+        WildhearthClient player = logInBeforeWall();
+        setDoor(0);
+        walkTo(player, 104, 40);
+        setDoor(1);
+
+        cluster.restartAfterPowerLoss();
+        submitEdit(player);
+        cluster.waitUntil(() -> results.size() == 1);
+
+        assertThat(player.getPosition()).contains(createPosition(104, 220, 40));
+        assertThat(results).allMatch(EditResult::isSaved);
+    }
+
     private void exhaustEditRate(WildhearthClient player) {
         // The cost of these bytes exhausts the player's edit rate.
         actionBody = transaction ->

@@ -119,6 +119,25 @@ class RuleReplacementTest {
         return player.getSdk().queryAsync(RULE_ID, ByteString.copyFrom(PluginAssembly.encodePayload(0)));
     }
 
+    /** A client keeps no path from before the check, so it could not replay one from an older saved position. */
+    @Test
+    void savesPositionOfStandingPlayerAfterMovementCheckIsDeployed() {
+        long walkerId = PlayerTransport.FIRST_ORDINARY_PLAYER_ID;
+        WildhearthClient walker = cluster.logIn(walkerId).getSdk();
+        Position start = walker.getPosition().orElseThrow();
+        Position target = start.toBuilder().setY(start.getY() + 20).build();
+        walker.moveTo(target);
+        cluster.runMillis(2000);
+        activateVersion(1, "1");
+        cluster.runMillis(3000);
+
+        cluster.servers.getNodes(Role.GATEWAY).forEach(gateway -> gateway.crashProcess());
+        walker.close();
+        cluster.servers.getNodes(Role.GATEWAY).forEach(gateway -> gateway.ensureRunning());
+
+        assertThat(cluster.logIn(walkerId).getSdk().getPosition()).contains(target);
+    }
+
     private void activateVersion(int rolloutNumber, String version) {
         placement.sendRequest(new PlacementProtocol.ActivatePlugins(rolloutNumber, version, ""));
         cluster.runMillis(300);
