@@ -9,7 +9,13 @@ export interface Column {
   type: number;
 }
 
-export const SEA_LEVEL = 176;
+export interface LoadedColumn extends Column {
+  /** The height of the top block, also if that is water. */
+  topY: number;
+}
+
+/** That of the built-in terrain. It affects only the shading. */
+const SEA_LEVEL = 176;
 const COLUMN_BYTES = 3;
 const MIN_ICON_PIXELS = 8;
 
@@ -82,12 +88,13 @@ export class Surface {
   }
 }
 
-export function findTopBlock(blocks: Uint16Array, x: number, z: number): Column {
+export function findTopBlock(blocks: Uint16Array, x: number, z: number): LoadedColumn {
   let type = AIR;
+  let topY = 0;
   for (let y = WORLD_HEIGHT - 1; y >= 0; y--) {
     const blockType = blocks[getBlockIndex(x, y, z)] ?? AIR;
-    if (type === AIR) type = blockType;
-    if (blockType !== AIR && blockType !== WATER) return { y, type };
+    if (type === AIR && blockType !== AIR) [type, topY] = [blockType, y];
+    if (blockType !== AIR && blockType !== WATER) return { y, type, topY };
   }
-  return { y: 0, type };
+  return { y: 0, type, topY };
 }

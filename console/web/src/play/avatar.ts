@@ -1,6 +1,6 @@
 import { CHUNK_SIDE, WORLD_HEIGHT, type PlayerClient, type Position } from "@wildhearth/client";
 import type { Point } from "../api";
-import { findTopBlock, SEA_LEVEL, type Column } from "../map/surface";
+import { findTopBlock, type LoadedColumn } from "../map/surface";
 import { WATER } from "../materials";
 
 export const REACH_BLOCKS = 8;
@@ -26,14 +26,14 @@ export function isWithinReach(client: PlayerClient, target: Point): boolean {
   );
 }
 
-export function findColumn(client: PlayerClient, { x, z }: Point): Column | undefined {
+export function findColumn(client: PlayerClient, { x, z }: Point): LoadedColumn | undefined {
   const chunk = client.predictedView.findChunk(Math.floor(x / CHUNK_SIDE), Math.floor(z / CHUNK_SIDE));
   return chunk && findTopBlock(chunk.blocks, x, z);
 }
 
 /** Returns where a player stands or a new block goes: on the ground, or in the water's top layer. */
-export function getFreePosition({ x, z }: Point, column: Column): Position {
-  return { x, z, y: column.type === WATER ? SEA_LEVEL : Math.min(column.y + 1, WORLD_HEIGHT - 1) };
+export function getFreePosition({ x, z }: Point, column: LoadedColumn): Position {
+  return { x, z, y: column.type === WATER ? column.topY : Math.min(column.y + 1, WORLD_HEIGHT - 1) };
 }
 
 /** Moves the player to the surface at `target`, or at the current height if that chunk has not arrived. */

@@ -1,8 +1,9 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { getBlockIndex, type Items, type PlayerClient } from "@wildhearth/client";
+import { getBlockIndex, type Items, type PlayerClient, type Position } from "@wildhearth/client";
 import { parseLocation } from "../../src/map/location";
-import { isWithinReach } from "../../src/play/avatar";
+import { WATER } from "../../src/materials";
+import { isWithinReach, moveToSurface } from "../../src/play/avatar";
 import { describeFailure } from "../../src/play/results";
 import { arrangeStacks, mergeStacks } from "../../src/play/slot-grid";
 
@@ -37,6 +38,22 @@ test("keeps each item at its index when another leaves or arrives", () => {
   assert.deepEqual(listTypes(3, 2, 0), [0, 2, 3]);
   assert.deepEqual(listTypes(3, 2, 4), [4, 2, 3]);
   assert.deepEqual(listTypes(3), [3]);
+});
+
+test("stands in the top layer of water at any height", () => {
+  const blocks = new Uint16Array(65_536);
+  blocks[getBlockIndex(1, 60, 0)] = 1;
+  blocks[getBlockIndex(1, 61, 0)] = blocks[getBlockIndex(1, 62, 0)] = WATER;
+  const moves: Position[] = [];
+  const client = {
+    position: { x: 0, y: 100, z: 0 },
+    predictedView: { findChunk: () => ({ blocks }) },
+    moveTo: (position: Position) => moves.push(position),
+  } as unknown as PlayerClient;
+
+  moveToSurface(client, { x: 1, z: 0 });
+
+  assert.deepEqual(moves, [{ x: 1, y: 62, z: 0 }]);
 });
 
 test("includes height in the reach", () => {
