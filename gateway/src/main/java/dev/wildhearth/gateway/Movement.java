@@ -39,6 +39,13 @@ final class Movement {
     private final EventLoop loop;
     private final TravelAllowance allowance;
     private final BlockPosition startPosition;
+
+    /**
+     * How far the saved travel origin was ahead of this gateway's clock at the login. New origins keep that lead, or a
+     * gateway with a later clock would grant the same time again. The bound lets a player recover from a wrong clock.
+     */
+    private final long originLeadMillis;
+
     private Actor actor;
 
     /** Null while moves are not checked against blocks. */
@@ -79,6 +86,10 @@ final class Movement {
                         - computeDistance(origin.position(), startPosition) / blocksPerSecond)
                 .orElse(TravelAllowance.BURST_SECONDS);
         allowance = new TravelAllowance(blocksPerSecond, unusedSeconds, loop.getMonotonicNanos());
+        originLeadMillis = player.getTravelOrigin()
+                .map(origin -> Math.clamp(
+                        origin.unixMillis() - loop.getWallClockMillis(), 0, (long) (1e3 * TravelAllowance.MAX_SECONDS)))
+                .orElse(0L);
         departure = startPosition;
         Teleport teleport = player.findPendingTeleport();
         if (teleport != null) {
@@ -248,7 +259,7 @@ final class Movement {
     /** Returns the position, and the earliest time at which the speed limit allowed the player to be there. */
     SetTravelOrigin createTravelOrigin() {
         long unusedMillis = Math.round(1e3 * allowance.getUnusedSeconds(loop.getMonotonicNanos()));
-        return new SetTravelOrigin(actor.position(), loop.getWallClockMillis() - unusedMillis);
+        return new SetTravelOrigin(actor.position(), loop.getWallClockMillis() + originLeadMillis - unusedMillis);
     }
 
     private boolean isMoveIgnored(BlockPosition target) {

@@ -8,6 +8,8 @@ import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.gateway.view.WireValues;
 import dev.wildhearth.protocol.ServerFrame;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -22,6 +24,28 @@ class TravelTest {
 
     private final GatewayFixture fixture = new GatewayFixture(1, 4, config -> config);
     private int offsetX;
+
+    @Test
+    void gainsClockDifferenceOnlyOnceByAlternatingGateways() {
+        int skewSeconds = 5;
+        fixture.simulation
+                .getNode(new NodeId(Role.GATEWAY, 1))
+                .getClock()
+                .stepWallClock(Duration.ofSeconds(skewSeconds));
+        TestClient client = fixture.createClient("1");
+        client.hello.setOmitViews(true);
+
+        for (int loginCount = 0; loginCount < 12; loginCount++) {
+            assertThat(client.tryLogIn(loginCount % 2)).isTrue();
+            client.moveTo(offsetSpawn(1500));
+            client.closeConnection();
+            fixture.runMillis(1100);
+        }
+
+        double allowedSeconds = TravelAllowance.BURST_SECONDS + skewSeconds + fixture.simulation.getNowNanos() / 1e9;
+        assertThat(fixture.log.getPlayer(1).getPosition().orElseThrow().x() - SPAWN.x())
+                .isBetween(200, (int) (20 * allowedSeconds));
+    }
 
     @ParameterizedTest
     @ValueSource(ints = {4, 12, 28})
