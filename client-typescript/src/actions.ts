@@ -45,6 +45,8 @@ export interface ViewAction extends Action {
 
 const MAX_EXPECTED_BLOCKS = 32;
 const MAX_EXPECTED_STACKS = 64;
+/** No offer has this id, because sequence numbers are below 2^63. */
+const NO_OFFER_ID = 2n ** 64n - 1n;
 
 function defineAction<Schema extends DescMessage>(
   actionId: ActionId,
@@ -128,7 +130,8 @@ export const acceptTrade = defineAction(ActionId.ACCEPT_TRADE, AcceptTradeSchema
   };
 });
 export const cancelTrade = defineAction(ActionId.CANCEL_TRADE, CancelTradeSchema, (action, view) => {
-  action.offerId ||= view.findTradeOffer(action.senderId)?.offerId ?? 0n;
+  action.offerId ||=
+    view.findTradeOffer(action.senderId)?.offerId ?? (action.recipientId === view.playerId ? NO_OFFER_ID : 0n);
   return { payload: toBinary(CancelTradeSchema, action) };
 });
 export const craftItems = defineAction(ActionId.CRAFT_ITEMS, CraftItemsSchema);
@@ -145,7 +148,8 @@ export const igniteExplosive = defineAction(ActionId.IGNITE_EXPLOSIVE, IgniteExp
     )
     .map(({ position }) => position);
   const blocks = [...blast.explosives, ...destroyedPositions].map((position) => ({ position, blockType: AIR }));
-  return { ...intent, payload: toBinary(IgniteExplosiveSchema, action), prediction: { blocks } };
+  const prediction = blast.hasUnloadedBlocks ? {} : { blocks };
+  return { ...intent, payload: toBinary(IgniteExplosiveSchema, action), prediction };
 });
 export const installContainer = defineAction(ActionId.INSTALL_CONTAINER, InstallContainerSchema, (action, view) =>
   expectBlocks(view, action.position),

@@ -43,6 +43,10 @@ export class PredictedView implements VisibleWorld {
     return this.getState().slots.get(INVENTORY) ?? this.confirmed.inventory;
   }
 
+  get playerId(): bigint | undefined {
+    return this.confirmed.playerId;
+  }
+
   get content(): Content | undefined {
     return this.confirmed.content;
   }

@@ -22,6 +22,7 @@ export interface Prediction {
 /** What a player sees. Each method returns undefined for something that has not arrived. */
 export interface VisibleWorld {
   readonly content: Content | undefined;
+  readonly playerId?: bigint;
   isInsideWorld(position: Position): boolean;
   findTradeOffer(senderId: bigint): TradeOffer | undefined;
   getBlock(position: Position): number | undefined;

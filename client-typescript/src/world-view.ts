@@ -33,6 +33,7 @@ export interface Container {
 
 /** The part of the world that the gateway has sent to one player. */
 export class WorldView {
+  playerId?: bigint;
   inventory: Slots = [];
   /** The game's blocks and items, which arrive with the login. */
   content: Content | undefined;
@@ -101,6 +102,7 @@ export class WorldView {
       this.updateChunk(delta, chunk.blocks);
     }
     this.blockData.applyFrame(frame);
+    this.playerId = frame.welcome?.playerId ?? this.playerId;
     this.content = frame.content ?? this.content;
     for (const update of frame.containerUpdates) {
       const container = update.position && this.containers.get(toPositionKey(update.position));

@@ -239,6 +239,32 @@ test("declines only the offer in view", async (context) => {
   );
 });
 
+test("declines no offer if none is in view, but withdraws its own", async (context) => {
+  const gateway = await logIn(context);
+
+  void gateway.client.submitEdit(cancelTrade({ senderId: 3n, recipientId: 7n }));
+  void gateway.client.submitEdit(cancelTrade({ senderId: 7n, recipientId: 3n }));
+
+  assert.deepEqual(
+    gateway.listEdits().map((edit) => fromBinary(CancelTradeSchema, edit.payload).offerId),
+    [2n ** 64n - 1n, 0n],
+  );
+});
+
+test("expects air where a blast leaves the loaded chunks", async (context) => {
+  const gateway = await logIn(context);
+  const position = { x: 15, y: 9, z: 4 };
+  gateway.sendFrame({ chunkDeltas: [{ version: 6n, blockChanges: [(10_004 << 16) | getBlockIndex(15, 9, 4)] }] });
+
+  void gateway.client.submitEdit(igniteExplosive({ position }));
+  gateway.sendFrame({ chunkSnapshots: [{ chunkX: 1, terrain: new Uint8Array(16) }] });
+  void gateway.client.submitEdit(igniteExplosive({ position }));
+
+  const [partlyLoaded, loaded] = gateway.listEdits().map((edit) => fromBinary(IgniteExplosiveSchema, edit.payload));
+  assert.notEqual(partlyLoaded?.blastChecksum, undefined);
+  assert.equal(partlyLoaded?.blastChecksum, loaded?.blastChecksum);
+});
+
 test("sends the checksum of a chain reaction at the world's edge", async (context) => {
   const gateway = await logIn(context);
   const explosives = [1, 4].map((x) => (10_004 << 16) | getBlockIndex(x, 2, 4));

@@ -12,17 +12,22 @@ import dev.wildhearth.protocol.game.InstallContainer;
 import dev.wildhearth.protocol.game.InstallMachine;
 import dev.wildhearth.protocol.game.LinkMachine;
 import dev.wildhearth.protocol.game.PlaceBlock;
+import dev.wildhearth.protocol.game.TradeOffer;
 import dev.wildhearth.protocol.game.TransferItems;
 import dev.wildhearth.protocol.game.TriggerExplosion;
 import dev.wildhearth.protocol.limit.RequestLimits;
 import dev.wildhearth.world.BlockPosition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Makes an action name what a view shows of the things that it acts on. */
 record Expectations(VisibleWorld view) {
+    /** No offer has this id, because sequence numbers are below 2^63. */
+    private static final long NO_OFFER_ID = -1;
+
     /** Expectations that {@code action} already has take precedence. */
     Action addTo(Action action, List<Position> furtherPositions) {
         MessageLite payload = BuiltInPayloads.decodePayload(action);
@@ -80,19 +85,18 @@ record Expectations(VisibleWorld view) {
         return switch (payload) {
             case IgniteExplosive action
             when !action.hasBlastChecksum() ->
-                VisibleBlast.traceChain(view, action.getPosition())
-                        .map(blast -> action.toBuilder()
-                                .setBlastChecksum(blast.computeChecksum())
-                                .build())
+                VisibleBlast.computeChecksum(view, action.getPosition())
+                        .map(checksum ->
+                                action.toBuilder().setBlastChecksum(checksum).build())
                         .orElse(null);
             case CancelTrade action
             when action.getOfferId() == 0 ->
                 view.getTradeOffers().stream()
                         .filter(offer -> offer.getSenderId() == action.getSenderId())
                         .findFirst()
-                        .map(offer -> action.toBuilder()
-                                .setOfferId(offer.getOfferId())
-                                .build())
+                        .map(TradeOffer::getOfferId)
+                        .or(() -> Optional.of(NO_OFFER_ID).filter(_ -> action.getRecipientId() == view.getPlayerId()))
+                        .map(offerId -> action.toBuilder().setOfferId(offerId).build())
                         .orElse(null);
             case null, default -> null;
         };

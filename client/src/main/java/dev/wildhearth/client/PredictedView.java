@@ -107,6 +107,11 @@ public final class PredictedView implements ClientListener, VisibleWorld {
     }
 
     @Override
+    public long getPlayerId() {
+        return confirmed.getPlayerId();
+    }
+
+    @Override
     public List<TradeOffer> getTradeOffers() {
         return confirmed.getTradeOffers();
     }

@@ -18,12 +18,19 @@ final class VisibleBlast implements Blast.Blocks {
 
     /** Returns the blast, if {@code view} has an explosive at {@code origin} and every block that the chain reaches. */
     static Optional<Blast> traceChain(VisibleWorld view, Position origin) {
-        if (!view.getBlock(origin).equals(OptionalInt.of(Blast.EXPLOSIVE_TYPE))) {
-            return Optional.empty();
-        }
         var blocks = new VisibleBlast(view);
-        Blast blast = Blast.traceChain(new BlockPosition(origin.getX(), origin.getY(), origin.getZ()), blocks);
-        return blocks.hasUnloadedBlocks ? Optional.empty() : Optional.of(blast);
+        return blocks.traceFrom(origin).filter(_ -> !blocks.hasUnloadedBlocks);
+    }
+
+    /** Returns the blast's checksum, if {@code view} has an explosive at {@code origin}. An unloaded block counts as air. */
+    static Optional<Integer> computeChecksum(VisibleWorld view, Position origin) {
+        return new VisibleBlast(view).traceFrom(origin).map(Blast::computeChecksum);
+    }
+
+    private Optional<Blast> traceFrom(Position origin) {
+        return view.getBlock(origin).equals(OptionalInt.of(Blast.EXPLOSIVE_TYPE))
+                ? Optional.of(Blast.traceChain(new BlockPosition(origin.getX(), origin.getY(), origin.getZ()), this))
+                : Optional.empty();
     }
 
     @Override

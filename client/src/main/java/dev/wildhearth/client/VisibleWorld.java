@@ -36,6 +36,11 @@ public interface VisibleWorld {
         return OptionalLong.empty();
     }
 
+    /** Returns the player's id, or 0 before the first login. */
+    default long getPlayerId() {
+        return 0;
+    }
+
     /** Returns the offers that other players have made to this one. */
     List<TradeOffer> getTradeOffers();
 
@@ -64,7 +69,7 @@ public interface VisibleWorld {
     /**
      * Returns a form of a built-in {@code action} that is rejected if what it destroys, replaces or uses is no longer
      * what this view shows. A plug-in's action names its blocks in {@code positions}. Nothing is expected of a block
-     * that is not loaded.
+     * that is not loaded, except that a blast must find air there.
      */
     default Action addExpectations(Action action, Position... positions) {
         return new Expectations(this).addTo(action, List.of(positions));

@@ -78,6 +78,12 @@ public final class WorldView implements ClientListener, VisibleWorld {
     private GameContent content = GameContent.EMPTY;
     private final Map<Long, Appearance> appearances = new HashMap<>();
     private int worldSideBlocks;
+    private long playerId;
+
+    @Override
+    public long getPlayerId() {
+        return playerId;
+    }
 
     @Override
     public boolean isInsideWorld(Position position) {
@@ -202,6 +208,7 @@ public final class WorldView implements ClientListener, VisibleWorld {
 
     @Override
     public void onConnected(Welcome welcome, int gatewayIndex) {
+        playerId = welcome.getPlayerId();
         worldSideBlocks = welcome.getWorldSideChunks() * BlockPosition.CHUNK_SIDE;
     }
 

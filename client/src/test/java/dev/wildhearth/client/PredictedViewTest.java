@@ -3,8 +3,10 @@ package dev.wildhearth.client;
 import static dev.wildhearth.world.NaturalBlocks.STONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import dev.wildhearth.client.FakeNetwork.FakeConnection;
 import dev.wildhearth.protocol.ChunkEffect;
+import dev.wildhearth.protocol.ChunkSnapshot;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.EarlyEffect;
 import dev.wildhearth.protocol.EditReply;
@@ -16,7 +18,13 @@ import dev.wildhearth.protocol.Position;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Slot;
 import dev.wildhearth.protocol.Welcome;
+import dev.wildhearth.protocol.game.CancelTrade;
+import dev.wildhearth.protocol.game.IgniteExplosive;
 import dev.wildhearth.protocol.game.TradeOffer;
+import dev.wildhearth.world.Blast;
+import dev.wildhearth.world.BlockPosition;
+import dev.wildhearth.world.Mutation.SetBlock;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
@@ -83,6 +91,32 @@ class PredictedViewTest {
 
         assertThat(view.getContainer(CHEST).orElseThrow().getFirst().getCount()).isEqualTo(10);
         assertThat(view.getPredictedEditCount()).isZero();
+    }
+
+    @Test
+    void declinesNoOfferIfNoneIsInViewButWithdrawsItsOwn() throws IOException {
+        Action refusal = view.addExpectations(Actions.cancelTrade(2, 1));
+        Action withdrawal = view.addExpectations(Actions.cancelTrade(1, 2));
+
+        assertThat(CancelTrade.parseFrom(refusal.payload()).getOfferId()).isEqualTo(-1);
+        assertThat(CancelTrade.parseFrom(withdrawal.payload()).getOfferId()).isZero();
+    }
+
+    @Test
+    void expectsAirWhereBlastLeavesLoadedChunks() throws IOException {
+        var explosive = new BlockPosition(15, 9, 4);
+        Action ignition = Actions.igniteExplosive(Actions.createPosition(15, 9, 4));
+        ChunkSnapshot.Builder chunk = ChunkSnapshot.newBuilder().setTerrain(ByteString.copyFrom(new byte[16]));
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .addChunkSnapshots(chunk.clone()
+                        .addBlockChanges(new SetBlock(explosive.getBlockIndex(), Blast.EXPLOSIVE_TYPE).pack())));
+
+        Action partlyLoaded = view.addExpectations(ignition);
+        connection.deliverFrame(ServerFrame.newBuilder().addChunkSnapshots(chunk.setChunkX(1)));
+
+        assertThat(IgniteExplosive.parseFrom(partlyLoaded.payload()).hasBlastChecksum())
+                .isTrue();
+        assertThat(partlyLoaded).isEqualTo(view.addExpectations(ignition));
     }
 
     @Test
