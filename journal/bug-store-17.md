@@ -19,7 +19,7 @@ that position as missing, as they do for any record that only one copy has.
 
 **Cost.**
 
-- While a rebuilt store waits for a peer that is down, `audit` and `undo` fail on the copied range. They used to trust the source.
+- While a rebuilt store waits for a peer that is down, `audit` and `undo` [lack the copied range](bug-store-28.md). They used to trust the source.
 - If the store that was not the source has the wrong record, the record is now missing; the rebuild used to outvote it by chance.
 - After a rebuild, the trail reaches back only as far as that of both peers.
 - Both peers read the fetched range once more, and send about 12 bytes a record. `fully replicated` waits for that.

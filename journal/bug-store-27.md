@@ -8,6 +8,10 @@ the choice later than its peers. That field was trusted as RocksDB returned it.
 
 **Fix.** The status row has its own checksum, like the header row of [store-20](bug-store-20.md). A mismatch marks that copy as damaged.
 
+**Failed attempt.** The first checksum was a varint that old rows lacked. The model-run tester `x2` set a continuation bit, which joined two fields,
+so that the last field consumed the checksum and the row passed as an old one. A row with a checksum now ends with a byte that ends no varint.
+`CheckedRowCodecTest.refusesEveryAlteredByte` fails on the first version.
+
 **Limit.** A row that 0.2.0 wrote gains its checksum at the copy's next comparison.
 
 **Test.** The second case of `RecoveryTest.replacesACopyWhoseHeaderHasAnAlteredPosition`, which failed before the fix.

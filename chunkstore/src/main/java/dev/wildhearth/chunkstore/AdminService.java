@@ -158,15 +158,15 @@ final class AdminService {
     private void readAuditTrail(Partition partition, AuditQuery query, boolean isVote, Consumer<Response> responder) {
         AuditQuery boundedQuery =
                 query.withPositions(query.afterPosition(), Math.min(query.endPosition(), partition.getPosition()));
-        List<AuditStatus.Range> omittedRanges =
-                isVote ? partition.auditStatus.listRanges(AuditStatus.State.DISPUTED) : List.of();
-        SnapshotRegistry.Scan<Response> scan =
-                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery, omittedRanges);
-        if (isVote) {
-            scanForVote(partition, boundedQuery, scan, responder);
-        } else {
-            scanFromPosition(partition, boundedQuery.endPosition(), scan, responder);
-        }
+        AuditStatus status = partition.auditStatus;
+        List<AuditStatus.Range> omittedRanges = isVote ? status.ranges() : List.of();
+        // A repair can add pending records during the scan.
+        var refusal = new Refusal("the audit status changed during the scan: partition=" + partition.index);
+        scanFromPosition(
+                partition,
+                boundedQuery.endPosition(),
+                rows -> new PartitionScanner(rows, partition.index).readAuditTrail(boundedQuery, omittedRanges),
+                page -> responder.accept(isVote && !status.equals(partition.auditStatus) ? refusal : page));
     }
 
     private void readChanges(
@@ -182,7 +182,10 @@ final class AdminService {
                 responder);
     }
 
-    /** Refuses {@code query} if it covers pending records, which a repair can also add during the scan. */
+    /**
+     * Refuses {@code query} if it covers pending records, which a repair can also add during the scan. A continuous backup
+     * would take their omission for a permanent gap.
+     */
     private void scanForVote(
             Partition partition, AuditQuery query, SnapshotRegistry.Scan<Response> scan, Consumer<Response> responder) {
         BooleanSupplier isPending =

@@ -12,7 +12,7 @@ import dev.wildhearth.world.WorldSettings;
 
 /** The row that makes a partition's other rows a complete copy of the log up to {@code position}. */
 record PartitionHeader(long position, AuditTrail.Summary audit) {
-    static final Codec<PartitionHeader> CODEC =
+    static final CheckedRowCodec<PartitionHeader> CODEC =
             new CheckedRowCodec<>(Codec.of(Codecs.derive(PartitionHeader.class)::write, PartitionHeader::read));
 
     private static final Codec<AuditChain.Summary> CHAIN_CODEC = Codecs.derive(AuditChain.Summary.class);

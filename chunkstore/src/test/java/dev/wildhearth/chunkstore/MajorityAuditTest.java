@@ -200,7 +200,12 @@ class MajorityAuditTest {
         receiver.restartOn(receiver.rows);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThatThrownBy(this::scanRecords).hasMessageContaining("no majority of copies agrees");
+        if (transfer == Transfer.REPLAY && wrongStoreIndex == 0 && kind != WrongBlock.ALTERED_TIME) {
+            // The receiver has replayed wrong deltas, so its copy is not served.
+            assertThatThrownBy(this::scanRecords).hasMessageContaining("no majority of copies agrees");
+        } else {
+            assertRecordsAreMissing(expectedRecords, List.of());
+        }
         assertThatThrownBy(this::readChanges).hasMessageContaining("no majority of copies agrees");
 
         receiver.restartOn(receiver.rows);
@@ -210,6 +215,19 @@ class MajorityAuditTest {
         assertOnlyWrongRecordIsMissing(expectedRecords);
         receiver.restartOn(receiver.rows);
         assertOnlyWrongRecordIsMissing(expectedRecords);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void scansLaterRecordsWhileFetchedOnesWaitForAPeer(Transfer transfer) {
+        Store receiver = cluster.stores.get(1);
+        List<ByteBuffer> fetchedRecords = prepareTransfer(transfer);
+        cluster.stores.get(2).node.crash();
+        receiver.restartOn(receiver.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(0, 3));
+
+        assertRecordsAreMissing(fetchedRecords, List.of(cluster.log.getPosition()));
     }
 
     @Test
@@ -270,6 +288,17 @@ class MajorityAuditTest {
             receiver.getMemoryRows().corruptRows(Table.MACHINE_AUDIT, PARTITION);
         }
         return records;
+    }
+
+    private void assertRecordsAreMissing(List<ByteBuffer> missingRecords, List<Long> expectedPositions) {
+        var positions = new ArrayList<Long>();
+        AuditScan.Coverage coverage = cluster.awaitResult(cluster.admin.scanAuditTrail(
+                AuditQuery.ofPositions(0, cluster.log.getPosition()), (_, record) -> positions.add(record.position())));
+        assertThat(positions).isEqualTo(expectedPositions);
+        assertThat(coverage.trimmedPosition())
+                .isEqualTo(AuditRecord.CODEC
+                        .decode(missingRecords.getLast().array())
+                        .position());
     }
 
     private void assertOnlyWrongRecordIsMissing(List<ByteBuffer> originalRecords) {

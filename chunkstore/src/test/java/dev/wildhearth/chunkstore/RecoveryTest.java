@@ -7,8 +7,6 @@ import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.AuditQuery;
-import dev.wildhearth.codec.ByteReader;
-import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
@@ -189,17 +187,14 @@ class RecoveryTest {
      * branch position for an operator's choice of this copy.
      */
     @ParameterizedTest
-    @CsvSource({"0, 0", "1, 3"})
-    void replacesACopyWhoseHeaderHasAnAlteredPosition(long rowKey, int fieldIndex) throws IOException {
+    @CsvSource({"0, 1", "1, 3"})
+    void replacesACopyWhoseHeaderHasAnAlteredPosition(long rowKey, int byteIndex) throws IOException {
         cluster.commitRandomEdits(300);
         cluster.flushAndTruncateLog();
         store.node.crash();
-        var row = new ByteReader(store.rows.readValue(Table.HEADER, 1, rowKey));
-        var alteredRow = new ByteWriter();
-        for (int index = 0; row.hasRemaining(); index++) {
-            alteredRow.writeLong(row.readLong() | (index == fieldIndex ? 1 << 12 : 0));
-        }
-        store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, rowKey, alteredRow.toByteArray())));
+        byte[] row = store.rows.readValue(Table.HEADER, 1, rowKey).clone();
+        row[byteIndex] |= 1 << 5;
+        store.rows.writeChanges(List.of(new RowChange.Put(Table.HEADER, 1, rowKey, row)));
 
         store.restartOn(store.rows);
 

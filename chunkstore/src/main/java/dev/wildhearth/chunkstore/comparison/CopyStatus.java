@@ -4,7 +4,6 @@ import dev.wildhearth.chunkstore.storage.CheckedRowCodec;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
-import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.Codecs;
 import dev.wildhearth.runtime.NodeId;
 import java.io.IOException;
@@ -36,7 +35,7 @@ public record CopyStatus(
     /** The key in {@link Table#HEADER}. Higher keys belong to {@link ConflictSet}. */
     public static final long ROW_KEY = 1;
 
-    private static final Codec<CopyStatus> CODEC = new CheckedRowCodec<>(Codecs.derive(CopyStatus.class));
+    private static final CheckedRowCodec<CopyStatus> CODEC = new CheckedRowCodec<>(Codecs.derive(CopyStatus.class));
 
     public static CopyStatus readFrom(RowReader rows, int partition) throws IOException {
         byte[] value = rows.readValue(Table.HEADER, partition, ROW_KEY);

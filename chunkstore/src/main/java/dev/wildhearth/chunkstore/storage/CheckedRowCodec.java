@@ -1,34 +1,43 @@
 package dev.wildhearth.chunkstore.storage;
 
-import dev.wildhearth.codec.ByteReader;
-import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.Codec;
 import dev.wildhearth.codec.DecodingException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 
 /**
  * Appends a checksum to a row that no other copy can outvote. The database's checksums miss an alteration that precedes
- * them. A row of format 1 or 2 ends before the checksum.
+ * them. Rows of formats 1 and 2 have only the fields, which must end with a varint.
  */
-public record CheckedRowCodec<T>(Codec<T> fieldsCodec) implements Codec<T> {
-    @Override
-    public void write(ByteWriter writer, T value) {
-        fieldsCodec.write(writer, value);
-        writer.writeLong(computeChecksum(value));
+public record CheckedRowCodec<T>(Codec<T> fieldsCodec) {
+    /** Follows the checksum. No varint ends with this byte. */
+    private static final byte END_MARKER = (byte) 0xff;
+
+    private static final int TRAILER_BYTES = Integer.BYTES + 1;
+
+    public byte[] encode(T value) {
+        return appendTrailer(fieldsCodec.encode(value));
     }
 
-    @Override
-    public T read(ByteReader reader) {
-        T value = fieldsCodec.read(reader);
-        if (reader.hasRemaining() && reader.readLong() != computeChecksum(value)) {
-            throw new DecodingException("row has a wrong checksum: value=" + value);
+    public T decode(byte[] row) {
+        if (row.length < TRAILER_BYTES || row[row.length - 1] != END_MARKER) {
+            return fieldsCodec.decode(row);
         }
-        return value;
+        byte[] fields = Arrays.copyOf(row, row.length - TRAILER_BYTES);
+        if (!Arrays.equals(appendTrailer(fields), row)) {
+            throw new DecodingException("row has a wrong checksum: length=" + row.length);
+        }
+        return fieldsCodec.decode(fields);
     }
 
-    private long computeChecksum(T value) {
+    private static byte[] appendTrailer(byte[] fields) {
         var checksum = new CRC32C();
-        checksum.update(fieldsCodec.encode(value));
-        return checksum.getValue();
+        checksum.update(fields);
+        return ByteBuffer.allocate(fields.length + TRAILER_BYTES)
+                .put(fields)
+                .putInt((int) checksum.getValue())
+                .put(END_MARKER)
+                .array();
     }
 }
