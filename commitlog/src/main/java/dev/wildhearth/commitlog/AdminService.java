@@ -126,6 +126,12 @@ final class AdminService extends LeaderService<LogAdminRequest> {
                 .mapToLong(partition -> partition.getCopy(store).position())
                 .toArray();
         long flushedPosition = Arrays.stream(positions).min().orElse(0);
-        return new LogStatus.Store(store, liveness.isLive(store), partitions.size(), positions.length, flushedPosition);
+        List<Integer> intactPartitions = IntStream.range(
+                        0, state.getPartitions().getPartitionCount())
+                .filter(index -> state.getPartitions().getPartition(index).hasIntactCopy(store))
+                .boxed()
+                .toList();
+        return new LogStatus.Store(
+                store, liveness.isLive(store), partitions.size(), positions.length, flushedPosition, intactPartitions);
     }
 }

@@ -104,6 +104,11 @@ final class Partition {
         return countCompleteServingCopies() < getMajorityCount();
     }
 
+    boolean hasIntactCopy(NodeId store) {
+        Copy copy = copies.get(store);
+        return copy != null && (copy.state() == CopyState.FLUSHED || copy.state() == CopyState.UNVERIFIED);
+    }
+
     /** Returns whether a store waits for a copy, and no store reports one. */
     boolean lacksCopy() {
         List<CopyState> states = copies.values().stream().map(Copy::state).toList();

@@ -2,6 +2,7 @@ package dev.wildhearth.commitlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cluster.log.LogStatus;
 import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
@@ -56,6 +57,10 @@ class RetentionTest {
         }
 
         assertThat(cluster.fetchStatus().partitionsWithoutCopy()).containsExactly(0);
+        assertThat(cluster.fetchStatus().stores())
+                .flatMap(LogStatus.Store::intactPartitions)
+                .doesNotContain(0)
+                .contains(1, 2);
     }
 
     @Test

@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -77,6 +78,14 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         if (nodesByVersion.size() > 1) {
             warnings.add("nodes run different versions: ids_by_version=" + nodesByVersion);
         }
+        List<NodeId> unavailableStores = streamStatuses(Role.CHUNKSTORE)
+                .filter(status -> !status.hasAnswered())
+                .map(NodeStatus::id)
+                .toList();
+        if (logStatus.isEmpty() && unavailableStores.size() > 1) {
+            warnings.add("several stores do not answer, which stops the edits of any partition that they share: ids="
+                    + unavailableStores);
+        }
         return warnings;
     }
 
@@ -128,6 +137,34 @@ public record ClusterHealth(Topology topology, List<NodeStatus> statuses, Option
         if (!lostPartitions.isEmpty()) {
             reasons.add("partitions have no intact copy on a running store: partition_count=%d first_partition=%d"
                     .formatted(lostPartitions.size(), lostPartitions.getFirst()));
+        }
+        List<Integer> unreadablePartitions = IntStream.range(
+                        0, status.partitionMap().assignments().size())
+                .filter(partition -> !lostPartitions.contains(partition))
+                .filter(partition -> {
+                    List<NodeId> stores =
+                            status.partitionMap().assignments().get(partition).servingStores();
+                    long readableCount = stores.stream()
+                            .filter(store -> settledStores.contains(store)
+                                    || (answeringStores.contains(store) && status.hasIntactCopy(store, partition)))
+                            .count();
+                    // A read needs two of three copies, or one of fewer.
+                    return !Collections.disjoint(stores, answeringStores) && readableCount < (stores.size() + 1) / 2;
+                })
+                .boxed()
+                .toList();
+        if (!unreadablePartitions.isEmpty()) {
+            reasons.add("partitions have too few readable copies: partition_count=%d first_partition=%d store_ids=%s"
+                    .formatted(
+                            unreadablePartitions.size(),
+                            unreadablePartitions.getFirst(),
+                            unreadablePartitions.stream()
+                                    .flatMap(partition ->
+                                            status.partitionMap().assignments().get(partition).servingStores().stream())
+                                    .filter(store -> !settledStores.contains(store))
+                                    .distinct()
+                                    .sorted()
+                                    .toList()));
         }
         if (!status.blockedPartitions().isEmpty()) {
             reasons.add("partitions are blocked until their stores flush: partition_count="

@@ -2,7 +2,10 @@ package dev.wildhearth.launcher;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.wildhearth.cluster.log.LogStatus;
+import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -123,6 +126,78 @@ class ClusterHealthTest {
                 .singleElement()
                 .asString()
                 .contains("awaited_ids=[lock-2]", "force-rejoin");
+    }
+
+    @Test
+    void reportsPartitionsWithOneRunningStore() {
+        config = createConfigWithStores(6);
+        statesById.put("chunkstore-0", NodeStatus.State.DOWN);
+        assertThat(observeHealth(createLogStatus(0, 1, 2, 3)).listSavingFailures())
+                .isEmpty();
+
+        statesById.put("chunkstore-1", NodeStatus.State.UNREACHABLE);
+        assertThat(observeHealth(createLogStatus(0, 1, 2, 3)).listSavingFailures())
+                .singleElement()
+                .asString()
+                .contains("too few readable copies", "partition_count=2", "[chunkstore-0, chunkstore-1]");
+    }
+
+    @Test
+    void countsOnlyIntactCopiesOfRecoveringStores() {
+        statesById.put("chunkstore-0", NodeStatus.State.RECOVERING);
+        statesById.put("chunkstore-1", NodeStatus.State.RECOVERING);
+
+        assertThat(observeHealth(createLogStatus(0, 1, 2, 3)).listSavingFailures())
+                .isEmpty();
+        assertThat(observeHealth(createLogStatus(0, 1, 3)).listSavingFailures())
+                .singleElement()
+                .asString()
+                .contains("too few readable copies", "partition_count=1 first_partition=2");
+    }
+
+    @Test
+    void acceptsOneOfTwoCopies() {
+        config = createConfigWithStores(2);
+        statesById.put("chunkstore-0", NodeStatus.State.DOWN);
+
+        assertThat(observeHealth(createLogStatus()).listSavingFailures()).isEmpty();
+    }
+
+    @Test
+    void warnsOfSeveralUnavailableStoresWithoutPartitionMap() {
+        config = createConfigWithStores(6);
+        statesById.put("chunkstore-0", NodeStatus.State.DOWN);
+        assertThat(observeHealth().listWarnings()).isEmpty();
+
+        statesById.put("chunkstore-1", NodeStatus.State.DOWN);
+        assertThat(observeHealth().listWarnings()).singleElement().asString().contains("[chunkstore-0, chunkstore-1]");
+    }
+
+    /** Returns the status of four partitions, in which every store reports {@code intactPartitions}. */
+    private LogStatus createLogStatus(Integer... intactPartitions) {
+        List<LogStatus.Store> stores = config.getNodes(Role.CHUNKSTORE).stream()
+                .map(store -> new LogStatus.Store(store, true, 0, 0, 0, List.of(intactPartitions)))
+                .toList();
+        return new LogStatus(
+                0,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                PartitionMap.createInitial(config, 4),
+                stores,
+                List.of(),
+                Optional.empty());
+    }
+
+    private ClusterHealth observeHealth(LogStatus logStatus) {
+        return new ClusterHealth(config, observeHealth().statuses(), Optional.of(logStatus));
+    }
+
+    private static ClusterConfig createConfigWithStores(int storeCount) {
+        return new ClusterSpec(3, storeCount, 2, 2, 3, 7000, false, Map.of()).createConfig(Path.of("cluster.yaml"));
     }
 
     private Set<NodeId> getHostNodes(String name) {

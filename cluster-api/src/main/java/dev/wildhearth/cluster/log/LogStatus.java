@@ -30,13 +30,26 @@ public record LogStatus(
      * @param copyCount partitions that it serves or joins
      * @param completeCopyCount those that it has confirmed and can bring up to date from the log
      * @param flushedPosition the lowest flushed position of its complete copies, or 0 if it has none
+     * @param intactPartitions the partitions of which it reports an intact copy, verified or not
      */
-    public record Store(NodeId nodeId, boolean isLive, int copyCount, int completeCopyCount, long flushedPosition) {}
+    public record Store(
+            NodeId nodeId,
+            boolean isLive,
+            int copyCount,
+            int completeCopyCount,
+            long flushedPosition,
+            List<Integer> intactPartitions) {}
 
     /** Returns whether all partitions have their copies, and none of them is on {@code storeId}. */
     public boolean isDrained(NodeId storeId) {
         return isFullyReplicated()
                 && stores.stream().noneMatch(store -> store.nodeId().equals(storeId) && store.copyCount() > 0);
+    }
+
+    public boolean hasIntactCopy(NodeId storeId, int partition) {
+        return stores.stream()
+                .anyMatch(store -> store.nodeId().equals(storeId)
+                        && store.intactPartitions().contains(partition));
     }
 
     /** Returns the sentence that says why {@code partition} is stopped, if it is. */
