@@ -95,19 +95,11 @@ final class ChangeWriter {
                 manifest.rolloutNumber(), version, manifest.getCreationTime().toEpochMilli());
     }
 
-    /** If the plug-ins are unavailable, it saves the edits before it fails, but does not advance the series' time. */
+    /** Writes nothing while the plug-ins are unavailable, because a restore takes each file's activations as complete. */
     private void extendSeries(Start start, LogHead head) throws IOException {
         // A time ahead of the log's is from a wrong clock.
         endMillis = start.millis() <= head.wallClockMillis() ? start.millis() : 0;
-        List<PluginActivation> activations;
-        try {
-            activations = savePlugins(start);
-        } catch (ClusterException e) {
-            if (start.position() < head.position()) {
-                appendFiles(splitRange(head, start, head.position(), endMillis), head, List.of(start.plugins()));
-            }
-            throw e;
-        }
+        List<PluginActivation> activations = savePlugins(start);
         appendFiles(splitRange(head, start, head.position(), head.wallClockMillis()), head, activations);
     }
 

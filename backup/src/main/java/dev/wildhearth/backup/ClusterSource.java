@@ -7,6 +7,7 @@ import dev.wildhearth.cluster.placement.PluginRollout;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.launcher.AdminSession;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
@@ -62,7 +63,9 @@ public final class ClusterSource implements ChangeSource {
     @Override
     public List<PluginActivation> fetchActivations(PluginActivation known) {
         var fetcher = new PluginFetcher(cluster);
-        PluginRollout rollout = fetcher.fetchReplicatedRollout(PLUGIN_TIMEOUT);
+        PluginRollout rollout = fetcher.findReplicatedRollout(PLUGIN_TIMEOUT)
+                .orElseThrow(() -> new ClusterException(
+                        "neither the lock service nor the commit log reports the deployed plug-ins"));
         if (rollout.number() == 0) {
             // Workers that differ are being restarted with other jars, which count once all run them.
             var jarLists = RunningPlugins.groupWorkers(cluster, INSTALLED_PLUGIN_TIMEOUT)

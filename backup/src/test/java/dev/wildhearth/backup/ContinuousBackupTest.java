@@ -416,14 +416,24 @@ class ContinuousBackupTest {
     }
 
     @Test
-    void savesEditsButReportsNoTimeWhilePluginsAreUnknown() throws Exception {
+    void savesEditsOnlyWithTheirPlugins() throws Exception {
+        world.deployPlugins("first");
         world.appendBatches(5);
         world.isLockServiceDown = true;
 
         assertThatThrownBy(this::updateSeries).isInstanceOf(ClusterException.class);
 
-        assertRestores(series.findLatestPoint(), 30);
+        assertRestores(series.findLatestPoint(), 25);
+        assertThatThrownBy(() -> series.findPoint(28)).hasMessageContaining("ends before");
         assertThatThrownBy(() -> series.findPoint(world.getTime(30))).hasMessageContaining("ends before");
+
+        world.isLockServiceDown = false;
+        updateSeries();
+
+        assertRestores(series.findLatestPoint(), 30);
+        assertThat(readPlugins(series.findPoint(25))).isEmpty();
+        assertThat(readPlugins(series.findPoint(28))).containsExactly("first");
+        assertThat(readPlugins(series.findPoint(world.getTime(28)))).containsExactly("first");
     }
 
     /** The resource's files have the batches of {@link #writeSeries}. */

@@ -38,12 +38,7 @@ public record PluginFetcher(Cluster cluster) {
         }
     }
 
-    /** Like {@link #fetchRollout}, but also uses the commit log's copy; see {@link #selectLaterRollout}. */
-    public PluginRollout fetchReplicatedRollout(Duration timeout) {
-        return selectLaterRollout(findWitnessedRollout(), fetchRollout(timeout));
-    }
-
-    /** Like {@link #fetchReplicatedRollout}, but returns the commit log's copy, if any, without a lock leader. */
+    /** Like {@link #findRollout}, but returns the commit log's copy if that is later, or if there is no lock leader. */
     public Optional<PluginRollout> findReplicatedRollout(Duration timeout) {
         Optional<PluginRollout> witnessedRollout = findWitnessedRollout();
         return findRollout(timeout)
