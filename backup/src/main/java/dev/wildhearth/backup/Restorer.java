@@ -4,6 +4,7 @@ import dev.wildhearth.launcher.ClusterInitializer;
 import dev.wildhearth.launcher.TerrainJar;
 import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.launcher.plugin.InitialDeployment;
+import dev.wildhearth.launcher.plugin.RestoredPlugins;
 import dev.wildhearth.runtime.config.ClusterConfig;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
@@ -119,6 +120,8 @@ public record Restorer(RestorePoint point, boolean loadsStores, ProgressListener
         }
         if (point.hasDeployedPlugins()) {
             new InitialDeployment(staged).writeInstalledJars();
+        } else {
+            new RestoredPlugins(staged).markVerified();
         }
         new StoreLoader(point, staged).prepareStores();
         DurableFiles.replaceFile(requestFile, request);

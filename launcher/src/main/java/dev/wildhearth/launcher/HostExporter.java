@@ -1,6 +1,7 @@
 package dev.wildhearth.launcher;
 
 import dev.wildhearth.launcher.plugin.ExportedJars;
+import dev.wildhearth.launcher.plugin.RestoredPlugins;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
@@ -73,6 +74,7 @@ public final class HostExporter {
                     ? target.getInitialPluginDirectory()
                     : target.getPluginDirectory();
             new ExportedJars(pluginDirectory).writeJars(pluginJars);
+            new RestoredPlugins(source).exportExpectedVersion(pluginJars, target);
         }
         files.add(source.getConfigFile());
         files.forEach(file ->

@@ -7,6 +7,7 @@ import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.PluginStore;
+import dev.wildhearth.launcher.plugin.RestoredPlugins;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.config.ConfigurationException;
@@ -40,7 +41,9 @@ record InitialPlugins(ClusterDirectory directory, NodeId workerId, Function<Plug
     LoadedVersion loadVersion() {
         Path copyDirectory = directory.getTemporaryDirectory(workerId).resolve("plugins");
         try {
-            return loader.apply(PluginSnapshot.copyInstalledJars(directory, copyDirectory));
+            PluginSnapshot installed = PluginSnapshot.copyInstalledJars(directory, copyDirectory);
+            new RestoredPlugins(directory).verifyVersion(installed);
+            return loader.apply(installed);
         } catch (ConfigurationException | UncheckedIOException e) {
             Optional<LoadedVersion> activated = loadActivatedVersion();
             if (activated.isPresent()) {

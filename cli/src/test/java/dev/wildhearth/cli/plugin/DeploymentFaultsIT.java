@@ -8,9 +8,12 @@ import dev.wildhearth.cli.CommandResult;
 import dev.wildhearth.cli.RunningCluster;
 import dev.wildhearth.cli.TestClusters;
 import dev.wildhearth.cluster.placement.PluginRollout;
+import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.HostExporter;
 import dev.wildhearth.launcher.Polling;
 import dev.wildhearth.launcher.plugin.PluginActivation;
 import dev.wildhearth.launcher.plugin.PluginFetcher;
+import dev.wildhearth.launcher.plugin.PluginProtocol;
 import dev.wildhearth.launcher.plugin.PluginSnapshot;
 import dev.wildhearth.launcher.plugin.PluginStore;
 import dev.wildhearth.launcher.plugin.RunningPlugins;
@@ -234,13 +237,7 @@ class DeploymentFaultsIT {
         cluster.getCluster().startNodes(replicas);
         cluster.getCluster().waitUntilServing(replicas, RunningCluster.TIMEOUT);
         deployVersion("second");
-        Polling.waitUntil(
-                () -> cluster.getCluster()
-                        .fetchLockWitness()
-                        .filter(witness -> witness.rollout().number() == 2)
-                        .isPresent(),
-                RunningCluster.TIMEOUT,
-                () -> "the commit log has not stored the rollout");
+        waitForWitnessedRollout(2);
         cluster.getCluster().killNodes(List.of(WORKER_ID));
         cluster.getCluster().killNodes(replicas);
         for (NodeId replica : replicas) {
@@ -276,6 +273,88 @@ class DeploymentFaultsIT {
         assertThat(activations.getFirst().wallClockMillis())
                 .isBetween(firstStartMillis, activations.getLast().wallClockMillis());
         assertThat(activations.getLast().wallClockMillis()).isBetween(secondStartMillis, System.currentTimeMillis());
+    }
+
+    @Test
+    void reportsDeploymentWithoutLockLeader() throws IOException {
+        deployVersion("first");
+        waitForWitnessedRollout(1);
+        cluster.getCluster().killNodes(cluster.getCluster().getConfig().getNodes(Role.LOCK));
+
+        assertThat(new ClusterSource(cluster.getCluster(), OptionalLong.empty(), (_, _, _) -> {})
+                        .fetchActivations(new PluginActivation(0, "", 0)))
+                .map(PluginActivation::version)
+                .containsExactly(
+                        PluginSnapshot.openDirectory(root.resolve("first")).getVersion());
+    }
+
+    @Test
+    void refusesJarsOfOriginalHostAfterRestoreWithoutDeployment() throws IOException {
+        ClusterDirectory original = cluster.getCluster().getDirectory();
+        DurableFiles.copyFile(
+                buildVersion("first", "").resolve("first.jar"),
+                original.getPluginDirectory().resolve("first.jar"));
+        cluster.getCluster().killNodes(List.of(WORKER_ID));
+        startWorker();
+        cluster.runCommand("backup create", "--output", root.resolve("backup")).assertSuccess();
+        Path secondJar = buildVersion("second", "new Object();").resolve("second.jar");
+        cluster.runCommand("plugins deploy", "--from", secondJar.getParent()).assertSuccess();
+        Polling.waitUntil(
+                () -> PluginStore.findActivatedVersion(original, WORKER_ID).isPresent(),
+                RunningCluster.TIMEOUT,
+                () -> "no activation was recorded");
+        cluster.getCluster().killNodes(cluster.getCluster().getLocalNodes());
+        var admin = new ClusterDirectory(root.resolve("admin"));
+        CommandResult.runCommand(admin.root(), "backup restore " + TestClusters.LAYOUT_OPTIONS, root.resolve("backup"))
+                .assertSuccess();
+        var host = new ClusterDirectory(root.resolve("host"));
+        DataFiles.copyDirectory(admin.root().resolve("keys"), host.root().resolve("keys"));
+        admin.loadConfig()
+                .getHosts()
+                .forEach(hostConfig -> HostExporter.exportHost(admin, hostConfig, List.of(), host));
+        DataFiles.copyDirectory(original.getDataDirectory(WORKER_ID), host.getDataDirectory(WORKER_ID));
+        assertThat(PluginStore.findActivatedVersion(host, WORKER_ID)).isEmpty();
+        DurableFiles.deleteRecursively(host.getPluginDirectory());
+        DurableFiles.copyFile(secondJar, host.getPluginDirectory().resolve("second.jar"));
+
+        try (var restored = new Cluster(host)) {
+            try {
+                CommandResult.runCommand(host.root(), "cluster up --no-console")
+                        .assertFailure("restored world", "second.jar");
+
+                DurableFiles.deleteRecursively(host.getPluginDirectory());
+                DataFiles.copyDirectory(admin.getPluginDirectory(), host.getPluginDirectory());
+                CommandResult.runCommand(host.root(), "cluster up --no-console").assertSuccess();
+                assertThat(listRunningJars(restored)).containsExactly("first.jar");
+
+                // After its first start, the host may change its jars like any other.
+                Files.move(
+                        host.getPluginDirectory().resolve("first.jar"),
+                        host.getPluginDirectory().resolve("renamed.jar"));
+                restored.killNodes(List.of(WORKER_ID));
+                CommandResult.runCommand(host.root(), "cluster up --no-console").assertSuccess();
+                assertThat(listRunningJars(restored)).containsExactly("renamed.jar");
+            } finally {
+                restored.killNodes(restored.findRunningNodes());
+            }
+        }
+    }
+
+    private static List<String> listRunningJars(Cluster target) {
+        return RunningPlugins.groupWorkers(target, FETCH_TIMEOUT).keySet().stream()
+                .flatMap(List::stream)
+                .map(PluginProtocol.Jar::name)
+                .toList();
+    }
+
+    private void waitForWitnessedRollout(long rolloutNumber) {
+        Polling.waitUntil(
+                () -> cluster.getCluster()
+                        .fetchLockWitness()
+                        .filter(witness -> witness.rollout().number() == rolloutNumber)
+                        .isPresent(),
+                RunningCluster.TIMEOUT,
+                () -> "the commit log has not stored the rollout");
     }
 
     private void replaceWorkerDisk() {

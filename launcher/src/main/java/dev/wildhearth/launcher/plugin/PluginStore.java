@@ -1,6 +1,7 @@
 package dev.wildhearth.launcher.plugin;
 
 import dev.wildhearth.launcher.ClusterException;
+import dev.wildhearth.launcher.WorldSection;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.NodeContext;
@@ -8,6 +9,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.config.ClusterDirectory;
 import dev.wildhearth.runtime.disk.DurableFiles;
+import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -69,8 +71,11 @@ public final class PluginStore {
                 .map(root::resolve);
     }
 
+    /** A restored world has a log of its own, because it reuses rollout numbers and accepts the original's worker directories. */
     static ActivationLog openActivationLog(ClusterDirectory directory, NodeId nodeId) {
-        return new ActivationLog(directory.getDataDirectory(nodeId).resolve("plugin-activations"));
+        WorldSettings world = directory.loadConfig().getSettings(WorldSection.NAME, WorldSettings.DEFAULTS);
+        String name = "plugin-activations" + (world.generation() == 0 ? "" : "-of-world-" + world.instanceId());
+        return new ActivationLog(directory.getDataDirectory(nodeId).resolve(name));
     }
 
     /** Blocking. */
