@@ -134,6 +134,7 @@ public final class CommitLogServer implements Server {
 
     private void runPlanning() {
         leaderServices.forEach(service -> service.broadcastMessage(new LeaderMessage.Heartbeat()));
+        liveness.advanceWithdrawnTime(PLANNING_PERIOD, state.getPartitions());
         if (leadership.isAccepting()) {
             liveness.advanceTime(PLANNING_PERIOD);
             progressService.withdrawSilentStores();

@@ -12,8 +12,8 @@ import java.util.SortedSet;
 import java.util.TreeSet;
 
 /**
- * How long each store has been silent. A new leader starts from zero. Time is the sum of timer periods, so that a pause
- * of the leader does not count against the stores.
+ * How long each store has been silent. A new leader starts from zero, except for the replacement timeout. Time is the sum of timer
+ * periods, so that a pause of the leader does not count against the stores.
  */
 final class StoreLiveness {
     private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(2);
@@ -22,6 +22,9 @@ final class StoreLiveness {
     private final Duration replacementTimeout;
     private final Map<NodeId, Long> silenceStartNanos = new HashMap<>();
     private final Set<NodeId> reportedStores = new HashSet<>();
+    /** How long the replicated state has had no report of each store. Followers count this too. */
+    private final Map<NodeId, Long> withdrawnNanos = new HashMap<>();
+
     private long elapsedNanos;
 
     StoreLiveness(Topology topology, Duration replacementTimeout) {
@@ -36,6 +39,19 @@ final class StoreLiveness {
 
     void advanceTime(Duration period) {
         elapsedNanos += period.toNanos();
+    }
+
+    void advanceWithdrawnTime(Duration period, PartitionTable partitions) {
+        var withdrawnStores = new HashSet<NodeId>();
+        var confirmedStores = new HashSet<NodeId>();
+        partitions
+                .streamPartitions()
+                .flatMap(partition -> partition.getCopies().stream())
+                .forEach(copy -> (copy.state() == Partition.CopyState.UNCONFIRMED ? withdrawnStores : confirmedStores)
+                        .add(copy.store()));
+        withdrawnStores.removeAll(confirmedStores);
+        withdrawnNanos.keySet().retainAll(withdrawnStores);
+        withdrawnStores.forEach(store -> withdrawnNanos.merge(store, period.toNanos(), Long::sum));
     }
 
     void recordReport(NodeId store) {
@@ -55,7 +71,9 @@ final class StoreLiveness {
     /** Returns the stores that keep their copies: those not retiring whose replacement timeout has not passed. */
     SortedSet<NodeId> listMemberStores() {
         SortedSet<NodeId> stores = new TreeSet<>(topology.getTargetNodes(Role.CHUNKSTORE));
-        stores.removeIf(store -> getSilenceNanos(store) > replacementTimeout.toNanos());
+        stores.removeIf(
+                store -> Math.max(getSilenceNanos(store), isSilent(store) ? withdrawnNanos.getOrDefault(store, 0L) : 0)
+                        > replacementTimeout.toNanos());
         return stores;
     }
 

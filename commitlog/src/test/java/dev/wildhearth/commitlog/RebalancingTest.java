@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.log.PartitionMap;
 import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.runtime.Topology;
+import dev.wildhearth.simulation.SimulatedNode;
 import dev.wildhearth.simulation.Simulation;
 import dev.wildhearth.world.ResourceId;
 import java.time.Duration;
@@ -65,6 +66,24 @@ class RebalancingTest {
         assertThat(cluster.fetchStatus().partitionMap()).isEqualTo(initialMap);
         assertThat(cluster.sumMetric("log_under_replicated_partitions")).isEqualTo(6);
         verifyConvergence(cluster, 3, List.of(6L, 6L, 12L, 6L, 6L));
+    }
+
+    @Test
+    void silentStoreIsReplacedAlthoughLeaderChangesWithinTimeout() {
+        var cluster = new LogCluster(7, 6);
+        PartitionMap initialMap = cluster.fetchStatus().partitionMap();
+        cluster.stores.getLast().node.losePower();
+
+        for (int changeCount = 0; changeCount < 3; changeCount++) {
+            cluster.simulation.runFor(
+                    LogCluster.SETTINGS.storeReplacementTimeout().dividedBy(2));
+            SimulatedNode leader = cluster.waitForLeader();
+            leader.pause();
+            cluster.simulation.runFor(Duration.ofSeconds(2));
+            leader.resume();
+        }
+
+        assertThat(cluster.fetchStatus().partitionMap()).isNotEqualTo(initialMap);
     }
 
     /** Writes to every partition while the map changes, and checks each intermediate map and the final copies. */
