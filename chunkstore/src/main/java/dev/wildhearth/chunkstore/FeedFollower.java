@@ -30,6 +30,8 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     /** A copy is caught up once it reaches a position that was the end of the log at most this long ago. */
     private static final long CATCH_UP_NANOS = Duration.ofMillis(250).toNanos();
 
+    /** That limit doubles up to this one whenever a copy fails to gain on the log, since a constant lag would never meet it. */
+    private static final long MAX_CATCH_UP_NANOS = Duration.ofSeconds(8).toNanos();
     /** The assumed memory of a queued delta and the request that loads its resource. */
     private static final int QUEUED_DELTA_BYTES = 1024;
 
@@ -80,6 +82,8 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
         final ArrayDeque<Event> events = new ArrayDeque<>();
         long catchUpPosition = -1;
         long catchUpStartNanos;
+        long catchUpLimitNanos = CATCH_UP_NANOS;
+        long previousLagNanos = Long.MAX_VALUE;
 
         Cursor(Partition partition) {
             this.partition = partition;
@@ -379,7 +383,12 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
             return;
         }
         long nowNanos = context.getLoop().getMonotonicNanos();
-        boolean isRecent = cursor.catchUpPosition >= 0 && nowNanos - cursor.catchUpStartNanos <= CATCH_UP_NANOS;
+        long lagNanos = cursor.catchUpPosition >= 0 ? nowNanos - cursor.catchUpStartNanos : Long.MAX_VALUE;
+        boolean isRecent = lagNanos <= cursor.catchUpLimitNanos;
+        if (cursor.catchUpPosition >= 0 && lagNanos >= cursor.previousLagNanos) {
+            cursor.catchUpLimitNanos = Math.min(2 * cursor.catchUpLimitNanos, MAX_CATCH_UP_NANOS);
+        }
+        cursor.previousLagNanos = lagNanos;
         cursor.catchUpPosition = feed.getLogPosition();
         cursor.catchUpStartNanos = nowNanos;
         if (isRecent

@@ -9,6 +9,10 @@ import dev.wildhearth.chunkstore.StoreCluster.Store;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.Table;
 import dev.wildhearth.cluster.store.MachineIndex;
+import dev.wildhearth.codec.ByteReader;
+import dev.wildhearth.codec.ByteWriter;
+import dev.wildhearth.runtime.Server;
+import dev.wildhearth.runtime.transport.TransportLimits;
 import dev.wildhearth.world.AreaId;
 import dev.wildhearth.world.Chunk;
 import dev.wildhearth.world.Mutation;
@@ -16,17 +20,22 @@ import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.ResourceImage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store that the clients prefer has a wrong row with valid checksums. */
 class MajorityReadTest {
+    private static final int EDIT_INTERVAL_MILLIS = 10;
+
     private final StoreCluster cluster = new StoreCluster(1);
     private final Store preferredStore = cluster.stores.getFirst();
     private final Store thirdStore = cluster.stores.get(2);
@@ -70,6 +79,25 @@ class MajorityReadTest {
                         .subList(0, 2))
                 .isEqualTo(StoreCluster.describeContents(cluster.log.copyResource(CHUNK_ID))
                         .subList(0, 2));
+        assertRepairEnds();
+    }
+
+    @Test
+    void readsNoTerrainWithMalformedSection() throws IOException {
+        int partition = StoreCluster.WORLD.getPartition(CHUNK_ID);
+        preferredStore.node.crash();
+        var sections = new ByteReader(preferredStore.rows.readValue(Table.EDITED_TERRAIN, partition, CHUNK_ID.value()));
+        var terrain = new ByteWriter();
+        while (sections.hasRemaining()) {
+            byte[] section = sections.readBytes();
+            terrain.writeBytes(Arrays.copyOf(section, section.length / 2));
+        }
+        preferredStore.rows.writeChanges(
+                List.of(new RowChange.Put(Table.EDITED_TERRAIN, partition, CHUNK_ID.value(), terrain.toByteArray())));
+        preferredStore.restartOn(preferredStore.rows);
+        runMillis(45_000);
+
+        assertMatchesLog(cluster.readLatest(CHUNK_ID));
         assertRepairEnds();
     }
 
@@ -182,6 +210,40 @@ class MajorityReadTest {
         assertThat(preferredStore.getMetric("store_comparisons_total")).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"1100, 0", "1700, 0", "2400, 0", "4000, 0", "0, 450", "0, 600", "1100, 200"})
+    void readsChangingResourceWhileOneCopyIsDownAndOneIsSlow(int lagMillis, int linkDelayMillis) {
+        delaySecondStore(lagMillis, linkDelayMillis);
+
+        assertReadEndsDuringEdits(7000);
+    }
+
+    /** Only a round that starts after the first answer of both copies has exact hashes. */
+    @ParameterizedTest
+    @ValueSource(ints = {1100, 1700, 2400})
+    void readsChangingResourceFromLaggingCopyThatCompactsDifferently(int lagMillis) {
+        preferredStore.settings = ChunkStoreSettings.createDefaults(64 << 20, 1L << 30, 2);
+        preferredStore.restartOn(preferredStore.rows);
+        IntStream.range(0, 20).forEach(index -> cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 11)));
+        runMillis(1000);
+        delaySecondStore(lagMillis, 0);
+
+        assertReadEndsDuringEdits(30_000);
+    }
+
+    @Test
+    void restartedStoreServesAlthoughItsLagIsConstant() {
+        preferredStore.restartOn(preferredStore.rows);
+        preferredStore.feed.lagPositionCount = 600 / EDIT_INTERVAL_MILLIS;
+        preferredStore.feed.isStalled = true;
+        editUntil(() -> false, 1000);
+        preferredStore.feed.isStalled = false;
+
+        editUntil(() -> preferredStore.server.getState() == Server.State.SERVING, 20_000);
+
+        assertThat(preferredStore.server.getState()).isEqualTo(Server.State.SERVING);
+    }
+
     @Test
     void copiesThatCompactDifferentlyAgreeWithoutComparison() {
         thirdStore.node.crash();
@@ -207,10 +269,29 @@ class MajorityReadTest {
         }
 
         CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
-        runMillis(300);
+        // Only the keepalive tells a paused store from a slow one.
+        runMillis(300
+                + (isPaused
+                        ? TransportLimits.KEEPALIVE_PERIOD.toMillis() * (TransportLimits.MAX_SILENT_PERIODS + 1)
+                        : 0));
 
         assertThat(read).isDone();
         assertMatchesLog(read);
+    }
+
+    @Test
+    void readsNoWrongRowWhileOtherOfTwoCopiesIsSlow() throws IOException {
+        cluster.clientView.setStores(0, 1);
+        leaveOneIntactCopy(WrongRow.WRONG_SLOT);
+        cluster.simulation
+                .getNetwork()
+                .getUplink(cluster.stores.get(1).node.getId())
+                .setDelay(Duration.ofMillis(400));
+
+        CompletableFuture<ResourceImage> read = cluster.readLatest(CHUNK_ID);
+        runMillis(10_000);
+
+        assertThat(read).isNotDone();
     }
 
     @Test
@@ -222,6 +303,36 @@ class MajorityReadTest {
         runMillis(10_000);
 
         assertThat(read).isNotDone();
+    }
+
+    private void delaySecondStore(int lagMillis, int linkDelayMillis) {
+        Store store = cluster.stores.get(1);
+        thirdStore.node.crash();
+        store.feed.lagPositionCount = lagMillis / EDIT_INTERVAL_MILLIS;
+        cluster.simulation.getNetwork().getUplink(store.node.getId()).setDelay(Duration.ofMillis(linkDelayMillis));
+        cluster.simulation.getNetwork().setIngressDelay(store.node.getId(), Duration.ofMillis(linkDelayMillis));
+        editUntil(() -> false, 5000);
+    }
+
+    private void assertReadEndsDuringEdits(int timeoutMillis) {
+        var isCorrect = new CompletableFuture<Boolean>();
+        cluster.reader.readResource(
+                CHUNK_ID,
+                0,
+                true,
+                (image, position) ->
+                        isCorrect.complete(image.readVersion() == cluster.log.getVersionAt(CHUNK_ID, position)));
+
+        editUntil(isCorrect::isDone, timeoutMillis);
+
+        assertThat(isCorrect).isCompletedWithValue(true);
+    }
+
+    private void editUntil(BooleanSupplier condition, int timeoutMillis) {
+        for (int index = 0; index < timeoutMillis / EDIT_INTERVAL_MILLIS && !condition.getAsBoolean(); index++) {
+            cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(1, index));
+            runMillis(EDIT_INTERVAL_MILLIS);
+        }
     }
 
     private void deleteStateRow(ResourceId id) throws IOException {

@@ -110,6 +110,9 @@ final class ModelLog {
         final Map<Integer, Long> lossPositions = new TreeMap<>();
 
         IntConsumer mismatchListener = _ -> {};
+        /** The number of the log's last positions that the feed withholds. */
+        long lagPositionCount;
+
         boolean isStalled;
         boolean isPaused;
 
@@ -197,7 +200,7 @@ final class ModelLog {
                 listener.onTruncated(partition);
                 return;
             }
-            long endPosition = Math.min(getPosition(), position + ENTRIES_PER_POLL);
+            long endPosition = Math.clamp(getPosition() - lagPositionCount, position, position + ENTRIES_PER_POLL);
             positions.put(partition, endPosition);
             for (Entry entry : entries.subList((int) position, (int) endPosition)) {
                 Map.Entry<Integer, LoadStep> loadStep = loadStepsByPosition.get(entry.position());

@@ -20,7 +20,9 @@ final class ReadVotes {
     private static final long MIN_WAIT_NANOS = Duration.ofMillis(10).toNanos();
     private static final long MAX_WAIT_NANOS = Duration.ofSeconds(1).toNanos();
 
-    /** A round's target position is expected after this multiple of the previous round's duration. */
+    /** Replaces {@link #MAX_WAIT_NANOS} while the resource changes, and no copy contradicts another. */
+    private static final long MAX_CHANGING_WAIT_NANOS = Duration.ofSeconds(16).toNanos();
+    /** A round's target position is expected after this multiple of the longest round's duration. */
     private static final int ROUND_GROWTH_FACTOR = 2;
 
     private final List<Entry> entries = new ArrayList<>(2);
@@ -29,6 +31,12 @@ final class ReadVotes {
     private long roundStartNanos;
     private long roundStartPosition;
     private long maxPosition;
+    /** When {@link #maxPosition} and {@link #roundStartPosition} were first reported. */
+    private long maxPositionNanos;
+
+    private long roundStartPositionNanos;
+    private long maxRoundNanos;
+    private long waitLimitNanos = MAX_WAIT_NANOS;
 
     /** Whether two digests of one version have differed. Lag explains other differences without a decoding of blocks. */
     private boolean needsExactHash;
@@ -56,7 +64,7 @@ final class ReadVotes {
         return entries.stream().map(Entry::store).distinct().count() == 1;
     }
 
-    void addDigest(NodeId store, ReadDigest digest, int requestRoundNumber) {
+    void addDigest(NodeId store, ReadDigest digest, int requestRoundNumber, long nowNanos) {
         if (entries.size() == MAX_ENTRY_COUNT) {
             entries.removeFirst();
         }
@@ -65,7 +73,10 @@ final class ReadVotes {
                     && !entry.digest().matchesDigest(digest);
         }
         entries.add(new Entry(store, digest));
-        maxPosition = Math.max(maxPosition, digest.position());
+        if (digest.position() > maxPosition) {
+            maxPosition = digest.position();
+            maxPositionNanos = nowNanos;
+        }
         if (requestRoundNumber == roundNumber) {
             roundVoters.add(store);
         }
@@ -101,23 +112,40 @@ final class ReadVotes {
 
     /**
      * The first repetition lets the copies that lag catch up. Later ones name a position that no copy has reached yet, so
-     * that they end however often the resource changes. The wait for it also paces a call that finds no majority.
+     * that they end however often the resource changes. Their lead and timeout grow until they cover the slowest voter's
+     * round trip and lag. The wait also paces a call that finds no majority.
      */
     void startRound(long nowNanos) {
+        boolean isChanging = isChanging();
         if (roundNumber == 0) {
-            recheck = Optional.of(new ReadProtocol.Recheck(maxPosition, MAX_WAIT_NANOS, needsExactHash));
+            recheck = Optional.of(new ReadProtocol.Recheck(
+                    maxPosition, isChanging ? MAX_CHANGING_WAIT_NANOS : MAX_WAIT_NANOS, needsExactHash));
         } else {
             long roundNanos = Math.max(1, nowNanos - roundStartNanos);
-            long leadNanos = Math.min(ROUND_GROWTH_FACTOR * roundNanos, MAX_WAIT_NANOS * 3 / 4);
-            long leadPositions = (long) ((double) (maxPosition - roundStartPosition) * leadNanos / roundNanos);
+            maxRoundNanos = Math.max(maxRoundNanos, roundNanos);
+            waitLimitNanos = isChanging
+                    ? Math.min(ROUND_GROWTH_FACTOR * waitLimitNanos, MAX_CHANGING_WAIT_NANOS)
+                    : MAX_WAIT_NANOS;
+            long leadNanos = Math.min(ROUND_GROWTH_FACTOR * maxRoundNanos, waitLimitNanos / 2);
+            long sampleNanos = Math.max(roundNanos, maxPositionNanos - roundStartPositionNanos);
+            long leadPositions = (long) ((double) (maxPosition - roundStartPosition) * leadNanos / sampleNanos);
             recheck = Optional.of(new ReadProtocol.Recheck(
-                    maxPosition + Math.max(1, leadPositions),
-                    Math.clamp(2 * leadNanos, MIN_WAIT_NANOS, MAX_WAIT_NANOS),
-                    needsExactHash));
+                    maxPosition + Math.max(1, leadPositions), Math.max(MIN_WAIT_NANOS, 2 * leadNanos), needsExactHash));
         }
         roundNumber++;
         roundStartNanos = nowNanos;
         roundStartPosition = maxPosition;
+        roundStartPositionNanos = maxPositionNanos;
         roundVoters.clear();
+    }
+
+    /** Returns whether the digests differ in their versions, and their positions explain that. */
+    private boolean isChanging() {
+        return entries.stream()
+                                .mapToLong(entry -> entry.digest().version())
+                                .distinct()
+                                .count()
+                        > 1
+                && entries.stream().allMatch(entry -> countContradictions(entry.digest()) == 0);
     }
 }

@@ -376,7 +376,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
     }
 
     private void addVote(PendingCall pending, NodeId store, Vote vote, int roundNumber) {
-        pending.votes.addDigest(store, vote.digest(), roundNumber);
+        pending.votes.addDigest(store, vote.digest(), roundNumber, loop.getMonotonicNanos());
         if (vote.content().isPresent()) {
             setCandidate(pending, vote);
         }
@@ -403,7 +403,7 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         if (pending.votes.countRoundVoters() < quorum) {
             sendMissingRequests(pending, nowNanos);
             boolean usesSingleCopy = ReadQuorum.allowsFallback(copyCount)
-                    && (pending.requests.isEmpty() || nowNanos - pending.startNanos >= MAX_HEDGE_DELAY_NANOS)
+                    && !awaitsCurrentStore(pending, nowNanos)
                     && pending.votes.countRoundVoters() == 1
                     && pending.votes.hasSingleVoter();
             if (!usesSingleCopy) {
@@ -415,6 +415,13 @@ public final class StoreReadClient implements ResourceReader, MachineIndex {
         }
         repeatCall(pending, nowNanos);
         return false;
+    }
+
+    /** A slow store is awaited, since it could contradict the other. One that reaches no log leader may never answer. */
+    private static boolean awaitsCurrentStore(PendingCall pending, long nowNanos) {
+        return pending.requests.stream()
+                .anyMatch(request ->
+                        request.store().hasLogLeader || nowNanos - pending.startNanos < MAX_HEDGE_DELAY_NANOS);
     }
 
     private void repeatCall(PendingCall pending, long nowNanos) {
