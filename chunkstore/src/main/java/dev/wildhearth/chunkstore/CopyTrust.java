@@ -58,6 +58,13 @@ final class CopyTrust implements PartitionTable.Listener {
         damageHandler.reportDamage(partition.index, cause);
     }
 
+    @Override
+    public void onHistoryDiscarded(Partition partition) {
+        damageHandler.reportDamage(
+                partition.index,
+                "an accepted rollback has discarded the copy's last records: position=" + partition.getPosition());
+    }
+
     boolean wasReplacedAfter(int partition, long position) {
         return replacedPositions[partition] > position;
     }

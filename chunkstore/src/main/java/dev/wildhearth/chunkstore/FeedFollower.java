@@ -172,6 +172,9 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     }
 
     void reportFlush(Partition partition) {
+        if (partition.status.branchPosition() > 0) {
+            feed.reportBranch(partition.index, partition.status.branchPosition());
+        }
         if (!partition.isClosed() && !partition.isTruncated) {
             if (partition.isCounted()) {
                 feed.reportFlushed(partition.index, partition.flushedPosition);
@@ -243,6 +246,11 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
     public void onTruncated(int partition) {
         admitArrivals();
         context.partitions().markTruncated(getCursor(partition).partition);
+    }
+
+    @Override
+    public void onHistoryDiscarded(int index) {
+        context.partitions().reportDiscardedHistory(getCursor(index).partition);
     }
 
     @Override

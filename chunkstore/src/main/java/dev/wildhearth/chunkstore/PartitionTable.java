@@ -23,6 +23,9 @@ final class PartitionTable {
         /** A row of {@code partition} has valid checksums, but cannot be decoded. The listener closes the copy. */
         default void onUndecodableRow(Partition partition, String cause) {}
 
+        /** {@code partition} has records that the log has discarded in a rollback. The listener closes the copy. */
+        default void onHistoryDiscarded(Partition partition) {}
+
         /** {@link PartitionTable#isDamaged} has changed. */
         default void onDamageChanged(int index) {}
 
@@ -94,6 +97,10 @@ final class PartitionTable {
         if (!partition.isClosed()) {
             listeners.forEach(listener -> listener.onUndecodableRow(partition, "a row cannot be decoded: " + failure));
         }
+    }
+
+    void reportDiscardedHistory(Partition partition) {
+        listeners.forEach(listener -> listener.onHistoryDiscarded(partition));
     }
 
     void reportMismatch(int index) {

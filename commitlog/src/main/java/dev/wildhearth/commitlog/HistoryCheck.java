@@ -95,8 +95,10 @@ final class HistoryCheck {
     private void proposeRecoveryIfReady(LockWitness storedLockWitness) {
         if (!isRecoveryProposed && findRecoveryRefusal().isEmpty()) {
             isRecoveryProposed = true;
-            LogCommand.RecoverFromStores command = new RecoveryPlan(partitions, reports)
-                    .createCommand(leadership.getTerm(), context.random().nextLong(), storedLockWitness);
+            var plan = new RecoveryPlan(partitions, reports);
+            plan.listLostChoices().forEach(leadership::proposeCommand);
+            LogCommand.RecoverFromStores command =
+                    plan.createCommand(leadership.getTerm(), context.random().nextLong(), storedLockWitness);
             var positions = Arrays.stream(command.acceptance().copyPositions()).summaryStatistics();
             LOGGER.warn(
                     "continuing from the stores' copies: logPosition={} minCopyPosition={} maxCopyPosition={}",

@@ -69,6 +69,16 @@ final class HistoryTable {
                         markerPosition, Optional.of(store), markerPosition - 1, Optional.of(StopReason.BRANCH_CHOSEN)));
     }
 
+    /** Resumes the partition with the branch of {@code branchPosition}, unless it has that choice or a later one. */
+    void restoreBranch(int partition, NodeId store, long branchPosition) {
+        if (branchPosition > getHistory(partition).branchPosition()) {
+            lastBranchPosition = Math.max(lastBranchPosition, branchPosition);
+            historiesByPartition.put(
+                    partition,
+                    new PartitionHistory(branchPosition, Optional.of(store), branchPosition, Optional.empty()));
+        }
+    }
+
     byte[] takeSnapshot() {
         return CODEC.encode(listHistories());
     }

@@ -96,6 +96,10 @@ sealed interface LogCommand {
     record RecoverFromStores(AcceptRollback acceptance, List<LogWitness> incarnationStarts, LockWitness lockWitness)
             implements LogCommand {}
 
+    /** Repeats a choice that a rollback has lost and {@code store} has adopted, unless the log has a later one. */
+    @Tag(70)
+    record RestoreBranch(int partition, NodeId store, long branchPosition) implements LogCommand {}
+
     /** All that a store confirms; empty for a silent store. */
     record StoreProgress(NodeId store, List<ProgressReport.Entry> entries) {}
 }

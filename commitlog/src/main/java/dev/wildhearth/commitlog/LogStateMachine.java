@@ -172,6 +172,10 @@ final class LogStateMachine implements DecidingStateMachine {
                 starts.forEach(start -> incarnations.startIncarnation(start.position(), start.incarnation()));
                 lockWitness = witness;
             }
+            case LogCommand.RestoreBranch(int index, NodeId store, long branchPosition) -> {
+                histories.restoreBranch(index, store, branchPosition);
+                verdict.add(histories.getHistory(index).branchPosition());
+            }
             case LogCommand.SweepFences() -> sessions.sweepFences(fences);
             case LogCommand.AppendMarker(long requestId) -> {
                 partitions.appendMarker(0, world.partitionCount());

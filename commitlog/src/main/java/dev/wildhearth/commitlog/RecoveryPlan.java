@@ -15,8 +15,6 @@ import java.util.stream.Stream;
 
 /** The positions from which a rolled-back log can continue, according to the reports of all stores. */
 final class RecoveryPlan {
-    /** Nodes that do not report, such as backups and clients, may know positions beyond those of the stores. */
-    private static final long SKIPPED_POSITION_COUNT = 1L << 32;
 
     private final PartitionTable partitions;
     private final Map<NodeId, ProgressReport> reports;
@@ -75,12 +73,23 @@ final class RecoveryPlan {
         return Optional.empty();
     }
 
+    /** Returns the commands that restore the choices after the log's position. */
+    List<LogCommand.RestoreBranch> listLostChoices() {
+        return reports.entrySet().stream()
+                .flatMap(report -> report.getValue().branches().stream()
+                        .filter(branch -> branch.position() > partitions.getPosition())
+                        .map(branch ->
+                                new LogCommand.RestoreBranch(branch.partition(), report.getKey(), branch.position())))
+                .toList();
+    }
+
     LogCommand.RecoverFromStores createCommand(int term, long incarnation, LockWitness storedLockWitness) {
         long lastPosition = reports.values().stream()
                 .mapToLong(ProgressReport::getLastPosition)
                 .reduce(partitions.getPosition(), Math::max);
         return new LogCommand.RecoverFromStores(
-                new LogCommand.AcceptRollback(term, incarnation, lastPosition + SKIPPED_POSITION_COUNT, copyPositions),
+                new LogCommand.AcceptRollback(
+                        term, incarnation, lastPosition + LogWitness.SKIPPED_POSITION_COUNT, copyPositions),
                 listRecoveredStarts(),
                 createLockWitness(incarnation, storedLockWitness));
     }

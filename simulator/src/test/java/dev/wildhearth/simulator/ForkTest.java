@@ -19,6 +19,7 @@ import dev.wildhearth.runtime.NodeId;
 import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.ComparisonOperator;
+import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.fault.RowDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
@@ -272,6 +273,34 @@ class ForkTest {
 
         new UndoOperator(cluster.servers).revertEdits(UndoSelection.ofPlayers(List.of(thief.getPlayerId())));
 
+        assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptedRollbackOfLogKeepsChoice(boolean doesLogKeepStop) throws IOException {
+        PlayerClient thief = cluster.logIn(findPlayerInOtherPartition(100));
+        startSecondBranch();
+        cluster.saveEdit(player, Town.installChest(CHEST, 30, 0));
+        cluster.saveEdit(thief, WITHDRAWAL);
+        var disks = new DiskDamage(cluster.servers);
+        intactStores.forEach(ClusterNode::ensureRunning);
+        waitUntilStopped(StopReason.FORKED);
+        if (doesLogKeepStop) {
+            cluster.runMillis(1000);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::takeBackup);
+        }
+        chooseBranch(intactStores.getFirst());
+        cluster.servers.waitUntilReplicated();
+        cluster.saveEdit(thief, Actions.exchangeItems(CHEST, null, TestCluster.createStone(3)));
+        waitUntilFlushed();
+
+        cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+        LogRollbackTest.acceptRollback(cluster, false);
+        cluster.runMillis(10_000);
+
+        assertThat(fetchStatus().stoppedPartitions()).isEmpty();
+        new UndoOperator(cluster.servers).revertEdits(UndoSelection.ofPlayers(List.of(thief.getPlayerId())));
         assertThat(cluster.countItems(player, CHEST)).isEqualTo(5);
     }
 

@@ -552,7 +552,7 @@ class LogRollbackTest {
         cluster.servers.getNodes().forEach(ClusterNode::ensureRunning);
     }
 
-    private static void rollBackWithWitness(DiskDamage disks, ClusterNode node) {
+    static void rollBackWithWitness(DiskDamage disks, ClusterNode node) {
         disks.rollBackDisk(node);
         deleteWitnessFile(node);
     }

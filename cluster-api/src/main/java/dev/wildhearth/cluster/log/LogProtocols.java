@@ -12,7 +12,7 @@ public final class LogProtocols {
             Protocol.of("log-feed", 5, FeedRequest.class, FeedMessage.class, Role.CHUNKSTORE);
 
     public static final Protocol<ProgressReport, LeaderMessage> PROGRESS =
-            Protocol.of("log-progress", 4, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
+            Protocol.of("log-progress", 5, ProgressReport.class, LeaderMessage.class, Role.CHUNKSTORE);
 
     public static final Protocol<LogWitness, LeaderMessage> PARTITIONS = Protocol.of(
             "log-partitions",

@@ -16,6 +16,21 @@ public record LogWitness(long position, long incarnation) {
     /** Stands for the incarnations of positions that an accepted rollback has skipped. Stores may have some of them. */
     public static final long LOST_INCARNATION = 1;
 
+    /**
+     * The positions that an accepted rollback skips beyond those of all stores. Nodes that do not report, such as backups and
+     * clients, may know some of them.
+     */
+    public static final long SKIPPED_POSITION_COUNT = 1L << 32;
+
+    /** Returns whether an accepted rollback has skipped {@code position}, and no store had it then. */
+    static boolean isDiscardedPosition(List<LogWitness> incarnationStarts, long position) {
+        return findIncarnation(incarnationStarts, position) == LOST_INCARNATION
+                && incarnationStarts.stream()
+                        .anyMatch(start -> start.position > position
+                                && start.position - position <= SKIPPED_POSITION_COUNT
+                                && start.incarnation != LOST_INCARNATION);
+    }
+
     /** {@code incarnationStarts} has the first position of each known incarnation, in ascending order. */
     public static long findIncarnation(List<LogWitness> incarnationStarts, long position) {
         for (int index = incarnationStarts.size() - 1; index >= 0; index--) {

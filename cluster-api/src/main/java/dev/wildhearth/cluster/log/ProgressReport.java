@@ -10,9 +10,18 @@ import java.util.Optional;
  * @param epoch the leader ignores a report of another epoch, which a later report may have overtaken
  * @param witness the last position that the store has received
  * @param isFlushed whether no copy has received a position beyond that of its entry
+ * @param branches the operator's choices that the copies reflect
  */
 public record ProgressReport(
-        long epoch, LogWitness witness, RecoveryState recoveryState, boolean isFlushed, List<Entry> entries) {
+        long epoch,
+        LogWitness witness,
+        RecoveryState recoveryState,
+        boolean isFlushed,
+        List<Entry> entries,
+        List<Branch> branches) {
+    /** The copy of {@code partition} has the branch that was chosen at {@code position}. */
+    public record Branch(int partition, long position) {}
+
     /** What a store says about one copy. */
     public enum Kind {
         /** The copy is complete and durable up to the entry's position. */

@@ -19,6 +19,7 @@ final class ProgressReporter {
     private static final Duration MAX_REPORT_INTERVAL = Duration.ofMillis(500);
 
     private final Map<Integer, ProgressReport.Entry> entriesByPartition = new TreeMap<>();
+    private final Map<Integer, ProgressReport.Branch> branchesByPartition = new TreeMap<>();
     private final LeaderConnection<ProgressReport, LeaderMessage> leader;
     private final WitnessFile witnessFile;
     private final IntToLongFunction receivedPositions;
@@ -39,6 +40,10 @@ final class ProgressReporter {
     void putEntry(int partition, ProgressReport.Kind kind, long position) {
         entriesByPartition.put(partition, new ProgressReport.Entry(partition, kind, position));
         pacer.requestRun();
+    }
+
+    void putBranch(int partition, long branchPosition) {
+        branchesByPartition.put(partition, new ProgressReport.Branch(partition, branchPosition));
     }
 
     /** Stops confirming a copy that the store may delete, so that it cannot count if the partition returns. */
@@ -70,7 +75,12 @@ final class ProgressReporter {
         boolean isFlushed = entries.stream()
                 .allMatch(entry -> receivedPositions.applyAsLong(entry.partition()) <= entry.position());
         leader.send(new ProgressReport(
-                leader.getEpoch(), witnessFile.getWitness(), witnessFile.getRecoveryState(), isFlushed, entries));
+                leader.getEpoch(),
+                witnessFile.getWitness(),
+                witnessFile.getRecoveryState(),
+                isFlushed,
+                entries,
+                List.copyOf(branchesByPartition.values())));
         entriesByPartition.replaceAll((partition, entry) -> entry.kind() == ProgressReport.Kind.COPY_STARTED
                 ? new ProgressReport.Entry(partition, ProgressReport.Kind.COPYING, 0)
                 : entry);

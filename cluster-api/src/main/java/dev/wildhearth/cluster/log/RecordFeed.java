@@ -22,6 +22,9 @@ public interface RecordFeed {
         /** The log no longer has the next records, and the partition is no longer followed. Copy it from a peer. */
         void onTruncated(int partition);
 
+        /** The copy has records that an accepted rollback has discarded, and the partition is no longer followed. */
+        default void onHistoryDiscarded(int partition) {}
+
         /** Precedes every event at or after {@code branchPosition}, and may be repeated. */
         default void onBranchChosen(int partition, long branchPosition) {}
     }
@@ -45,6 +48,9 @@ public interface RecordFeed {
 
     /** Like {@link #reportFlushed}, for a copy that needs the later records but must not count as a confirmation. */
     void reportUnverified(int partition, long position);
+
+    /** Reports that this store's copy reflects the choice at {@code branchPosition}, which a rolled-back log may lack. */
+    default void reportBranch(int partition, long branchPosition) {}
 
     /** Ends the reports, and makes durable what the store knows of the log's history. */
     default void stopReports(Runnable onStopped) {

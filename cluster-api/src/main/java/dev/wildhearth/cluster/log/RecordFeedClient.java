@@ -112,6 +112,11 @@ public final class RecordFeedClient implements RecordFeed {
     }
 
     @Override
+    public void reportBranch(int partition, long branchPosition) {
+        reporter.putBranch(partition, branchPosition);
+    }
+
+    @Override
     public ComparisonLog getComparisonLog() {
         return comparisonLog;
     }
@@ -211,6 +216,16 @@ public final class RecordFeedClient implements RecordFeed {
         }
     }
 
+    /** A disk that was absent when a rollback was accepted can be ahead of all copies from which the log has continued. */
+    private void cancelDiscardedHistories(RecoveryState state) {
+        for (Subscription subscription : new ArrayList<>(subscriptions.values())) {
+            if (LogWitness.isDiscardedPosition(state.incarnationStarts(), subscription.position)) {
+                unfollowPartition(subscription.partition);
+                listener.onHistoryDiscarded(subscription.partition);
+            }
+        }
+    }
+
     private void deliverWatermarks(FeedMessage message) {
         var laggingPartitions = new BitSet();
         message.laggingPartitions().forEach(laggingPartitions::set);
@@ -244,7 +259,10 @@ public final class RecordFeedClient implements RecordFeed {
             replicaPosition = OptionalLong.of(message.position());
             highestReplicaPosition = Math.max(highestReplicaPosition, message.position());
             witnessFile.advanceWitness(new LogWitness(message.position(), message.incarnation()));
-            message.recoveryState().ifPresent(witnessFile::advanceRecoveryState);
+            message.recoveryState().ifPresent(state -> {
+                witnessFile.advanceRecoveryState(state);
+                cancelDiscardedHistories(state);
+            });
             for (PartitionHistory.Entry entry : message.histories()) {
                 if (subscriptions.containsKey(entry.partition())) {
                     listener.onBranchChosen(entry.partition(), entry.history().branchPosition());

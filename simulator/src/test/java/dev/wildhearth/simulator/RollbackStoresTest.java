@@ -1,0 +1,115 @@
+package dev.wildhearth.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.wildhearth.client.Actions;
+import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.Role;
+import dev.wildhearth.simulator.cluster.ClusterNode;
+import dev.wildhearth.simulator.cluster.ComparisonOperator;
+import dev.wildhearth.simulator.cluster.SimulationSettings;
+import dev.wildhearth.simulator.fault.DiskDamage;
+import dev.wildhearth.simulator.workload.PlayerClient;
+import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.world.ResourceId;
+import dev.wildhearth.world.WorldSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The stores' part in an accepted rollback of the commit log. */
+class RollbackStoresTest {
+    private static final Position CHEST = Town.CHESTS.getFirst();
+
+    /** The store was empty during the acceptance, and only its old disk has the lost edit. */
+    @Test
+    void replacesReturningCopyOfLostHistory() throws IOException {
+        try (var cluster = new TestCluster()) {
+
+            var emptyDisks = new DiskDamage(cluster.servers);
+            WorldSettings world = cluster.servers.getSettings().world();
+            int chestPartition =
+                    world.getPartition(TestCluster.toBlockPosition(CHEST).getChunkId());
+            List<ClusterNode> stores = cluster
+                    .fetchLogStatus(new ComparisonOperator(cluster.servers))
+                    .partitionMap()
+                    .assignments()
+                    .get(chestPartition)
+                    .servingStores()
+                    .stream()
+                    .map(cluster.servers::getNode)
+                    .toList();
+            ClusterNode advancedStore = stores.getFirst();
+            // A delta that does not fit the player's record would cause a comparison of its partition.
+            long playerId = LongStream.range(1, 100)
+                    .filter(id -> world.getPartition(ResourceId.ofPlayer(id)) != chestPartition)
+                    .findFirst()
+                    .orElseThrow();
+            PlayerClient player = cluster.logIn(playerId);
+            cluster.saveEdit(player, Town.installChest(CHEST, 5, 0));
+            cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
+            cluster.runMillis(10_000);
+            var disks = new DiskDamage(cluster.servers);
+            cluster.servers.getNodes(Role.CHUNKSTORE).stream()
+                    .filter(store -> !store.equals(advancedStore))
+                    .forEach(ClusterNode::losePower);
+            cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
+            cluster.runMillis(10_000);
+            disks.takeBackup(advancedStore);
+
+            player.getSdk().close();
+            cluster.servers.getNodes().forEach(ClusterNode::losePower);
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+            LogRollbackTest.rollBackWithWitness(emptyDisks, advancedStore);
+            LogRollbackTest.acceptRollback(cluster, false);
+            cluster.servers.waitUntilReplicated();
+            disks.rollBackDisk(advancedStore);
+            advancedStore.ensureRunning();
+            cluster.runMillis(5000);
+            cluster.servers.waitUntilReplicated();
+            stores.getLast().crashProcess();
+
+            cluster.runMillis(1000);
+            PlayerClient newPlayer = cluster.logIn(playerId);
+            cluster.saveEdit(newPlayer, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
+            assertThat(cluster.countItems(newPlayer, CHEST)).isEqualTo(3);
+        }
+    }
+
+    /** No store has every partition. */
+    @ParameterizedTest
+    @CsvSource({"6, 0", "6, 20", "9, 0", "9, 20"})
+    void continuesFromManyRunningStores(int storeCount, int idleMillis) throws IOException {
+        SimulationSettings defaults = SimulationSettings.DEFAULTS;
+        try (var cluster = new TestCluster(new SimulationSettings(
+                defaults.replicaCount(),
+                storeCount,
+                defaults.workerCount(),
+                defaults.world(),
+                defaults.consensus(),
+                defaults.lock(),
+                defaults.commitLog(),
+                defaults.chunkStore(),
+                defaults.worker(),
+                defaults.gateway()))) {
+            PlayerClient player = cluster.logIn(1);
+            var disks = new DiskDamage(cluster.servers);
+            for (int count = 0; count < 20; count++) {
+                cluster.saveEdit(player, Town.changeAllChunks());
+            }
+            cluster.runMillis(idleMillis);
+
+            cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+            LogRollbackTest.acceptRollback(cluster, false);
+            cluster.runMillis(20_000);
+
+            assertThat(cluster.fetchLogStatus(new ComparisonOperator(cluster.servers))
+                            .waitReason())
+                    .isEmpty();
+            cluster.saveEdit(cluster.logIn(2), Town.changeAllChunks());
+        }
+    }
+}
