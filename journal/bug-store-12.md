@@ -11,4 +11,4 @@ Found by the model-run tester `repair`.
 **Cost.** None measured.
 
 **Tests.** `WriteFailureTest.requiresFreeSpaceInProportionToUnflushedWrites`, which checks the amount; the suite has no small
-volume.
+volume. It fails with the former amount, and the tester's script passes on a real volume.

@@ -15,7 +15,7 @@ stores. The gateway disconnects the players of a stopped partition with the reas
 **Still open.** A missing file, or damage in both its data and its index, still damages its whole key range. Files of earlier
 releases have no copy until a compaction replaces them. Two copies that have really lost rows still need an operator.
 
-That last step has no safe automatic form. Take two runs in which stores B and C lose rows. In the first, A is right. In the
+That last step has no automatic form without a risk, although [a review](exceptions-stores.md#the-argument-of-store-15) found that this is a policy and no impossibility. Take two runs in which stores B and C lose rows. In the first, A is right. In the
 second, A has an old row with valid checksums, and the right one was among the lost rows. No surviving store holds a second opinion
 on that row, and its edit may have left the log and the audit trail. So an automatic rule does the same in both runs. If it copies
 A, the second run ends with three equal copies that confirm the old row to every read and comparison, and the repair has
