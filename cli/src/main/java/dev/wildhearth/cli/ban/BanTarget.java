@@ -6,6 +6,7 @@ import dev.wildhearth.cli.DirectoryOption;
 import dev.wildhearth.cluster.edit.BanClient;
 import dev.wildhearth.cluster.placement.PlacementClient;
 import dev.wildhearth.launcher.Cluster;
+import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.NodeContext;
 import dev.wildhearth.runtime.config.ConfigurationException;
 import dev.wildhearth.runtime.node.NodeRuntime;
@@ -35,7 +36,7 @@ final class BanTarget {
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException("invalid option: " + e.getMessage(), e);
         } catch (ExecutionException e) {
-            throw new IOException(requireNonNull(e.getCause()).getMessage(), e);
+            throw new ClusterException(requireNonNull(e.getCause()).getMessage(), e);
         }
     }
 }
