@@ -7,6 +7,7 @@ plug-in passes slow work to a thread. One edit whose task threw ended its worker
 
 **Fix.** A thread that plug-in code creates inherits a mark, and its exception is only logged. So is one in the common pool. The engine
 also rejects an edit whose exception throws an `Error` from `getMessage`, which had replaced the session.
+[rule-21](bug-rule-21.md) replaced the mark.
 
 **Loading and commit callbacks.** No input of a player or plug-in was found that reaches an exception there. A load uses only an image that a
 majority of the stores agrees on, and the commit callbacks use no plug-in value but machine labels and messages, which are validated or

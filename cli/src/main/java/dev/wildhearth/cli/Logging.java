@@ -16,6 +16,7 @@ import ch.qos.logback.core.rolling.RollingFileAppender;
 import ch.qos.logback.core.rolling.SizeBasedTriggeringPolicy;
 import ch.qos.logback.core.spi.ContextAwareBase;
 import ch.qos.logback.core.util.FileSize;
+import dev.wildhearth.runtime.os.NodeThreads;
 import java.nio.file.Path;
 import java.util.function.Consumer;
 import org.slf4j.LoggerFactory;
@@ -123,6 +124,10 @@ public final class Logging extends ContextAwareBase implements Configurator {
         appender.setNeverBlock(true);
         appender.addAppender(target);
         appender.start();
+        // Logback takes no thread factory.
+        Thread.getAllStackTraces().keySet().stream()
+                .filter(thread -> thread.getName().startsWith("AsyncAppender-Worker"))
+                .forEach(NodeThreads::registerThread);
         return appender;
     }
 }

@@ -2,7 +2,6 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Failures;
 import dev.wildhearth.cli.Logging;
-import dev.wildhearth.cli.plugin.PluginThreads;
 import dev.wildhearth.launcher.ClassArchive;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.NodeId;
@@ -14,6 +13,7 @@ import dev.wildhearth.runtime.config.NodeConfig;
 import dev.wildhearth.runtime.node.NodeRuntime;
 import dev.wildhearth.runtime.os.HeapReservation;
 import dev.wildhearth.runtime.os.LoopPinner;
+import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.transport.NameResolution;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -65,13 +65,9 @@ public final class NodeMain {
 
         var replacement = new ProcessReplacement(flags);
         Consumer<Throwable> failureHandler = failure -> haltAfterFailure(failure, replacement);
-        Thread.setDefaultUncaughtExceptionHandler((_, failure) -> {
-            if (PluginThreads.isCurrentThreadOfPlugin() && !(failure instanceof OutOfMemoryError)) {
-                LOGGER.warn("a plug-in's thread has ended with an exception", failure);
-            } else {
-                failureHandler.accept(failure);
-            }
-        });
+        NodeThreads.registerThread(Thread.currentThread());
+        Thread.setDefaultUncaughtExceptionHandler(
+                new ThreadFailureHandler(failureHandler, replacement::onProcessDamaged));
         var runtime = new NodeRuntime(
                 directory,
                 node.id(),
@@ -86,7 +82,8 @@ public final class NodeMain {
                         directory, settings, runtime.getContext(), runtime.getFileMonitor(), replacement)::createServer)
                 .join();
         runtime.bindPorts(server);
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> stopServer(runtime, server), "shutdown"));
+        Runtime.getRuntime()
+                .addShutdownHook(NodeThreads.registerThread(new Thread(() -> stopServer(runtime, server), "shutdown")));
         if (node.id().role() == Role.WORKER) {
             replacement.startThreads(() -> handOverWork(runtime, server));
         }

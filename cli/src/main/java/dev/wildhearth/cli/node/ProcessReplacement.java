@@ -2,6 +2,7 @@ package dev.wildhearth.cli.node;
 
 import dev.wildhearth.cli.Logging;
 import dev.wildhearth.cli.plugin.RuleFaultListener;
+import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.os.ProcessImage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -58,8 +59,8 @@ final class ProcessReplacement implements RuleFaultListener {
     /** Must be called by a thread that is not pinned, because the new process inherits its processors. */
     void startThreads(Runnable handover) {
         heapReserve = new byte[RESERVE_BYTES];
-        Thread.ofPlatform().name("handover").daemon().start(() -> handOverOnRequest(handover));
-        replacementThread = Thread.ofPlatform().name("replacement").daemon().start(this::replaceOnRequest);
+        NodeThreads.startDaemon("handover", () -> handOverOnRequest(handover));
+        replacementThread = NodeThreads.startDaemon("replacement", this::replaceOnRequest);
     }
 
     @Override

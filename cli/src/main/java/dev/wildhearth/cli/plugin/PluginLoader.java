@@ -43,7 +43,6 @@ public final class PluginLoader {
         for (Path jar : jars) {
             urls.add(jar.toUri().toURL());
         }
-        PluginThreads.markCurrentThread(true);
         try {
             return new RuleRegistry(loadPlugins(urls, blockingRuleIds, watchdog));
         } catch (Throwable e) {
@@ -54,8 +53,6 @@ public final class PluginLoader {
                                     e,
                                     e.getCause() == null ? "" : ": " + e.getCause()),
                     e);
-        } finally {
-            PluginThreads.markCurrentThread(false);
         }
     }
 

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs the calls of one plug-in rule. A call that times out or exhausts the heap is rejected, and the rule is then
- * suspended for its caller (see {@link SuspendedCallers}), so that repeated requests cannot occupy the worker.
+ * suspended (after a timeout, see {@link SuspendedCallers}), so that repeated requests cannot occupy the worker.
  *
  * <p>A call normally runs on the event loop, which it can block for good. An isolated call runs on a {@link RuleThread},
  * which can be abandoned, and takes tens of microseconds longer. It is used wherever blocking is likely. An edit that has
@@ -65,7 +65,7 @@ final class RuleGuard {
     private long remainingIsolatedCallCount;
     private int deferralCount;
 
-    /** The rule may retain what it allocates, so all further calls in this process have the short limit. */
+    /** The rule may retain what it allocates, which no time limit bounds, so it is suspended for all callers. */
     private volatile boolean hasExhaustedHeap;
 
     /** {@code hasBlocked} is whether the rule has blocked the process that this one replaced. */
@@ -96,9 +96,9 @@ final class RuleGuard {
 
     /** Returns the limit of the call, and throws if {@code caller} is suspended. */
     private TimeLimit requireRunnable(RuleCaller caller) {
-        TimeLimit limit = !abandonedCalls.isEmpty() && isBlockedByAbandonedCall(caller)
+        TimeLimit limit = hasExhaustedHeap || (!abandonedCalls.isEmpty() && isBlockedByAbandonedCall(caller))
                 ? TimeLimit.ZERO
-                : selectSuspensions(caller).selectLimit(caller, !hasExhaustedHeap);
+                : selectSuspensions(caller).selectLimit(caller);
         if (limit == TimeLimit.ZERO) {
             // A step is deferred, because another machine or block may have caused the suspension.
             throw caller.isRequest()
@@ -138,14 +138,12 @@ final class RuleGuard {
     private <A, R, E extends Exception> @Nullable R runTimed(
             RuleTimer timer, TimeLimit limit, int usedCheckCount, A argument, Call<A, R, E> call) throws E {
         timer.startCall(ruleId, usedCheckCount, limit == TimeLimit.SHORT);
-        PluginThreads.markCurrentThread(true);
         try {
             return call.runWith(argument);
         } catch (OutOfMemoryError e) {
             timer.recordOutOfMemory();
             throw e;
         } finally {
-            PluginThreads.markCurrentThread(false);
             if (!timer.tryFinishCall()) {
                 if (timer.hasAllocatedTooMuch()) {
                     throw suspendAfterHeapExhaustion();

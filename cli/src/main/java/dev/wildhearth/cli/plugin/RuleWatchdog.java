@@ -1,6 +1,7 @@
 package dev.wildhearth.cli.plugin;
 
 import dev.wildhearth.runtime.config.HeapBudget;
+import dev.wildhearth.runtime.os.NodeThreads;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
@@ -32,12 +33,7 @@ final class RuleWatchdog {
         }
         isStarted = true;
         heapReserve = new byte[(int) HeapBudget.limitBytes(MAX_RESERVE_BYTES, 16)];
-        // It would otherwise inherit the mark of PluginThreads.
-        Thread.ofPlatform()
-                .name("rule-watchdog")
-                .daemon()
-                .inheritInheritableThreadLocals(false)
-                .start(this::checkTimers);
+        NodeThreads.startDaemon("rule-watchdog", this::checkTimers);
     }
 
     RuleTimer getEventLoopTimer() {
@@ -48,7 +44,7 @@ final class RuleWatchdog {
     RuleThread getIdleThread() {
         if (currentThread == null || currentThread.isAbandoned()) {
             currentThread = new RuleThread(new RuleTimer(_ -> listener.onProcessDamaged()));
-            currentThread.start();
+            NodeThreads.registerThread(currentThread).start();
             threads.add(currentThread);
         }
         return currentThread;

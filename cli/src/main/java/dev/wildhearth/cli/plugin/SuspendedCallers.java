@@ -86,14 +86,13 @@ final class SuspendedCallers {
         abortBudget.addDebt(INTERVAL_PER_ABORT, nowNanos);
     }
 
-    /** {@code allowsFullLimit} is false if no caller may use {@link TimeLimit#FULL}. */
-    TimeLimit selectLimit(RuleCaller caller, boolean allowsFullLimit) {
-        if (allowsFullLimit && timeoutsByCaller.isEmpty()) {
+    TimeLimit selectLimit(RuleCaller caller) {
+        if (timeoutsByCaller.isEmpty()) {
             return TimeLimit.FULL;
         }
         long nowNanos = clock.getAsLong();
         removeExpiredFaults(nowNanos);
-        if (allowsFullLimit && !timeoutBudget.isExhausted(nowNanos) && !isGroupSuspended(caller, nowNanos)) {
+        if (!timeoutBudget.isExhausted(nowNanos) && !isGroupSuspended(caller, nowNanos)) {
             return TimeLimit.FULL;
         }
         Fault abort = abortsByCaller.get(caller);

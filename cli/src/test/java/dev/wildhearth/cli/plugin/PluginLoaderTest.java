@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.api.GamePlugin;
 import dev.wildhearth.engine.TestWorld;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Actor;
 import dev.wildhearth.world.BlockPosition;
 import dev.wildhearth.world.Outcome;
@@ -23,6 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class PluginLoaderTest {
     private static final Actor ACTOR = new Actor(1, new BlockPosition(0, 220, 0), List.of());
+    private static final Actor OTHER_ACTOR = new Actor(2, ACTOR.position(), List.of());
 
     /** String literals are interned, so a plug-in can name this object. */
     private static final Object LOCK = "wildhearth test lock";
@@ -178,25 +180,30 @@ class PluginLoaderTest {
         assertThat(world.countPlayerItems(1, 1)).isEqualTo(2);
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
-                "System.out.print(new long[Integer.MAX_VALUE].length);",
-                "synchronized (\"wildhearth test lock\") {}"
-            })
-    void runsRuleForOtherPlayersAfterFaultThatDamagesTheProcess(String statement) throws IOException {
-        Path markerFile = Files.createFile(directory.resolve("faulty"));
-        TestWorld world = loadPlugin("if (new java.io.File(\"%s\").exists()) { %s }".formatted(markerFile, statement));
-        synchronized (LOCK) {
-            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).status())
-                    .isEqualTo(Outcome.Status.REJECTED);
-            Files.delete(markerFile);
+    @Test
+    void runsRuleForOtherPlayersAfterCallThatIgnoresItsAbort() throws IOException {
+        assertFaultSuspendsOnlyItsCaller("synchronized (\"wildhearth test lock\") {}");
+    }
 
-            assertThat(world.runAction(new Actor(2, ACTOR.position(), List.of()), FAULTY_RULE_ID, new byte[1]))
-                    .isEqualTo(Outcome.SAVED);
-            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
-                    .startsWith("rule is suspended");
-        }
+    @Test
+    @KnownBug(id = "access-10", failure = "rule is suspended after exhausting the heap")
+    void runsRuleForOtherPlayersAfterHeapExhaustion() throws IOException {
+        assertFaultSuspendsOnlyItsCaller("System.out.print(new long[Integer.MAX_VALUE].length);");
+    }
+
+    /** The rule may retain its allocations, and each further run would then lengthen the collector's pauses. */
+    @Test
+    void preventsFurtherAllocationByRuleThatHasExhaustedTheHeap() throws IOException {
+        Path markerFile = directory.resolve("executed");
+        TestWorld world =
+                loadPlugin("new java.io.File(\"%s\").mkdir(); System.out.print(new long[Integer.MAX_VALUE].length);"
+                        .formatted(markerFile));
+        assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule exhausted the heap");
+        Files.delete(markerFile);
+
+        assertThat(world.runAction(OTHER_ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                .isEqualTo("rule is suspended after exhausting the heap: ruleId=1000");
+        assertThat(markerFile).doesNotExist();
     }
 
     @Test
@@ -226,6 +233,21 @@ class PluginLoaderTest {
 
         assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason()).startsWith("rule timed out");
         assertThat(markerFile).exists();
+    }
+
+    private void assertFaultSuspendsOnlyItsCaller(String statement) throws IOException {
+        Path markerFile = Files.createFile(directory.resolve("faulty"));
+        TestWorld world = loadPlugin("if (new java.io.File(\"%s\").exists()) { %s }".formatted(markerFile, statement));
+        synchronized (LOCK) {
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).status())
+                    .isEqualTo(Outcome.Status.REJECTED);
+            Files.delete(markerFile);
+
+            assertThat(world.runAction(OTHER_ACTOR, FAULTY_RULE_ID, new byte[1]))
+                    .isEqualTo(Outcome.SAVED);
+            assertThat(world.runAction(ACTOR, FAULTY_RULE_ID, new byte[1]).reason())
+                    .startsWith("rule is suspended");
+        }
     }
 
     /** Runs the faulty rule without its statement until its calls are no longer isolated. */

@@ -49,10 +49,24 @@ class RuleFaultsIT {
                                 case 0 -> new Thread(task).start();
                                 case 1 -> Thread.startVirtualThread(task);
                                 case 2 -> java.util.concurrent.ForkJoinPool.commonPool().execute(task);
+                                case 4 -> Thread.ofPlatform().inheritInheritableThreadLocals(false).start(task);
+                                case 5 -> runInCompletionHandler(task);
                                 default -> registrationExecutor.execute(task);
                             }
                         }
                     });
+                }
+
+                static void runInCompletionHandler(Runnable task) {
+                    try {
+                        java.nio.channels.AsynchronousFileChannel.open(java.nio.file.Path.of("/dev/null")).read(
+                                java.nio.ByteBuffer.allocate(1), 0, task, new java.nio.channels.CompletionHandler<>() {
+                                    public void completed(Integer byteCount, Runnable attachment) { attachment.run(); }
+                                    public void failed(Throwable failure, Runnable attachment) { attachment.run(); }
+                                });
+                    } catch (java.io.IOException e) {
+                        throw new java.io.UncheckedIOException(e);
+                    }
                 }
 
                 public byte[] decodePayload(byte[] payload) {
@@ -100,7 +114,7 @@ class RuleFaultsIT {
     }
 
     @ParameterizedTest
-    @ValueSource(bytes = {0, 1, 2, 3})
+    @ValueSource(bytes = {0, 1, 2, 3, 4, 5})
     void survivesUncaughtExceptionInThreadOfPlugin(byte threadKind) {
         WildhearthClient player = cluster.connectPlayer(10 + threadKind);
 

@@ -75,7 +75,7 @@ class SuspendedCallersTest {
         healthyRestrictionMillis = 0;
         for (long endMillis = nowMillis + duration.toMillis(); nowMillis < endMillis; nowMillis += POLL_MILLIS) {
             for (int playerId = 1; playerId <= callerCount; playerId++) {
-                TimeLimit limit = callers.selectLimit(createCaller(playerId), true);
+                TimeLimit limit = callers.selectLimit(createCaller(playerId));
                 if (limit == TimeLimit.FULL) {
                     nowMillis += TIMEOUT_MILLIS;
                     timeoutCount++;
@@ -86,7 +86,7 @@ class SuspendedCallersTest {
                     callers.recordAbort(createCaller(playerId));
                 }
             }
-            TimeLimit healthyLimit = callers.selectLimit(HEALTHY_CALLER, true);
+            TimeLimit healthyLimit = callers.selectLimit(HEALTHY_CALLER);
             healthySuspensionMillis += healthyLimit == TimeLimit.ZERO ? POLL_MILLIS : 0;
             healthyRestrictionMillis += healthyLimit == TimeLimit.FULL ? 0 : POLL_MILLIS;
         }

@@ -8,6 +8,7 @@ import dev.wildhearth.runtime.ConnectionHandler;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.config.HeapBudget;
 import dev.wildhearth.runtime.os.AffinityGroup;
+import dev.wildhearth.runtime.os.NodeThreads;
 import dev.wildhearth.runtime.transport.NativeTransport;
 import dev.wildhearth.runtime.transport.PacedIoHandler;
 import io.netty.bootstrap.ServerBootstrap;
@@ -29,7 +30,6 @@ import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolConfig;
 import io.netty.handler.codec.http.websocketx.WebSocketServerProtocolHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import java.io.Closeable;
@@ -119,7 +119,7 @@ public final class WebSocketServer implements Closeable {
         ioThreads.forEach(ioThread -> bridges.add(new ThreadBridge((io.netty.channel.EventLoop) ioThread, logicLoop)));
         handshakeThreads = new MultiThreadIoEventLoopGroup(
                 settings.ioThreadCount(),
-                new DefaultThreadFactory("player-handshake", true),
+                NodeThreads.createFactory("player-handshake"),
                 NativeTransport.createIoHandlerFactory());
         handshakeThreads.forEach(thread -> schedulersByThread.put(
                 thread, new HandshakeScheduler(thread, createInitializer(this::initializeChannel))));

@@ -1,6 +1,5 @@
 package dev.wildhearth.runtime.os;
 
-import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadFactory;
@@ -12,7 +11,7 @@ public final class AffinityGroup {
 
     /** Returns a factory of daemon threads that belong to this group. */
     public ThreadFactory createThreadFactory(String name) {
-        var factory = new DefaultThreadFactory(name, true);
+        ThreadFactory factory = NodeThreads.createFactory(name);
         return LinuxScheduler.IS_AVAILABLE ? task -> factory.newThread(() -> runAsMember(task)) : factory;
     }
 

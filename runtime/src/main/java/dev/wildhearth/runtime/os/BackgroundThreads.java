@@ -10,11 +10,12 @@ public final class BackgroundThreads {
     /** Returns a factory of daemon threads. Their priority has an effect only with {@link #getJvmOptions}. */
     @SuppressWarnings("ThreadPriorityCheck")
     public static ThreadFactory createFactory(String name) {
-        return Thread.ofPlatform()
+        ThreadFactory factory = Thread.ofPlatform()
                 .daemon()
                 .name(name)
                 .priority(Thread.MIN_PRIORITY)
                 .factory();
+        return task -> NodeThreads.registerThread(factory.newThread(task));
     }
 
     public static void startThread(String name, Runnable task) {

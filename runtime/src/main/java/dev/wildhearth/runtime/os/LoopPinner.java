@@ -34,7 +34,7 @@ public final class LoopPinner {
     /** Starts a daemon thread. It does nothing on systems other than Linux. */
     public static void startPinning() {
         if (LinuxScheduler.IS_AVAILABLE) {
-            Thread.ofPlatform().name("loop-pinner").daemon().start(() -> new LoopPinner().runSamples());
+            NodeThreads.startDaemon("loop-pinner", () -> new LoopPinner().runSamples());
         }
     }
 

@@ -6,8 +6,8 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.EventLoop;
 import dev.wildhearth.runtime.os.AffinityGroup;
 import dev.wildhearth.runtime.os.BackgroundThreads;
+import dev.wildhearth.runtime.os.NodeThreads;
 import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
 import java.io.Closeable;
 import java.time.Duration;
@@ -110,7 +110,7 @@ public final class NettyEventLoop implements EventLoop, Closeable {
         // A single thread, such as a log's writer, alternates with the loop. A pool is for work in parallel with it.
         return createExecutor(
                 threadCount,
-                threadCount == 1 ? affinityGroup.createThreadFactory(name) : new DefaultThreadFactory(name, true));
+                threadCount == 1 ? affinityGroup.createThreadFactory(name) : NodeThreads.createFactory(name));
     }
 
     @Override
