@@ -15,6 +15,8 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -269,6 +271,43 @@ class MajorityAuditTest {
         cluster.simulation.runFor(Duration.ofSeconds(30));
 
         assertThat(scanRecords()).isEqualTo(expectedRecords);
+    }
+
+    @Test
+    @KnownBug(id = "store-29", failure = "records after the move")
+    void moveKeepsRecordsThatItsSourceHasWrong() throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+
+        startMoveFromFirstStore();
+        finishMove();
+
+        var records = new ArrayList<ByteBuffer>();
+        cluster.awaitResult(
+                cluster.admin.scanAuditTrail(AuditQuery.ALL, (_, record) -> records.add(encodeRecord(record))));
+        assertThat(records).as("records after the move").isEqualTo(expectedRecords);
+    }
+
+    /** Lets store 3 join. Its links to stores 1 and 2 are blocked during the copy, so that store 0 is the source. */
+    private void startMoveFromFirstStore() {
+        Store joiningStore = cluster.stores.get(3);
+        NodeId joiningId = joiningStore.node.getId();
+        List<Store> otherStores = cluster.stores.subList(1, 3);
+        otherStores.forEach(store -> cluster.simulation.getNetwork().blockLink(joiningId, store.node.getId()));
+        cluster.stores.forEach(store -> store.view.setJoiningStore(joiningId));
+        cluster.waitUntil(
+                () -> joiningStore.getMetric("store_partition_copies_total") == StoreCluster.WORLD.partitionCount());
+        otherStores.forEach(store -> cluster.simulation.getNetwork().unblockLink(joiningId, store.node.getId()));
+    }
+
+    /** Replaces store 1 as soon as store 3 reports its copies as flushed, as the commit log does, and stops store 1. */
+    private void finishMove() {
+        cluster.waitUntil(() -> cluster.stores.get(3).getFlushedPosition() >= 0);
+        cluster.stores.get(1).node.crash();
+        cluster.stores.forEach(store -> store.view.setStores(0, 2, 3));
+        cluster.adminView.setStores(0, 2, 3);
+        cluster.simulation.runFor(Duration.ofSeconds(30));
     }
 
     /** Commits edits, and leaves store 1 stopped, with rows that need {@code transfer}. Returns the edits' records. */

@@ -11,6 +11,7 @@ import java.util.List;
 final class MutablePartitionView implements PartitionView {
     private final List<Runnable> listeners = new ArrayList<>();
     private List<NodeId> stores;
+    private List<NodeId> joiningStores = List.of();
 
     MutablePartitionView(int... storeIndexes) {
         setStores(storeIndexes);
@@ -20,6 +21,13 @@ final class MutablePartitionView implements PartitionView {
         stores = Arrays.stream(storeIndexes)
                 .mapToObj(index -> new NodeId(Role.CHUNKSTORE, index))
                 .toList();
+        joiningStores = List.of();
+        listeners.forEach(Runnable::run);
+    }
+
+    /** Starts a move, which the next {@link #setStores} ends. */
+    void setJoiningStore(NodeId store) {
+        joiningStores = List.of(store);
         listeners.forEach(Runnable::run);
     }
 
@@ -30,7 +38,7 @@ final class MutablePartitionView implements PartitionView {
 
     @Override
     public List<NodeId> getJoiningStores(int partition) {
-        return List.of();
+        return joiningStores;
     }
 
     @Override
