@@ -18,6 +18,7 @@ import dev.wildhearth.world.Machine;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
 /** One machine that ends the auctions that are due, whether or not their players are online. */
@@ -25,6 +26,7 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
 
     private static final int PERIOD_TICKS = 20;
     private static final int MAX_AUCTIONS_PER_STEP = 16;
+    private static final long OVERDUE_MILLIS = 2000;
 
     /** Starts the machine unless it runs. It takes the first position of the world's bottom layer that has no machine. */
     static void startMachine(Transaction transaction) {
@@ -82,12 +84,29 @@ final class SettleAuctions implements Rule<byte[], MachineTransaction> {
         String firstOpenKey = Auction.getFirstIndexKey(transaction.getWallClockMillis() + 1);
         List<String> dueKeys = index.listKeys(Auction.INDEX_KEY_PREFIX).stream()
                 .takeWhile(key -> key.compareTo(firstOpenKey) < 0)
-                .limit(MAX_AUCTIONS_PER_STEP)
                 .toList();
-        for (String key : dueKeys) {
+        for (String key : selectKeys(dueKeys, transaction)) {
             index.removeValue(key);
             settleAuction(Auction.getRecordName(Auction.parseId(key)), index, transaction);
         }
+    }
+
+    /**
+     * Selects the oldest auctions. A step is atomic, so one of them can block the others, as when an undo has paused its
+     * seller. While one is overdue, every second step therefore selects a random range of up to 1, 4 or 16.
+     */
+    private static List<String> selectKeys(List<String> dueKeys, MachineTransaction transaction) {
+        String firstRecentKey = Auction.getFirstIndexKey(transaction.getWallClockMillis() - OVERDUE_MILLIS);
+        if (dueKeys.isEmpty()
+                || dueKeys.getFirst().compareTo(firstRecentKey) >= 0
+                || transaction.getTick() / PERIOD_TICKS % 2 == 0) {
+            return dueKeys.stream().limit(MAX_AUCTIONS_PER_STEP).toList();
+        }
+        var random = new SplittableRandom(transaction.getTick());
+        return dueKeys.stream()
+                .skip(random.nextInt(dueKeys.size()))
+                .limit(MAX_AUCTIONS_PER_STEP >> (2 * random.nextInt(3)))
+                .toList();
     }
 
     /** Delivers what the escrow holds, so that one incomplete auction cannot reject the step of all. */

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -107,6 +108,25 @@ class AuctionPluginTest {
         assertThat(offerFirstSlot(3)).isEqualTo(Outcome.SAVED);
 
         assertThat(placeBid(2, 9).reason()).startsWith("no record");
+    }
+
+    /** An unreadable record fails its step in the same way as a player whom an undo has paused. */
+    @Test
+    void settlesAuctionsBetweenOnesWhoseStepsFail() {
+        offerFirstSlot(2);
+        offerFirstSlot(3);
+        long lastId = Auction.readFrom(ByteBuffer.wrap(world.getLastReply())).id();
+        world.update(transaction -> Stream.of(auction.id(), lastId)
+                .forEach(id -> transaction
+                        .getRecord(Auction.getRecordName(id))
+                        .getData()
+                        .setValue("state", new byte[1])));
+        assertThat(world.countPlayerItems(2, GOLD)).isZero();
+
+        world.advanceTicks(200 + 60 * 20);
+
+        assertThat(world.countPlayerItems(2, GOLD)).isEqualTo(20);
+        assertThat(world.countPlayerItems(3, GOLD)).isZero();
     }
 
     @Test
