@@ -35,6 +35,8 @@ final class ActionModel {
     private static final Pattern LAND_CLAIM_KEY =
             Pattern.compile("wildhearth/block/\\d+/(client/claim|claims/member/.+)");
 
+    private static final int CLAIM_CHUNK_ACTION_ID = 1200;
+
     private final SentEdit edit;
     private final EditChanges changes;
     private final Location inventory;
@@ -45,12 +47,17 @@ final class ActionModel {
         inventory = Location.ofInventory(edit.playerId());
     }
 
+    static boolean isLandClaim(SentEdit edit) {
+        return edit.actionId() == CLAIM_CHUNK_ACTION_ID;
+    }
+
     /** Returns what remains of {@code effects} after the changes that {@code edit} defines are taken out. */
-    static EditChanges explainEdit(SentEdit edit, List<Effect> effects) {
+    static EditChanges explainEdit(SentEdit edit, List<Effect> effects, boolean hasLandClaims) {
         var changes = new EditChanges(effects);
         changes.getData()
                 .keySet()
-                .removeIf(key -> LAND_CLAIM_KEY.matcher(key.key()).matches());
+                .removeIf(key ->
+                        hasLandClaims && LAND_CLAIM_KEY.matcher(key.key()).matches());
         try {
             new ActionModel(edit, changes).expectAction();
             if (edit.actionId() < GameDefinitions.FIRST_PLUGIN_RULE_ID) {

@@ -21,6 +21,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -79,13 +80,18 @@ public final class Checker {
                 var observations = new SpillFile<>(Observation.class);
                 var effects = new SpillFile<>(Effect.class)) {
             var loader = new HistoryLoader(findings);
+            var hasLandClaims = new AtomicBoolean();
             runInParallel(EvidenceFiles.findFiles(directories, EvidenceFiles.HISTORY_SUFFIX), file -> {
                 try (var requestAppender = requests.createAppender();
                         var observationAppender = observations.createAppender()) {
                     loader.loadHistory(
                             file,
-                            edit -> requestAppender.appendRecord(
-                                    EditKey.of(edit).selectBucket(bucketCount), edit),
+                            edit -> {
+                                if (ActionModel.isLandClaim(edit)) {
+                                    hasLandClaims.set(true);
+                                }
+                                requestAppender.appendRecord(EditKey.of(edit).selectBucket(bucketCount), edit);
+                            },
                             observation -> observationAppender.appendRecord(
                                     context.world().getPartition(observation.resourceId()), observation));
                 }
@@ -108,7 +114,7 @@ public final class Checker {
             });
 
             runInParallel(IntStream.range(0, bucketCount).boxed().toList(), bucketIndex -> {
-                var checker = new EditChecker(context, hasAllRequests);
+                var checker = new EditChecker(context, hasAllRequests, hasLandClaims.get());
                 requests.readBucket(bucketIndex, checker::addRequest);
                 effects.readBucket(bucketIndex, checker::addEffect);
                 checker.checkEdits();

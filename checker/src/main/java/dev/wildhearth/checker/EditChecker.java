@@ -45,12 +45,14 @@ final class EditChecker {
     private final CheckContext context;
     private final Findings findings;
     private final boolean hasAllRequests;
+    private final boolean hasLandClaims;
     private final Map<EditKey, EditEvidence> edits = new LinkedHashMap<>();
     private final ItemCensus census = new ItemCensus();
     private final Map<String, Long> statistics = new HashMap<>();
 
     /** Without {@code hasAllRequests}, a stored edit that no history contains is no violation, and is not explained. */
-    EditChecker(CheckContext context, boolean hasAllRequests) {
+    EditChecker(CheckContext context, boolean hasAllRequests, boolean hasLandClaims) {
+        this.hasLandClaims = hasLandClaims;
         this.hasAllRequests = hasAllRequests;
         this.context = context;
         findings = context.findings();
@@ -156,7 +158,7 @@ final class EditChecker {
         Iterator<SentEdit> requests = candidates.iterator();
         EditChanges changes;
         do {
-            changes = ActionModel.explainEdit(requests.next(), effects);
+            changes = ActionModel.explainEdit(requests.next(), effects, hasLandClaims);
         } while (requests.hasNext() && changes.findMismatch().isPresent());
         checkExplanation(effects, changes);
     }

@@ -16,8 +16,10 @@ import static dev.wildhearth.checker.RunFixture.writeSlot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.wildhearth.checker.RunFixture.ResourceWrite;
+import dev.wildhearth.checker.format.EditStatus;
 import dev.wildhearth.checker.format.Location;
 import dev.wildhearth.checker.format.ResourceIds;
+import dev.wildhearth.checker.format.SentEdit;
 import dev.wildhearth.checker.format.Write;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.protocol.Position;
@@ -75,6 +77,9 @@ class ActionCheckTest {
     void allowsOnlyBlockDataOfLandClaimsInBuiltInAction() {
         installChestWithBlockData(createPosition(60), "claims/member/1");
         installChestWithBlockData(createPosition(61), "client/claim");
+        run.assertViolations(Invariant.ATOMICITY);
+
+        run.addRequest(new SentEdit(PLAYER_ID + 1, run.permissions, 1, 1200, new byte[0], EditStatus.UNKNOWN, 0, 10));
         run.assertValid();
 
         installChestWithBlockData(createPosition(62), "client/sign");
