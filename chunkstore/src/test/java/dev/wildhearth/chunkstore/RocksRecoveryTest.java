@@ -22,6 +22,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -169,7 +170,7 @@ class RocksRecoveryTest {
         assertReadsGeneratedTerrain();
 
         assertThat(directory.resolve("rocksdb-corrupt")).exists();
-        cluster.assertMatchesLog(store);
+        assertMatchesLogAfterRepairs();
         cluster.waitUntil(() -> !Files.exists(directory.resolve("rocksdb-corrupt")));
     }
 
@@ -219,6 +220,20 @@ class RocksRecoveryTest {
         store.restartOn(new RocksRowStore(
                 directory, StoreCluster.WORLD.partitionCount(), StoreCluster.SETTINGS.databaseMemoryBytes()));
         store.waitUntilServing();
+    }
+
+    /** An export, or a compaction during it, can find more damage. That repair ends the export's snapshot. */
+    private void assertMatchesLogAfterRepairs() {
+        store.waitUntilServing();
+        long repairCount = store.getMetric("store_repairs_total");
+        try {
+            cluster.assertMatchesLog(store);
+        } catch (CompletionException e) {
+            assertThat(store.getMetric("store_repairs_total"))
+                    .as("failure=%s", e)
+                    .isGreaterThan(repairCount);
+            assertMatchesLogAfterRepairs();
+        }
     }
 
     private void assertReadsGeneratedTerrain() {
