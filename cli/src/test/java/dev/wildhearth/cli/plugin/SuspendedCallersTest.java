@@ -31,6 +31,7 @@ class SuspendedCallersTest {
         runLoopingCallers(callers, 12, Duration.ofMinutes(5));
 
         assertThat(timeoutCount).isBetween(9, 10);
+        assertThat(abortCount).isZero();
         assertThat(healthyRestrictionMillis).isZero();
     }
 
