@@ -13,3 +13,6 @@
 **Limit.** When the true time reaches the ticks that the wrong clock has used, the machine skips them: a tick is never saved twice. Block updates are [hang-19](bug-hang-19.md).
 
 **Tests.** `MachineTickTest.machineContinuesAfterItHasPausedUnderClockThatWasAhead` failed before the fix. `MachineTicksTest` checks random clock steps.
+
+**Second attempt.** The model-run tester `x3` set the clocks 1 day ahead, back, 1 hour ahead and back. A step inside a gap discarded the part before it,
+which held the true time. Such a step now leaves a gap like any other. `MachineTicksTest.allowsStepsAfterEachClockError` failed before.

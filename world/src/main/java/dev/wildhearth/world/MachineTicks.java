@@ -38,21 +38,22 @@ record MachineTicks(int blockIndex, long lastTick, List<Gap> gaps) {
 
     /** Requires {@link #allowsStep}. */
     MachineTicks withStep(long tick, int periodTicks) {
-        if (tick < lastTick) {
-            return new MachineTicks(
-                    blockIndex,
-                    lastTick,
-                    gaps.stream()
-                            .map(gap -> gap.containsTick(tick) ? new Gap(tick, gap.endTick()) : gap)
-                            .toList());
-        }
-        if (tick - lastTick - periodTicks <= GAP_MARGIN_TICKS) {
-            return new MachineTicks(blockIndex, tick, gaps);
+        Gap currentGap =
+                gaps.stream().filter(gap -> gap.containsTick(tick)).findFirst().orElse(null);
+        long previousTick = currentGap == null ? lastTick : currentGap.startTick();
+        List<Gap> newGaps = currentGap == null
+                ? gaps
+                : gaps.stream()
+                        .map(gap -> gap.equals(currentGap) ? new Gap(tick, gap.endTick()) : gap)
+                        .toList();
+        long newLastTick = Math.max(lastTick, tick);
+        if (tick - previousTick - periodTicks <= GAP_MARGIN_TICKS) {
+            return new MachineTicks(blockIndex, newLastTick, newGaps);
         }
         return withGap(
-                tick,
-                gaps.stream().filter(gap -> !gap.isExpired(lastTick)),
-                new Gap(lastTick, tick - GAP_MARGIN_TICKS));
+                newLastTick,
+                newGaps.stream().filter(gap -> !gap.isExpired(previousTick)),
+                new Gap(previousTick, tick - GAP_MARGIN_TICKS));
     }
 
     MachineTicks withEntry(Entry entry) {

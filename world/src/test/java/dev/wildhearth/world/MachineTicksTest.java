@@ -30,6 +30,20 @@ class MachineTicksTest {
         assertThat(savedTicks).hasSizeGreaterThan(1000).noneMatch(finalTicks::allowsStep);
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"0 24 0 1 0", "2 1 0", "0 2 1 0"})
+    void allowsStepsAfterEachClockError(String offsetHours) {
+        MachineTicks ticks = MachineTicks.createInitial(7);
+        long trueTick = INITIAL_TICK;
+        for (String offset : offsetHours.split(" ")) {
+            for (int count = 0; count < 10; count++) {
+                long tick = ++trueTick + Long.parseLong(offset) * 72_000;
+                assertThat(ticks.allowsStep(tick)).as("offset=%s", offset).isTrue();
+                ticks = ticks.withStep(tick, 1);
+            }
+        }
+    }
+
     private static MachineTicks decodeEntries(MachineTicks ticks) {
         MachineTicks decodedTicks = MachineTicks.createInitial(ticks.blockIndex());
         for (MachineTicks.Entry entry : ticks.streamEntries().toList()) {
