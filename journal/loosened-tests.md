@@ -78,3 +78,34 @@ Gateways stopped resending a blocked edit, so the test no longer had duplicates.
 
 The test reverts every edit and expects a new world. The workload had gained a rule that its selection omitted. The change added that
 rule, so more edits are reverted. Seeds, faults, limits and assertions are unchanged.
+
+## Tests that follow a changed product
+
+A model that wrote neither version judged these weaker than before. No change of a test alone restores them.
+
+| Test | No longer checked | Reason |
+|---|---|---|
+| `MajorityReadTest`, two copies with one paused | A read within 300 ms; the limit is 6.3 s | That fallback was [store-21](bug-store-21.md). |
+| `HandshakeSchedulerTest` | Other addresses start handshakes while a flood exceeds the queue | Closing the flood's connections failed logins behind a proxy: [access-7](bug-access-7.md). |
+| `ContinuousBackupTest` | Edits are saved while their plug-ins are unknown | That was [backup-27](bug-backup-27.md). |
+
+## `RocksRecoveryTest.repairsDamageFoundWhileServing`
+
+It failed in most runs on a busy machine with `marker is unknown`. The test damages all files after the scrub, so its final export, or a compaction during it,
+can find more damage. That repair reopens the database and ends the export's snapshot; one run showed the count of repairs rising from 9 to 10. The export
+is now repeated only if that count has risen. A wrong result still fails at once.
+
+## The testers' scripts
+
+These need a correction for version 0.3.0. A model that wrote none of the corrections found them as strict as the originals.
+
+| Script in `repro/` | Correction |
+|---|---|
+| `backup/WorldDump.java` | `exportPage` takes a voter: `(pages, _) -> Optional.of(pages.getFirst())`. |
+| `rules/driver/Cases.java` | `createBid` sends both halves of the 64-bit auction id. |
+| `history/run` | `history-stores` omits the removed setting `worker.partition_check`. |
+| `core/cases.py` | The deposed-leader cases restore the link and inject their fault again, up to five times, if the transfer is refused. |
+| `stores/harness.py`, `repair/harness.py` | `verify_stores` and `verify_audit_trails` stop each store in turn, instead of the two others. |
+| `repair/cases.py` | `old-rows-on-two-stores` does the same. `audit-repair-with-retention` compares a read without store 1 with one without store 0. |
+
+Seven other calls of `run_on_store` in `repair/cases.py` still pause two stores, which majority reads refuse, so those cases may not reach their fault.
