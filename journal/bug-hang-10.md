@@ -12,3 +12,8 @@ The [seven overloaded runs](bug-hang-7.md) with this rule, including [one rollin
 
 The cost is that a faulty node keeps its work for 30 s instead of 3 during a shared backlog. Verdicts on replicas are unchanged, and
 a single worker that a hot group overloads can still get one.
+
+Verdicts still occur in the logins of a cold start, before any worker has a backlog: most runs of [hang-7](bug-hang-7.md) had one or two.
+The run of 61a9f49a that missed the limit, with 64 to 71 ms, had three, and 9,000 further logins under load, against 2,600 in the run that passed.
+Its slowest edits spent over half of their time between player and gateway, and under 1 ms waiting for leases or reads. Moves of players
+after false verdicts are the likely cause; that was not isolated.
