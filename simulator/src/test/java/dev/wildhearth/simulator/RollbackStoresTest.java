@@ -11,6 +11,7 @@ import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.fault.DiskDamage;
 import dev.wildhearth.simulator.workload.PlayerClient;
 import dev.wildhearth.simulator.workload.Town;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.ResourceId;
 import dev.wildhearth.world.WorldSettings;
 import java.io.IOException;
@@ -24,11 +25,20 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RollbackStoresTest {
     private static final Position CHEST = Town.CHESTS.getFirst();
 
-    /** The store was empty during the acceptance, and only its old disk has the lost edit. */
     @Test
     void replacesReturningCopyOfLostHistory() throws IOException {
-        try (var cluster = new TestCluster()) {
+        assertReturningCopyIsReplaced(false);
+    }
 
+    @Test
+    @KnownBug(id = "store-24", failure = "damaged copies of the returning store")
+    void replacesReturningCopyWhoseEditThePeersHadNotFlushed() throws IOException {
+        assertReturningCopyIsReplaced(true);
+    }
+
+    /** The store was empty during the acceptance, and only its old disk has the lost edit. */
+    private static void assertReturningCopyIsReplaced(boolean peersReceiveEdit) throws IOException {
+        try (var cluster = new TestCluster()) {
             var emptyDisks = new DiskDamage(cluster.servers);
             WorldSettings world = cluster.servers.getSettings().world();
             int chestPartition =
@@ -53,9 +63,12 @@ class RollbackStoresTest {
             cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
             cluster.runMillis(10_000);
             var disks = new DiskDamage(cluster.servers);
-            cluster.servers.getNodes(Role.CHUNKSTORE).stream()
+            List<ClusterNode> peers = cluster.servers.getNodes(Role.CHUNKSTORE).stream()
                     .filter(store -> !store.equals(advancedStore))
-                    .forEach(ClusterNode::losePower);
+                    .toList();
+            if (!peersReceiveEdit) {
+                peers.forEach(ClusterNode::losePower);
+            }
             cluster.saveEdit(player, Actions.exchangeItems(CHEST, null, TestCluster.createStone(1)));
             cluster.runMillis(10_000);
             disks.takeBackup(advancedStore);
@@ -63,13 +76,20 @@ class RollbackStoresTest {
             player.getSdk().close();
             cluster.servers.getNodes().forEach(ClusterNode::losePower);
             cluster.servers.getNodes(Role.COMMITLOG).forEach(disks::rollBackDisk);
+            if (peersReceiveEdit) {
+                // This keeps their witness files.
+                peers.forEach(disks::rollBackDisk);
+            }
             LogRollbackTest.rollBackWithWitness(emptyDisks, advancedStore);
-            LogRollbackTest.acceptRollback(cluster, false);
+            LogRollbackTest.acceptRollback(cluster, peersReceiveEdit);
             cluster.servers.waitUntilReplicated();
             disks.rollBackDisk(advancedStore);
             advancedStore.ensureRunning();
             cluster.runMillis(5000);
             cluster.servers.waitUntilReplicated();
+            assertThat(advancedStore.getMachine().getMetrics().getValue("store_damaged_copies_total"))
+                    .as("damaged copies of the returning store")
+                    .isPositive();
             stores.getLast().crashProcess();
 
             cluster.runMillis(1000);
