@@ -9,12 +9,13 @@ import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -24,7 +25,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares the audit records that copies have fetched from a peer with those of all peers. A record, or its absence, is
  * confirmed if two confirmed copies agree with it, or all peers do and none has disputed it. Once all peers have answered,
- * any other is disputed.
+ * any other is disputed. A record that two confirmed copies outvote is first replaced with theirs.
  */
 final class AuditConfirmer implements PartitionTable.Listener {
     private static final Logger LOGGER = LoggerFactory.getLogger(AuditConfirmer.class);
@@ -34,15 +35,24 @@ final class AuditConfirmer implements PartitionTable.Listener {
     /** A peer that lacked a record may fetch it, so disputed ranges are compared again with exponential backoff. */
     private static final long MIN_RECHECK_DELAY_NANOS = Duration.ofSeconds(1).toNanos();
 
+    /** Bounds the time for which a peer that is down, lags or does not serve delays a move. */
+    private static final long STALL_TIMEOUT_NANOS = Duration.ofSeconds(30).toNanos();
+
     private final StoreContext context;
     private final PeerClient client;
+    private final AuditCorrector corrector;
     private final BlockingExecutor executor;
     private final Map<Integer, Job> jobs = new TreeMap<>();
+
+    /** By peer, since when all requests have failed. It spans partitions, so that a lost store delays only the first moves. */
+    private final Map<NodeId, Long> outageStartNanos = new TreeMap<>();
+
     private int activeJobCount;
 
-    AuditConfirmer(StoreContext context, PeerClient client) {
+    AuditConfirmer(StoreContext context, PeerClient client, AuditCorrector corrector) {
         this.context = context;
         this.client = client;
+        this.corrector = corrector;
         executor = context.getLoop().createBackgroundExecutor("store-audit-confirm");
     }
 
@@ -88,6 +98,7 @@ final class AuditConfirmer implements PartitionTable.Listener {
 
         private long nextPassNanos = context.getLoop().getMonotonicNanos();
         private long nextRecheckNanos = nextPassNanos;
+        private long lastProgressNanos = nextPassNanos;
         private long recheckDelayNanos = MIN_RECHECK_DELAY_NANOS;
 
         Job(Partition partition) {
@@ -130,11 +141,31 @@ final class AuditConfirmer implements PartitionTable.Listener {
                             executor, rows -> PeerService.readDigests(context, rows, request), onResult));
         }
 
+        /** Compares the page again if {@code request} changes a record, and otherwise runs {@code onUnchanged}. */
+        void correctPage(AuditCorrector.Request request, Range range, Runnable onUnchanged) {
+            corrector.correctRecords(request, range.afterPosition(), result -> {
+                switch (result) {
+                    case CHANGED -> {
+                        LOGGER.warn(
+                                "Replaced fetched audit records that two peers contradict: partition={} range={} source={}",
+                                partition.index,
+                                range,
+                                request.source());
+                        readPage();
+                    }
+                    case UNCHANGED -> onUnchanged.run();
+                    case FAILED -> finishPass();
+                }
+            });
+        }
+
         void finishPage(PageVote vote, long endPosition, long[] disputedPositions) {
             if (partition.isClosed() || partition.isSuperseded || !partition.auditStatus.equals(vote.initialStatus)) {
                 finishPass();
                 return;
             }
+            lastProgressNanos = context.getLoop().getMonotonicNanos();
+            partition.isAuditComparisonStalled = false;
             Range range = remainingRanges.remove();
             AuditStatus status = partition.auditStatus.withRange(
                     new Range(range.table(), range.afterPosition(), endPosition, State.CONFIRMED));
@@ -157,7 +188,10 @@ final class AuditConfirmer implements PartitionTable.Listener {
             if (!status.equals(partition.auditStatus)) {
                 partition.auditStatus = status;
                 RowChange change = status.toChange(partition.index);
-                context.storage().submitCommand(rows -> rows.writeChanges(List.of(change)), () -> {});
+                partition.auditStatusWriteCount++;
+                context.storage()
+                        .submitCommand(
+                                rows -> rows.writeChanges(List.of(change)), () -> partition.auditStatusWriteCount--);
             }
             if (endPosition < range.endPosition()) {
                 remainingRanges.addFirst(range.withPositions(endPosition, range.endPosition()));
@@ -171,11 +205,25 @@ final class AuditConfirmer implements PartitionTable.Listener {
 
         void finishPass() {
             long nowNanos = context.getLoop().getMonotonicNanos();
+            updateStallFlag(nowNanos);
             remainingRanges.clear();
             nextPassNanos = nowNanos + CHECK_INTERVAL.toNanos();
             nextRecheckNanos = nowNanos + recheckDelayNanos;
             activeJobCount--;
             startJobs();
+        }
+
+        /** The timeout runs only while nothing else prevents a move from finishing. */
+        private void updateStallFlag(long nowNanos) {
+            if (!partition.isCounted()) {
+                lastProgressNanos = nowNanos;
+            }
+            long stallStartNanos = context.getPeers(partition.index).stream()
+                    .mapToLong(peer -> outageStartNanos.getOrDefault(peer, nowNanos))
+                    .reduce(lastProgressNanos, Math::min);
+            partition.isAuditComparisonStalled = partition.isCounted()
+                    && partition.hasPendingAuditRecords()
+                    && nowNanos - stallStartNanos > STALL_TIMEOUT_NANOS;
         }
     }
 
@@ -186,7 +234,7 @@ final class AuditConfirmer implements PartitionTable.Listener {
         private final AuditStatus initialStatus;
         private final AuditDigests ownPage;
         private final List<NodeId> peers;
-        private final List<AuditDigests> peerPages = new ArrayList<>();
+        private final Map<NodeId, AuditDigests> peerPages = new LinkedHashMap<>();
         private int responseCount;
         private boolean isFinished;
 
@@ -203,7 +251,12 @@ final class AuditConfirmer implements PartitionTable.Listener {
             for (NodeId peer : peers) {
                 client.sendRequest(peer, request, response -> {
                     responseCount++;
-                    findPage(response, range).ifPresent(peerPages::add);
+                    if (response instanceof PeerProtocol.Digests) {
+                        outageStartNanos.remove(peer);
+                    } else {
+                        outageStartNanos.putIfAbsent(peer, context.getLoop().getMonotonicNanos());
+                    }
+                    findPage(response, range).ifPresent(page -> peerPages.put(peer, page));
                     tryFinish();
                 });
             }
@@ -219,7 +272,7 @@ final class AuditConfirmer implements PartitionTable.Listener {
             }
             boolean hasAllPages = peerPages.size() == peers.size();
             if (hasAllPages
-                    || peerPages.stream()
+                    || peerPages.values().stream()
                                     .filter(page -> page.ranges().isEmpty())
                                     .count()
                             >= REQUIRED_CONFIRMATION_COUNT) {
@@ -231,7 +284,9 @@ final class AuditConfirmer implements PartitionTable.Listener {
                         .toArray();
                 if (hasAllPages || disputedPositions.length == 0) {
                     isFinished = true;
-                    job.finishPage(this, endPosition, disputedPositions);
+                    Runnable finishPage = () -> job.finishPage(this, endPosition, disputedPositions);
+                    findCorrection(disputedPositions)
+                            .ifPresentOrElse(request -> job.correctPage(request, range, finishPage), finishPage);
                     return;
                 }
             }
@@ -241,10 +296,37 @@ final class AuditConfirmer implements PartitionTable.Listener {
             }
         }
 
+        /** Selects the first peer that has outvoted one of {@code disputedPositions}, and all that it has outvoted. */
+        private Optional<AuditCorrector.Request> findCorrection(long[] disputedPositions) {
+            long trimmedPosition = job.partition.auditTrail.getTrimmedPosition(range.table());
+            for (Map.Entry<NodeId, AuditDigests> entry : peerPages.entrySet()) {
+                var positions = new TreeSet<Long>();
+                for (long position : disputedPositions) {
+                    if (position > trimmedPosition && hasMajorityRecord(entry.getValue(), position)) {
+                        positions.add(position);
+                    }
+                }
+                if (!positions.isEmpty()) {
+                    return Optional.of(
+                            new AuditCorrector.Request(job.partition, range.table(), entry.getKey(), positions));
+                }
+            }
+            return Optional.empty();
+        }
+
+        private boolean hasMajorityRecord(AuditDigests page, long position) {
+            return page.containsRecord(position)
+                    && peerPages.values().stream()
+                                    .filter(other -> other.getState(position) == State.CONFIRMED
+                                            && other.matchesAt(position, page))
+                                    .count()
+                            >= REQUIRED_CONFIRMATION_COUNT;
+        }
+
         private boolean isConfirmed(long position) {
             int matchCount = 0;
             int confirmationCount = 0;
-            for (AuditDigests page : peerPages) {
+            for (AuditDigests page : peerPages.values()) {
                 State state = page.getState(position);
                 if (state != State.DISPUTED && page.matchesAt(position, ownPage)) {
                     matchCount++;
@@ -259,7 +341,7 @@ final class AuditConfirmer implements PartitionTable.Listener {
         }
 
         private Stream<AuditDigests> streamPages() {
-            return Stream.concat(Stream.of(ownPage), peerPages.stream());
+            return Stream.concat(Stream.of(ownPage), peerPages.values().stream());
         }
     }
 }

@@ -5,9 +5,11 @@ import dev.wildhearth.chunkstore.audit.AuditReader;
 import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.storage.Damage;
 import dev.wildhearth.chunkstore.storage.RowChange;
+import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.runtime.BlockingExecutor;
 import dev.wildhearth.runtime.NodeId;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -61,19 +63,16 @@ final class AuditRepairer {
             context.storage()
                     .submitRead(
                             executor,
-                            rows -> {
-                                Optional<AuditReader> reader =
-                                        new PartitionScanner(rows, partition.index).openAuditTrail();
-                                return reader.isEmpty()
-                                        ? Optional.<AuditReader.Gap>empty()
-                                        : reader.get()
-                                                .findGap(
-                                                        range.table(),
-                                                        afterPosition,
-                                                        range.firstKey(),
-                                                        range.lastKey());
-                            },
+                            rows -> findGap(rows, afterPosition),
                             result -> result.ifPresent(gap -> gap.ifPresentOrElse(this::fillGap, onDone)));
+        }
+
+        /** Blocks. */
+        private Optional<AuditReader.Gap> findGap(RowReader rows, long afterPosition) throws IOException {
+            Optional<AuditReader> reader = new PartitionScanner(rows, partition.index).openAuditTrail();
+            return reader.isEmpty()
+                    ? Optional.empty()
+                    : reader.get().findGap(range.table(), afterPosition, range.firstKey(), range.lastKey());
         }
 
         private void fillGap(AuditReader.Gap gap) {
@@ -125,8 +124,17 @@ final class AuditRepairer {
                     range.table(), partition.index, key, new AuditBlock(gap.afterPosition(), records).encode());
             partition.auditStatus = partition.auditStatus.withRange(
                     new AuditStatus.Range(range.table(), gap.afterPosition(), key, AuditStatus.State.PENDING));
-            List<RowChange> changes = List.of(change, partition.auditStatus.toChange(partition.index));
-            context.storage().submitCommand(rows -> rows.writeChanges(changes), () -> findNextGap(key));
+            RowChange statusChange = partition.auditStatus.toChange(partition.index);
+            context.storage()
+                    .submitWrite(
+                            rows -> {
+                                // AuditCorrector may have filled a part of the gap, and blocks must not overlap.
+                                boolean isSameGap =
+                                        findGap(rows, gap.afterPosition()).equals(Optional.of(gap));
+                                rows.writeChanges(isSameGap ? List.of(change, statusChange) : List.of(statusChange));
+                                return isSameGap ? key : gap.afterPosition();
+                            },
+                            nextPosition -> nextPosition.ifPresent(this::findNextGap));
         }
     }
 }

@@ -70,7 +70,7 @@ public final class ChunkStoreServer implements Server {
         manager = new PartitionManager(context, follower, peerClient, generation);
         var damageHandler = new DamageHandler(
                 context, peerClient, new PeerConfirmer(context, follower::getLogPosition), generation);
-        new AuditConfirmer(context, peerClient).start();
+        new AuditConfirmer(context, peerClient, new AuditCorrector(context, peerClient, snapshots)).start();
         var hasher = new CopyHasher(context, snapshots);
         var trust = new CopyTrust(context, follower.getComparisonLog(), damageHandler, follower::reportFlush);
         comparisons = new ComparisonService(context, follower.getComparisonLog(), snapshots, hasher, trust);

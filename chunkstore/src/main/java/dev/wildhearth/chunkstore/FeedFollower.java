@@ -176,13 +176,22 @@ final class FeedFollower implements RecordFeed.Listener, PartitionTable.Listener
             feed.reportBranch(partition.index, partition.status.branchPosition());
         }
         if (!partition.isClosed() && !partition.isTruncated) {
-            if (partition.isCounted()) {
+            if (partition.isCounted() && !isDelayingMove(partition)) {
                 feed.reportFlushed(partition.index, partition.flushedPosition);
             } else {
                 feed.reportUnverified(partition.index, partition.flushedPosition);
             }
         }
         updateFlowControl();
+    }
+
+    /** A joining copy may need the store that it replaces to outvote its source's audit records. */
+    private boolean isDelayingMove(Partition partition) {
+        return (partition.hasPendingAuditRecords() || partition.auditStatusWriteCount > 0)
+                && !partition.isAuditComparisonStalled
+                && !context.partitionView()
+                        .getServingStores(partition.index)
+                        .contains(context.node().nodeId());
     }
 
     @Override

@@ -36,6 +36,12 @@ final class Partition {
     GenerationState generation;
     AuditStatus auditStatus = AuditStatus.CONFIRMED;
 
+    /** Whether {@link AuditConfirmer} has timed out on the next pending records, because a peer is down or lags. */
+    boolean isAuditComparisonStalled;
+
+    /** The results of {@link AuditConfirmer} that are in {@link #auditStatus}, but not durable yet. */
+    int auditStatusWriteCount;
+
     /** These three decide {@link #isServed}, so they change through {@link PartitionTable#applyChange}. */
     CopyStatus status = CopyStatus.INITIAL;
 

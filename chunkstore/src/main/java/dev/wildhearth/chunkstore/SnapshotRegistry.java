@@ -144,13 +144,22 @@ final class SnapshotRegistry implements PartitionTable.Listener {
         releaseSnapshot(partition, Kind.MARKER, markerPosition);
     }
 
+    /** Makes later {@link Kind#SCAN} scans of {@code partition} include every completed write. */
+    void releaseScanSnapshots(Partition partition) {
+        releaseSnapshots(partition, Kind.SCAN);
+    }
+
     @Override
     public void onClosed(Partition partition) {
         for (Kind kind : Kind.values()) {
-            SequencedMap<Long, Entry> byPosition = entries.remove(new Key(partition, kind));
-            if (byPosition != null) {
-                byPosition.values().forEach(this::releaseEntry);
-            }
+            releaseSnapshots(partition, kind);
+        }
+    }
+
+    private void releaseSnapshots(Partition partition, Kind kind) {
+        SequencedMap<Long, Entry> byPosition = entries.remove(new Key(partition, kind));
+        if (byPosition != null) {
+            byPosition.values().forEach(this::releaseEntry);
         }
     }
 

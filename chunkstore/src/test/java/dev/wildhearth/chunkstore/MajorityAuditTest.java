@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.wildhearth.chunkstore.StoreCluster.Store;
 import dev.wildhearth.chunkstore.audit.AuditBlock;
+import dev.wildhearth.chunkstore.audit.AuditStatus;
 import dev.wildhearth.chunkstore.comparison.CopyStatus;
 import dev.wildhearth.chunkstore.storage.MemoryRowStore;
 import dev.wildhearth.chunkstore.storage.Row;
@@ -16,7 +17,6 @@ import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -273,20 +273,97 @@ class MajorityAuditTest {
         assertThat(scanRecords()).isEqualTo(expectedRecords);
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void moveKeepsRecordsThatItsSourceHasWrong(WrongBlock kind) throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        writeWrongBlock(cluster.stores.getFirst(), kind);
+
+        startMoveFromFirstStore();
+        // The joining store keeps the snapshot of this read, which precedes the correction.
+        cluster.stores.get(3).waitUntilServing();
+        cluster.readAuditPositions(cluster.stores.get(3), AuditQuery.ofPositions(0, 10));
+        finishMove();
+
+        assertThat(readChanges(10).records())
+                .map(MajorityAuditTest::encodeRecord)
+                .isEqualTo(expectedRecords);
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
+    }
+
     @Test
-    @KnownBug(id = "store-29", failure = "records after the move")
-    void moveKeepsRecordsThatItsSourceHasWrong() throws IOException {
+    void moveKeepsRecordsIfTheDecidingStoreRestarts() throws IOException {
         commitEdits();
         List<ByteBuffer> expectedRecords = scanRecords();
         writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+        Store decidingStore = cluster.stores.get(2);
+        decidingStore.node.crash();
+        startMoveFromFirstStore();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+        assertThat(cluster.stores.get(3).feed.flushedPositions).doesNotContainKey(PARTITION);
+
+        decidingStore.restartOn(decidingStore.rows);
+        finishMove();
+
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
+    }
+
+    @Test
+    void moveWaitsForAuditComparison() throws IOException {
+        commitEdits();
+        startMoveFromFirstStore();
+
+        cluster.waitUntil(() -> cluster.stores.get(3).feed.flushedPositions.containsKey(PARTITION));
+
+        assertThat(readAuditStatus(cluster.stores.get(3))).isEqualTo(AuditStatus.CONFIRMED);
+    }
+
+    @Test
+    void moveFinishesIfNoTwoCopiesAgree() throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+        writeWrongBlock(cluster.stores.get(1), WrongBlock.ALTERED_TIME);
 
         startMoveFromFirstStore();
         finishMove();
 
-        var records = new ArrayList<ByteBuffer>();
-        cluster.awaitResult(
-                cluster.admin.scanAuditTrail(AuditQuery.ALL, (_, record) -> records.add(encodeRecord(record))));
-        assertThat(records).as("records after the move").isEqualTo(expectedRecords);
+        assertOnlyWrongRecordIsMissing(expectedRecords);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void moveFinishesAfterTimeoutIfTheDecidingStoreIsDown(int storeIndex) throws IOException {
+        commitEdits();
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+        cluster.stores.get(storeIndex).node.crash();
+
+        startMoveFromFirstStore();
+
+        cluster.waitUntil(() -> cluster.stores.get(3).getFlushedPosition() >= 0);
+        assertThat(readAuditStatus(cluster.stores.get(3)).hasPendingRecords(0, 10))
+                .isTrue();
+    }
+
+    @Test
+    void moveFinishesAfterTimeoutIfTheDecidingStoreLags() throws IOException {
+        cluster.stores.get(1).feed.isStalled = true;
+        IntStream.range(0, 10).forEach(index -> cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(index, 2)));
+        cluster.simulation.runFor(Duration.ofSeconds(2));
+        cluster.log.truncateTo(cluster.log.getPosition());
+        writeWrongBlock(cluster.stores.getFirst(), WrongBlock.ALTERED_DELTA);
+        Store joiningStore = cluster.stores.get(3);
+
+        startMoveFromFirstStore();
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(joiningStore.feed.flushedPositions).doesNotContainKey(PARTITION);
+        cluster.waitUntil(() -> joiningStore.getFlushedPosition() >= 0);
+    }
+
+    private static AuditStatus readAuditStatus(Store store) throws IOException {
+        return AuditStatus.readFrom(store.rows, PARTITION);
     }
 
     /** Lets store 3 join. Its links to stores 1 and 2 are blocked during the copy, so that store 0 is the source. */
@@ -370,8 +447,12 @@ class MajorityAuditTest {
     }
 
     private StoreAdminProtocol.AuditPage readChanges() {
-        return cluster.awaitResult(cluster.admin.readChanges(
-                new StoreAdminProtocol.ReadChanges(PARTITION, 0, cluster.log.getPosition(), 0)));
+        return readChanges(cluster.log.getPosition());
+    }
+
+    private StoreAdminProtocol.AuditPage readChanges(long endPosition) {
+        return cluster.awaitResult(
+                cluster.admin.readChanges(new StoreAdminProtocol.ReadChanges(PARTITION, 0, endPosition, 0)));
     }
 
     private static ByteBuffer encodeRecord(AuditRecord record) {

@@ -6,6 +6,8 @@ import dev.wildhearth.codec.ByteReader;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.codec.DecodingException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
@@ -52,6 +54,26 @@ public record AuditBlock(long previousPosition, List<AuditRecord> records) {
         } catch (DecodingException _) {
             return Optional.empty();
         }
+    }
+
+    public boolean isLinked() {
+        return previousPosition != UNLINKED;
+    }
+
+    public boolean containsRecord(AuditRecord record) {
+        return records.stream()
+                .anyMatch(other -> other.position() == record.position()
+                        && other.wallClockMillis() == record.wallClockMillis()
+                        && Arrays.equals(other.deltas(), record.deltas()));
+    }
+
+    /** Returns a block that has {@code record} instead of any other at its position. */
+    public AuditBlock withRecord(AuditRecord record) {
+        var newRecords = new ArrayList<>(records);
+        newRecords.removeIf(other -> other.position() == record.position());
+        newRecords.add(record);
+        newRecords.sort(Comparator.comparingLong(AuditRecord::position));
+        return new AuditBlock(previousPosition, newRecords);
     }
 
     public byte[] encode() {

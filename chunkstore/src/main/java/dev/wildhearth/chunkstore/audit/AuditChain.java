@@ -82,6 +82,10 @@ public final class AuditChain {
         return new Summary(trimmedPosition, List.copyOf(segments));
     }
 
+    long getTrimmedPosition() {
+        return trimmedPosition;
+    }
+
     boolean hasSegments() {
         return !segments.isEmpty();
     }

@@ -8,6 +8,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * The hashes of one page of an audit chain, whatever the status of its records.
@@ -22,6 +23,10 @@ public record AuditDigests(long[] positions, long[] hashes, long endPosition, Li
     /** Blocks. */
     public static AuditDigests readFrom(AuditReader reader, Table table, long afterPosition, ResourceHasher hasher)
             throws IOException {
+        // A corrected record is confirmed after its write, so only an earlier read of the status covers its old
+        // version.
+        List<AuditStatus.Range> initialRanges =
+                AuditStatus.readFrom(reader.rows(), reader.partition()).ranges();
         AuditReader.Page page = reader.readChain(table, afterPosition, PAGE_BYTES);
         // A fetched block is written together with its range, so a later read of the status cannot miss that range.
         List<AuditStatus.Range> ranges =
@@ -32,7 +37,8 @@ public record AuditDigests(long[] positions, long[] hashes, long endPosition, Li
                         .mapToLong(record -> hasher.hashRow(record.wallClockMillis(), record.deltas()))
                         .toArray(),
                 page.endPosition(),
-                ranges.stream()
+                Stream.concat(ranges.stream(), initialRanges.stream())
+                        .distinct()
                         .filter(range ->
                                 range.table() == table && range.overlapsPositions(afterPosition, page.endPosition()))
                         .toList());
@@ -54,6 +60,10 @@ public record AuditDigests(long[] positions, long[] hashes, long endPosition, Li
                 ranges.stream()
                         .filter(range -> range.state() == AuditStatus.State.DISPUTED)
                         .mapToLong(AuditStatus.Range::endPosition));
+    }
+
+    public boolean containsRecord(long position) {
+        return findHash(position).isPresent();
     }
 
     /** Returns whether both pages have the same record at {@code position}, or neither has one. */

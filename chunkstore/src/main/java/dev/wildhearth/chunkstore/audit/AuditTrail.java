@@ -52,6 +52,11 @@ public final class AuditTrail {
         return getUnflushedBytes() - startBytes;
     }
 
+    /** Returns the position up to which the retention has deleted the records of {@code table}. */
+    public long getTrimmedPosition(Table table) {
+        return (table == Table.AUDIT ? playerChain : machineChain).getTrimmedPosition();
+    }
+
     public long getUnflushedBytes() {
         return playerChain.getUnflushedBytes() + machineChain.getUnflushedBytes();
     }
