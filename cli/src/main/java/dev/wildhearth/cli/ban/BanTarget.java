@@ -36,7 +36,8 @@ final class BanTarget {
         } catch (IllegalArgumentException e) {
             throw new ConfigurationException("invalid option: " + e.getMessage(), e);
         } catch (ExecutionException e) {
-            throw new ClusterException(requireNonNull(e.getCause()).getMessage(), e);
+            throw new ClusterException(
+                    String.valueOf(requireNonNull(e.getCause()).getMessage()), e);
         }
     }
 }
