@@ -35,7 +35,7 @@ class MachineTicksTest {
     void allowsStepsAfterEachClockError(String offsetHours) {
         MachineTicks ticks = MachineTicks.createInitial(7);
         long trueTick = INITIAL_TICK;
-        for (String offset : offsetHours.split(" ")) {
+        for (String offset : offsetHours.split(" ", -1)) {
             for (int count = 0; count < 10; count++) {
                 long tick = ++trueTick + Long.parseLong(offset) * 72_000;
                 assertThat(ticks.allowsStep(tick)).as("offset=%s", offset).isTrue();
