@@ -7,7 +7,7 @@ was down. `audit` and `undo` then failed, even for an edit that both running sto
 
 **Fix.** It omits pending records, as it does disputed ones, and the result says up to where it is incomplete.
 
-**Limit.** `backup follow` still waits if it needs a pending record, of which only one independent copy is available. It would take an omission for a
+**Still open.** `backup follow` still waits if it needs a pending record, of which only one independent copy is available. It would take an omission for a
 permanent gap. Its alert fires, and `--start-with-full` continues without that record.
 
-**Test.** `MajorityAuditTest.scansLaterRecordsWhileFetchedOnesWaitForAPeer`, which failed before the fix.
+**Test.** `MajorityAuditTest.scansLaterRecordsWhileFetchedOnesWaitForAPeer`, which failed before the fix. `readsChangesWhileFetchedOnesWaitForAPeer` is an expected failure.

@@ -17,6 +17,7 @@ import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
 import dev.wildhearth.runtime.NodeId;
+import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -230,6 +231,18 @@ class MajorityAuditTest {
         cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(0, 3));
 
         assertRecordsAreMissing(fetchedRecords, List.of(cluster.log.getPosition()));
+    }
+
+    @Test
+    @KnownBug(id = "store-28", failure = "no majority of copies agrees")
+    void readsChangesWhileFetchedOnesWaitForAPeer() {
+        Store receiver = cluster.stores.get(1);
+        List<ByteBuffer> expectedRecords = prepareTransfer(Transfer.REPLAY);
+        cluster.stores.get(2).node.crash();
+        receiver.restartOn(receiver.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+
+        assertThat(readChanges().records()).map(MajorityAuditTest::encodeRecord).isEqualTo(expectedRecords);
     }
 
     @Test
