@@ -6,6 +6,7 @@ import dev.wildhearth.client.Action;
 import dev.wildhearth.client.Actions;
 import dev.wildhearth.client.ClientSettings;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.runtime.Role;
 import dev.wildhearth.simulator.cluster.ClusterNode;
 import dev.wildhearth.simulator.cluster.SimulationSettings;
 import dev.wildhearth.simulator.workload.PlayerClient;
@@ -64,6 +65,21 @@ class CpuStarvationTest {
     @KnownBug(id = "hang-8", failure = "failed edit count")
     void savesAllEditsAfterPowerLossOnBusyCores() {
         restartNodesAfterPowerLoss();
+        throttleNodes(Duration.ofMillis(25), Duration.ofMillis(100));
+
+        assertAllEditsAreSaved();
+    }
+
+    /** As in the benchmark's cold start, the replicas keep running, and share the saturated cores. */
+    @Test
+    @KnownBug(id = "hang-7", failure = "failed edit count")
+    void savesAllEditsAfterColdStartOnBusyCores() {
+        List<ClusterNode> restartedNodes = cluster.servers.getNodes().stream()
+                .filter(node -> !List.of(Role.LOCK, Role.COMMITLOG)
+                        .contains(node.getMachine().getId().role()))
+                .toList();
+        restartedNodes.forEach(ClusterNode::losePower);
+        restartedNodes.forEach(ClusterNode::ensureRunning);
         throttleNodes(Duration.ofMillis(25), Duration.ofMillis(100));
 
         assertAllEditsAreSaved();
