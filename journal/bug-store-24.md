@@ -16,8 +16,8 @@ served, and is replaced once two peers have confirmed theirs.
 **Limit.** The store knows the last 192 changes of the log's leader. An older rollback is not recognized, nor, after `--accept-partial-edits`, a copy that is ahead of
 its peers but behind another partition. Such a copy is outvoted in reads, and replaced by the next comparison.
 
-**Still open.** The model-run tester `x3` showed the limit without that option. If the other stores had received the lost edit but not flushed it, their witnesses
-cover its position, so the copy is not recognized. No wrong answer followed, but with another store down the chunk was unavailable. A fix needs each partition's
+**Still open.** The model-run testers `x3` and `x4` showed the limit without that option. If the other stores had received the lost edit but not flushed it, their witnesses
+cover its position, so the copy is not recognized. No wrong answer followed, but with another store down the chunk was unavailable, and with the third emptied, partitions stopped. A fix needs each partition's
 continuation position in the recovery state that stores receive; it was not attempted. `replacesReturningCopyWhoseEditThePeersHadNotFlushed` is an expected failure.
 
 **Tests.** `RollbackStoresTest.replacesReturningCopyOfLostHistory` failed without the fix.

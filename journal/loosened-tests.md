@@ -93,7 +93,8 @@ A model that wrote neither version judged these weaker than before. No change of
 
 It failed in most runs on a busy machine with `marker is unknown`. The test damages all files after the scrub, so its final export, or a compaction during it,
 can find more damage. That repair reopens the database and ends the export's snapshot; one run showed the count of repairs rising from 9 to 10. The export
-is now repeated only if that count has risen. A wrong result still fails at once.
+is now repeated only after that error, if that count has risen, and at most once per damaged file. A wrong result still fails at once.
+A model that wrote neither version asked for those bounds.
 
 ## The testers' scripts
 

@@ -165,12 +165,13 @@ class RocksRecoveryTest {
     void repairsDamageFoundWhileServing() throws IOException {
         startStore();
         cluster.simulation.runFor(Duration.ofSeconds(1));
+        int damagedFileCount = listFiles(".sst").size();
         damageFiles(".sst", 0.9);
 
         assertReadsGeneratedTerrain();
 
         assertThat(directory.resolve("rocksdb-corrupt")).exists();
-        assertMatchesLogAfterRepairs();
+        assertMatchesLogAfterRepairs(damagedFileCount);
         cluster.waitUntil(() -> !Files.exists(directory.resolve("rocksdb-corrupt")));
     }
 
@@ -223,7 +224,7 @@ class RocksRecoveryTest {
     }
 
     /** An export, or a compaction during it, can find more damage. That repair ends the export's snapshot. */
-    private void assertMatchesLogAfterRepairs() {
+    private void assertMatchesLogAfterRepairs(int maxRetryCount) {
         store.waitUntilServing();
         long repairCount = store.getMetric("store_repairs_total");
         try {
@@ -232,7 +233,9 @@ class RocksRecoveryTest {
             assertThat(store.getMetric("store_repairs_total"))
                     .as("failure=%s", e)
                     .isGreaterThan(repairCount);
-            assertMatchesLogAfterRepairs();
+            assertThat(e).hasMessageContaining("marker is unknown");
+            assertThat(maxRetryCount).isPositive();
+            assertMatchesLogAfterRepairs(maxRetryCount - 1);
         }
     }
 
