@@ -110,3 +110,7 @@ These need a correction for version 0.3.0. A model that wrote none of the correc
 | `repair/cases.py` | `old-rows-on-two-stores` does the same. `audit-repair-with-retention` compares a read without store 1 with one without store 0. |
 
 Seven other calls of `run_on_store` in `repair/cases.py` still pause two stores, which majority reads refuse, so those cases may not reach their fault.
+
+The `history` cases failed their final check of nearby players in two runs, and are unchanged. In the run that was analyzed, each of the 17 missing pairs
+had a player whom a redirect had moved less than 0.8 s earlier, while restarted gateways were filling. A client's set is chosen once a second,
+as in 0.2.0, and the check assumes that nobody moves at that moment. No position was wrong.
