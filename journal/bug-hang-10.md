@@ -17,3 +17,8 @@ Verdicts still occur in the logins of a cold start, before any worker has a back
 The run of 61a9f49a that missed the limit, with 64 to 71 ms, had three, and 9,000 further logins under load, against 2,600 in the run that passed.
 Its slowest edits spent over half of their time between player and gateway, and under 1 ms waiting for leases or reads. Moves of players
 after false verdicts are the likely cause; that was not isolated.
+
+Of eight later cold starts, at f3c077ef and at 99dade94 with the attempts of [hang-8](bug-hang-8.md), at least two had a verdict, on a worker and on a gateway, 10 and 12 s after
+the nodes' start. A node is exempt only for 8 s. The run with the worker's verdict failed no measured edit, and a run without any verdict failed 4.9%, so these verdicts do not
+explain the failed edits. Exempting nodes during a wave of logins was not tried: the wave is inferred from a growing total of players, which a slow
+gateway's late report could also cause.

@@ -1,6 +1,6 @@
 # hang-7: a backlog that does not drain
 
-**Partly fixed.** The backlog of a cold start now drains, also in 16 GiB. Edits still time out during its first 20 to 40 s.
+**Partly fixed.** The backlog of a cold start now drains, also in 16 GiB. Edits still time out during its first 4 s, and for up to 52 s in 16 GiB.
 
 Model-run benchmarks of the release found it: `standard.yaml` with `jvm.memory_limit_bytes=16GiB` failed up to 78% of its edits.
 
@@ -86,7 +86,15 @@ from which the gateways' p99 stayed below 1 s. Runs with a duration were stopped
 | 12 | 8a61ee58 | 16 GiB, land claims | 40 s | `failed_fraction` 0, but `outcome_max_ms` is infinite; worst p99 1.2 s; two sessions expired in the warm-up |
 | 13 | 61a9f49a | Default heaps | 10 s | No edit failed, but the worst p99 was **71 ms**; see [hang-10](bug-hang-10.md) |
 
+[The manual](../docs/performance.md) has the later runs.
+
+Machine 12's infinite `outcome_max_ms` was no edit without a result. A player's edit with an infinite outcome always counts in `failed_fraction`, which
+was 0. The only other source is a *saved* machine step above the last bound of the workers' histogram, 10 s. This follows from the code; that run's report
+was not kept. An edit without a result makes a run invalid, and none of the later runs had one.
+
 ## Open
+
+Workers without the optimizing compiler [failed no edit](bug-hang-8.md#the-cause-is-compilation) in two cold starts, but miss the steady latency limit.
 
 Compilers take 2 to 2.5 of the 16 cores for the first 30 s, and the steady load needs 12 with the default heaps and 14.5 in 16 GiB. Up to
 25,000 edits so expire in the unmeasured warm-up, and in 16 GiB the latency limits are missed. `CpuStarvationTest` models the saturated

@@ -19,6 +19,23 @@ the edits, with a p99 of 4.4 s. Latency exceeded 100 ms only while workers resta
 
 A second run gave workers' compilers the normal priority, without gain: 117 edits took over 10 s, with 1.4 cores of steal time. It showed the load of
 each worker. After the last batch had stopped, two workers that were under 25 s old ran 6,100 and 8,300 edits/s, on a third of a core each,
-while three of the second batch ran 400 to 700 each. So shares still rise too slowly when five of eight live workers have a full one.
+while three of the second batch ran 400 to 700 each.
+
+## The cause is compilation
+
+**Wrong guess: that shares rise too slowly.** Each row is one run of the warm-up and the whole restart, at 99dade94 with the default heaps, on
+an idle 32-core machine. All invariants held, and every edit got a result.
+
+| Attempt | Failed edits | p99 | Missed machine steps | Slowest 1% of the worst class in workers' queues |
+|---|--:|--:|--:|--:|
+| All returning workers get full shares unless most *listed* workers have one | 0.014% | 2.6 s | 20,911 | 4.4 s |
+| Every new worker gets its full share at once | 0.034% | 4.2 s | 24,358 | 4.1 s |
+| Unchanged shares; workers run with `-XX:TieredStopAtLevel=1` | 0 | 633 ms | 8,155 | 0.5 s |
+
+None was adopted. The first also failed `spreadsLoadOverLiveWorkersDuringRollingRestart`.
+
+The third removes the optimizing compiler's work, and the profiling code that a new worker runs until then. But workers then need 4.5 cores for
+`standard.yaml`, and all servers 12.9 instead of about 11.7. That run missed 11 limits, with a worst p99 of 66 ms. In 16 GiB the servers already use 14.7 to 15.1 of 16
+cores, so as a default it could make a temporary backlog permanent; that was not measured. Starting the optimizing compiler late, one worker at a time, was not tried.
 
 Nothing was tried for the total power loss, which `CpuStarvationTest` still shows as an expected failure.
