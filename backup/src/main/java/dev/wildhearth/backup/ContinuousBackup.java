@@ -2,6 +2,7 @@ package dev.wildhearth.backup;
 
 import dev.wildhearth.cluster.log.LogHead;
 import dev.wildhearth.cluster.log.LogWitness;
+import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.runtime.disk.DurableFiles;
 import dev.wildhearth.runtime.disk.ProcessLock;
@@ -83,7 +84,8 @@ public final class ContinuousBackup implements AutoCloseable {
     }
 
     /**
-     * Prunes the backup, starts a full backup if one is due, and saves the new changes.
+     * Prunes the backup, starts a full backup if one is due, and saves the new changes. It also starts one if only an
+     * unavailable store can confirm those changes; a later call continues from it.
      *
      * @param hostTime this host's time, which can only postpone pruning
      * @return the position and time up to which the series is complete
@@ -103,13 +105,16 @@ public final class ContinuousBackup implements AutoCloseable {
         }
         pruneFiles(head, hostTime);
         Duration fullAge = Duration.between(fullBackups.getLast().getManifest().getCreationTime(), head.getTime());
-        if (runningFullBackup == null && fullAge.abs().compareTo(schedule.fullInterval()) >= 0) {
-            Path directory = series.selectFullDirectory();
-            runningFullBackup = executor.submit(() -> source.writeFullBackup(directory, headWitness));
+        if (fullAge.abs().compareTo(schedule.fullInterval()) >= 0) {
+            startFullBackup(headWitness);
         }
         try {
             writer.saveChanges(fullBackups, head);
         } catch (ClusterException e) {
+            if (e.getCause() instanceof UnconfirmedRecordsException) {
+                // The available stores have one independent copy of these changes, but a majority for the resources.
+                startFullBackup(headWitness);
+            }
             // The changes may stay unavailable until a full backup succeeds.
             collectFullBackupResult();
             throw e;
@@ -129,7 +134,15 @@ public final class ContinuousBackup implements AutoCloseable {
         lock.close();
     }
 
-    /** If the scheduled full backup has ended, allows the next one and throws its exception, if any. */
+    /** Does nothing until the result of the previous one has been collected. */
+    private void startFullBackup(LogWitness predecessor) {
+        if (runningFullBackup == null) {
+            Path directory = series.selectFullDirectory();
+            runningFullBackup = executor.submit(() -> source.writeFullBackup(directory, predecessor));
+        }
+    }
+
+    /** If the started full backup has ended, allows the next one and throws its exception, if any. */
     private void collectFullBackupResult() throws IOException, InterruptedException {
         Future<Manifest> fullBackup = runningFullBackup;
         if (fullBackup != null && fullBackup.isDone()) {

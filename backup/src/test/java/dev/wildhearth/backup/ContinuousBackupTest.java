@@ -25,7 +25,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -278,6 +280,36 @@ class ContinuousBackupTest {
     }
 
     @Test
+    void continuesFromNewFullBackupWhileChangesAreUnconfirmed() throws Exception {
+        world.appendBatches(10);
+        world.unconfirmedPosition = 30;
+        try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
+            updateSeriesUntil(backup, () -> series.listFullBackups().size() > 1);
+            world.appendBatches(5);
+            updateSeriesUntil(backup, () -> series.hasChangesAt(40));
+            assertRestores(series.findLatestPoint(), 40);
+            assertThatThrownBy(() -> series.findPoint(30)).hasMessageContaining("gap");
+
+            world.unconfirmedPosition = 0;
+            updateSeriesUntil(backup, () -> series.hasChangesAt(30));
+        }
+        assertRestores(series.findPoint(30), 30);
+        assertThat(series.listFullBackups()).hasSize(2);
+    }
+
+    @Test
+    void startsNoFullBackupForOtherReadFailures() throws Exception {
+        world.appendBatches(10);
+        world.unavailablePosition = 30;
+        var fullBackupCount = new AtomicInteger();
+        world.onFullBackup = fullBackupCount::incrementAndGet;
+
+        assertThatThrownBy(this::updateSeries).isInstanceOf(ClusterException.class);
+
+        assertThat(fullBackupCount).hasValue(0);
+    }
+
+    @Test
     void restoresTimeAfterClocksWereAheadOnce() throws Exception {
         world.appendBatches(2);
         world.logClockOffset = Duration.ofDays(8);
@@ -514,6 +546,20 @@ class ContinuousBackupTest {
     private void updateSeries() throws IOException, InterruptedException {
         try (ContinuousBackup backup = openBackup(FOREVER, FOREVER)) {
             backup.updateSeries(world.getTime(world.fetchPosition()));
+        }
+    }
+
+    /** Repeats failed updates, as {@code backup follow} does. */
+    private static void updateSeriesUntil(ContinuousBackup backup, Callable<Boolean> condition) throws Exception {
+        Instant deadline = Instant.now().plusSeconds(60);
+        String lastFailure = "none";
+        while (!condition.call()) {
+            assertThat(Instant.now()).as("last_failure=%s", lastFailure).isBefore(deadline);
+            try {
+                backup.updateSeries(Instant.now());
+            } catch (ClusterException e) {
+                lastFailure = e.toString();
+            }
         }
     }
 

@@ -6,6 +6,7 @@ import dev.wildhearth.cluster.store.AuditQuery;
 import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.ItemCounter;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.codec.ByteWriter;
 import dev.wildhearth.launcher.ClusterException;
 import dev.wildhearth.launcher.plugin.PluginActivation;
@@ -53,6 +54,9 @@ final class InMemoryWorld implements ChangeSource {
 
     /** Reads of changes up to this position fail as they do while a store is down. */
     volatile long unavailablePosition;
+
+    /** Reads of changes up to this position fail as they do while only a store that is down can confirm them. */
+    volatile long unconfirmedPosition;
 
     volatile boolean isLockServiceDown;
     volatile Duration logClockOffset = Duration.ZERO;
@@ -169,6 +173,9 @@ final class InMemoryWorld implements ChangeSource {
         onRead.run();
         if (request.afterPosition() < unavailablePosition) {
             throw new ClusterException("only an unavailable copy may have the changes");
+        }
+        if (request.afterPosition() < unconfirmedPosition) {
+            throw new ClusterException("no majority of copies agrees", new UnconfirmedRecordsException("unconfirmed"));
         }
         int endPosition = (int) Math.min(request.endPosition(), request.afterPosition() + 4);
         return new StoreAdminProtocol.AuditPage(

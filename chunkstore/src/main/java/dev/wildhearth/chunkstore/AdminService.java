@@ -190,7 +190,7 @@ final class AdminService {
             Partition partition, AuditQuery query, SnapshotRegistry.Scan<Response> scan, Consumer<Response> responder) {
         BooleanSupplier isPending =
                 () -> partition.auditStatus.hasPendingRecords(query.afterPosition(), query.endPosition());
-        var refusal = new Refusal("audit records from a peer are not confirmed yet: partition=" + partition.index);
+        var refusal = new StoreAdminProtocol.UnconfirmedRecords();
         if (isPending.getAsBoolean()) {
             responder.accept(refusal);
         } else {

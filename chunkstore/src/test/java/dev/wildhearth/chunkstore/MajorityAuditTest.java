@@ -16,8 +16,8 @@ import dev.wildhearth.cluster.store.AuditRecord;
 import dev.wildhearth.cluster.store.AuditScan;
 import dev.wildhearth.cluster.store.Census;
 import dev.wildhearth.cluster.store.StoreAdminProtocol;
+import dev.wildhearth.cluster.store.UnconfirmedRecordsException;
 import dev.wildhearth.runtime.NodeId;
-import dev.wildhearth.testing.KnownBug;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceId;
 import java.io.IOException;
@@ -233,16 +233,33 @@ class MajorityAuditTest {
         assertRecordsAreMissing(fetchedRecords, List.of(cluster.log.getPosition()));
     }
 
-    @Test
-    @KnownBug(id = "store-28", failure = "no majority of copies agrees")
-    void readsChangesWhileFetchedOnesWaitForAPeer() {
+    /** A continuous backup then needs the resources at a new marker and the later changes, and fills its gap afterwards. */
+    @ParameterizedTest
+    @EnumSource
+    void reportsUnconfirmedChangesAndServesLaterOnesWhileAPeerIsDown(Transfer transfer) {
         Store receiver = cluster.stores.get(1);
-        List<ByteBuffer> expectedRecords = prepareTransfer(Transfer.REPLAY);
-        cluster.stores.get(2).node.crash();
+        Store absentStore = cluster.stores.get(2);
+        List<ByteBuffer> expectedRecords = prepareTransfer(transfer);
+        absentStore.node.crash();
         receiver.restartOn(receiver.rows);
         cluster.simulation.runFor(Duration.ofSeconds(5));
 
-        assertThat(readChanges().records()).map(MajorityAuditTest::encodeRecord).isEqualTo(expectedRecords);
+        assertThatThrownBy(this::readChanges).hasRootCauseInstanceOf(UnconfirmedRecordsException.class);
+
+        long markerPosition = cluster.log.appendMarker();
+        cluster.log.commitEdit(CHUNK_ID, new Mutation.SetBlock(0, 3));
+        assertThat(cluster.awaitResult(cluster.admin.takeCensus(markerPosition)).position())
+                .isEqualTo(markerPosition);
+        StoreAdminProtocol.AuditPage laterChanges = cluster.awaitResult(cluster.admin.readChanges(
+                new StoreAdminProtocol.ReadChanges(PARTITION, markerPosition, cluster.log.getPosition(), 0)));
+        assertThat(laterChanges.records()).map(AuditRecord::position).containsExactly(cluster.log.getPosition());
+        assertThat(laterChanges.trimmedPosition()).isZero();
+
+        absentStore.restartOn(absentStore.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(5));
+        assertThat(readChanges(markerPosition).records())
+                .map(MajorityAuditTest::encodeRecord)
+                .isEqualTo(expectedRecords);
     }
 
     @Test

@@ -210,7 +210,7 @@ public final class AdminSession {
             return result.join();
         } catch (CompletionException e) {
             if (e.getCause() instanceof IOException cause) {
-                throw new ClusterException(String.valueOf(cause.getMessage()));
+                throw new ClusterException(String.valueOf(cause.getMessage()), cause);
             }
             throw e;
         }

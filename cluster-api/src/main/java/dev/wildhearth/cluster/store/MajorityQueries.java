@@ -72,6 +72,9 @@ public final class MajorityQueries {
         private final Map<NodeId, T> answersByStore = new LinkedHashMap<>();
         private final ArrayDeque<NodeId> remainingStores = new ArrayDeque<>();
 
+        /** The stores that have refused with an {@link UnconfirmedRecordsException} in this pass. */
+        private final List<NodeId> unconfirmedStores = new ArrayList<>();
+
         private Optional<T> agreement = Optional.empty();
         private String lastFailure = "none";
         private int copyCount;
@@ -96,6 +99,7 @@ public final class MajorityQueries {
                 lastFailure = "no serving store is known";
             }
             passCount++;
+            unconfirmedStores.clear();
             copyCount = copies.size();
             answersByStore.keySet().retainAll(copies);
             Collections.sort(copies);
@@ -122,8 +126,11 @@ public final class MajorityQueries {
                         addAnswer(store, answer);
                     } else {
                         retryNanosByStore.put(store, 2 * loop.getMonotonicNanos() - startNanos);
-                        lastFailure =
-                                String.valueOf(failure instanceof CompletionException ? failure.getCause() : failure);
+                        Throwable cause = failure instanceof CompletionException ? failure.getCause() : failure;
+                        lastFailure = String.valueOf(cause);
+                        if (cause instanceof UnconfirmedRecordsException) {
+                            unconfirmedStores.add(store);
+                        }
                     }
                     if (!result.isDone()) {
                         sendNextRequest();
@@ -162,6 +169,11 @@ public final class MajorityQueries {
                 failQuery("only an unavailable copy may have the changes");
             } else if (agreement.isPresent()) {
                 result.complete(agreement.get());
+            } else if (!unconfirmedStores.isEmpty() && answersByStore.size() + unconfirmedStores.size() < copyCount) {
+                result.completeExceptionally(new UnconfirmedRecordsException(("no majority of copies agrees, because"
+                                + " only an unavailable store can confirm audit records from a peer: partition=%d"
+                                + " answering_stores=%s unconfirmed_stores=%s")
+                        .formatted(partition, answersByStore.keySet(), unconfirmedStores)));
             } else if (passCount >= MIN_PASS_COUNT && loop.getMonotonicNanos() > deadlineNanos) {
                 failQuery("no majority of copies agrees; check `cluster status` and `world compare`");
             } else {

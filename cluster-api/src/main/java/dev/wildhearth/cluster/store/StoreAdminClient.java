@@ -297,6 +297,9 @@ public final class StoreAdminClient {
         Consumer<Response> onResponse = response -> {
             if (response instanceof StoreAdminProtocol.Refusal(String reason)) {
                 onFailure.accept(reason + " store=" + store);
+            } else if (response instanceof StoreAdminProtocol.UnconfirmedRecords) {
+                result.completeExceptionally(new UnconfirmedRecordsException(
+                        "audit records from a peer are not confirmed yet: store=" + store));
             } else {
                 result.complete(type.cast(response));
             }

@@ -10,7 +10,7 @@ import java.util.Optional;
 /** Administration of a chunk store. Each request gets one response, in order. Scans return one page per request. */
 public final class StoreAdminProtocol {
     public static final Protocol<Request, Response> PROTOCOL =
-            Protocol.of("store-admin", 5, Request.class, Response.class, Role.ADMIN);
+            Protocol.of("store-admin", 6, Request.class, Response.class, Role.ADMIN);
 
     private StoreAdminProtocol() {}
 
@@ -35,7 +35,7 @@ public final class StoreAdminProtocol {
 
     /**
      * Reads every record in a range of positions, for a continuous backup. Answered by {@link AuditPage}, whose {@code
-     * trimmedPosition} also covers changes that have no record, such as bulk loads.
+     * trimmedPosition} also covers changes that have no record, such as bulk loads, or by {@link UnconfirmedRecords}.
      *
      * @param backupEndMillis the time up to which the backup is complete, for the store's metric
      */
@@ -99,6 +99,10 @@ public final class StoreAdminProtocol {
     /** The store cannot answer, although another copy may. */
     @Tag(5)
     public record Refusal(String reason) implements Response {}
+
+    /** The range has records from a peer that the copy has not compared with the other stores yet. */
+    @Tag(30)
+    public record UnconfirmedRecords() implements Response {}
 
     /** The space left on the store's volume. */
     @Tag(20)
