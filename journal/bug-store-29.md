@@ -25,4 +25,4 @@ of a second copy. The timeout keeps a lost store from blocking its own replaceme
 
 **Tests.** In `MajorityAuditTest`, `moveKeepsRecordsThatItsSourceHasWrong` (4 cases) fails without the correction, without the delay, and without the
 release of snapshots. `moveKeepsRecordsIfTheDecidingStoreRestarts` fails without either of the first two. The `moveFinishes...` tests show that neither a
-permanent dispute nor a stopped or lagging store blocks a move. No test covers the race with `AuditRepairer`. The tester's script now lists 16 of 16 edits.
+permanent dispute nor a stopped or lagging store blocks a move. `repairWritesNoBlockThatOverlapsAConcurrentCorrection` fails without the check in `AuditRepairer`. The tester's script now lists 16 of 16 edits.

@@ -262,6 +262,59 @@ class MajorityAuditTest {
                 .isEqualTo(expectedRecords);
     }
 
+    /** The bytes are the table, the two positions and the state of the only range. */
+    @ParameterizedTest
+    @ValueSource(ints = {2, 3, 4, 5})
+    void replacesCopyWhoseAuditStatusIsAltered(int byteIndex) throws IOException {
+        commitEdits();
+        List<ByteBuffer> expectedRecords = scanRecords();
+        Store store = cluster.stores.get(1);
+        store.node.crash();
+        var range = new AuditStatus.Range(Table.MACHINE_AUDIT, 0, 10, AuditStatus.State.PENDING);
+        store.rows.writeChanges(List.of(AuditStatus.CONFIRMED.withRange(range).toChange(PARTITION)));
+        byte[] row = store.rows.readValue(Table.AUDIT_STATUS, PARTITION, 0).clone();
+        row[byteIndex] ^= 1;
+        store.rows.writeChanges(List.of(new RowChange.Put(Table.AUDIT_STATUS, PARTITION, 0, row)));
+
+        store.restartOn(store.rows);
+        cluster.simulation.runFor(Duration.ofSeconds(10));
+
+        assertThat(store.getMetric("store_damaged_copies_total")).isEqualTo(1);
+        cluster.stores.getFirst().node.crash();
+        assertThat(scanRecords()).isEqualTo(expectedRecords);
+    }
+
+    /** The test writes the block that {@link AuditCorrector} would, while the repair waits for a peer's records. */
+    @Test
+    void repairWritesNoBlockThatOverlapsAConcurrentCorrection() throws IOException {
+        Store receiver = cluster.stores.get(1);
+        prepareTransfer(Transfer.REPAIR);
+        List<Store> peers = List.of(cluster.stores.getFirst(), cluster.stores.get(2));
+        peers.forEach(peer -> peer.node.pause());
+        receiver.restartOn(receiver.rows);
+        cluster.simulation.runFor(Duration.ofMillis(500));
+        assertThat(receiver.rows.scanRows(Table.MACHINE_AUDIT, PARTITION, 0, 1)).isEmpty();
+        Row row = cluster.stores
+                .getFirst()
+                .rows
+                .scanRows(Table.MACHINE_AUDIT, PARTITION, 0, 1)
+                .getFirst();
+        AuditRecord firstRecord = AuditBlock.decode(row.value()).records().getFirst();
+
+        receiver.rows.writeChanges(List.of(new RowChange.Put(
+                Table.MACHINE_AUDIT,
+                PARTITION,
+                firstRecord.position(),
+                new AuditBlock(0, List.of(firstRecord)).encode())));
+        peers.forEach(peer -> peer.node.resume());
+        cluster.simulation.runFor(Duration.ofSeconds(30));
+
+        assertThat(receiver.rows.scanRows(Table.MACHINE_AUDIT, PARTITION, 0, Integer.MAX_VALUE).stream()
+                        .flatMap(block -> AuditBlock.decode(block.value()).records().stream())
+                        .map(AuditRecord::position))
+                .isEqualTo(LongStream.rangeClosed(1, 10).boxed().toList());
+    }
+
     @Test
     void secondRebuildConfirmsNoDisputedRecord() throws IOException {
         List<ByteBuffer> expectedRecords = prepareTransfer(Transfer.REBUILD);

@@ -1,5 +1,6 @@
 package dev.wildhearth.chunkstore.audit;
 
+import dev.wildhearth.chunkstore.storage.CheckedRowCodec;
 import dev.wildhearth.chunkstore.storage.RowChange;
 import dev.wildhearth.chunkstore.storage.RowReader;
 import dev.wildhearth.chunkstore.storage.Table;
@@ -48,27 +49,17 @@ public record AuditStatus(List<Range> ranges) {
     public static final AuditStatus CONFIRMED = new AuditStatus(List.of());
 
     private static final int FORMAT_VERSION = 1;
-    private static final Codec<AuditStatus> CODEC = Codecs.derive(AuditStatus.class);
+    private static final Codec<AuditStatus> FIELDS_CODEC = Codecs.derive(AuditStatus.class);
+    private static final CheckedRowCodec<AuditStatus> CODEC =
+            new CheckedRowCodec<>(Codec.of(AuditStatus::writeFields, AuditStatus::readFields));
 
     public static AuditStatus readFrom(RowReader rows, int partition) throws IOException {
-        var reader = new ByteReader(rows.readValue(Table.AUDIT_STATUS, partition, 0));
-        if (!reader.hasRemaining()) {
-            return CONFIRMED;
-        }
-        int formatVersion = reader.readInt();
-        if (formatVersion != FORMAT_VERSION) {
-            throw new DecodingException("unsupported audit status: formatVersion=" + formatVersion);
-        }
-        return CODEC.read(reader);
+        byte[] value = rows.readValue(Table.AUDIT_STATUS, partition, 0);
+        return value.length == 0 ? CONFIRMED : CODEC.decode(value);
     }
 
     public RowChange toChange(int partition) {
-        var writer = new ByteWriter();
-        if (!ranges.isEmpty()) {
-            writer.writeInt(FORMAT_VERSION);
-            CODEC.write(writer, this);
-        }
-        return new RowChange.Put(Table.AUDIT_STATUS, partition, 0, writer.toByteArray());
+        return new RowChange.Put(Table.AUDIT_STATUS, partition, 0, ranges.isEmpty() ? new byte[0] : CODEC.encode(this));
     }
 
     public List<Range> listRanges(State state) {
@@ -105,6 +96,19 @@ public record AuditStatus(List<Range> ranges) {
         parts.removeIf(range -> range.state == State.CONFIRMED || range.afterPosition >= range.endPosition);
         parts.sort(Comparator.comparing(Range::table).thenComparingLong(Range::afterPosition));
         return new AuditStatus(mergeAdjacentRanges(parts));
+    }
+
+    private static void writeFields(ByteWriter writer, AuditStatus status) {
+        writer.writeInt(FORMAT_VERSION);
+        FIELDS_CODEC.write(writer, status);
+    }
+
+    private static AuditStatus readFields(ByteReader reader) {
+        int formatVersion = reader.readInt();
+        if (formatVersion != FORMAT_VERSION) {
+            throw new DecodingException("unsupported audit status: formatVersion=" + formatVersion);
+        }
+        return FIELDS_CODEC.read(reader);
     }
 
     private static List<Range> mergeAdjacentRanges(List<Range> sortedRanges) {
