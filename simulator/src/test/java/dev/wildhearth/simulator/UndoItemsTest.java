@@ -1,5 +1,6 @@
 package dev.wildhearth.simulator;
 
+import static dev.wildhearth.simulator.ScriptedWorld.ADMIN_ID;
 import static dev.wildhearth.simulator.ScriptedWorld.CUSTOMER_ID;
 import static dev.wildhearth.simulator.ScriptedWorld.GOLD;
 import static dev.wildhearth.simulator.ScriptedWorld.HOLDER_ID;
@@ -32,6 +33,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** From whom an undo takes items, and to whom it gives them. */
@@ -242,6 +244,69 @@ class UndoItemsTest {
                 world.runQuery(transaction -> getEscrow.apply(transaction).getSlot(0));
         assertThat(escrowedItems).isEqualTo(ItemStack.of(GOLD, 15));
         assertThat(world.countItems(chest, GOLD)).isEqualTo(45);
+    }
+
+    /** With equal bids, the escrow has no net change. */
+    @ParameterizedTest
+    @ValueSource(ints = {19, 20})
+    void takesNoRefundThatAnEscrowPaysWhileItReceivesStolenItems(int refundCount) {
+        ItemStack refund = ItemStack.of(GOLD, refundCount);
+        world.grantItems(HOLDER_ID, GOLD, refundCount);
+        world.saveEdit(
+                HOLDER_ID,
+                transaction -> transaction
+                        .getActorInventory()
+                        .moveItems(
+                                refund,
+                                transaction
+                                        .createRecord("auction")
+                                        .createContainer("escrow", new ContainerSpec(1, 64, 0))));
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.giveGold(THIEF_ID, CUSTOMER_ID, 20);
+        world.saveEdit(CUSTOMER_ID, transaction -> {
+            Inventory escrow = transaction.getRecord("auction").getContainer("escrow");
+            escrow.moveItems(refund, transaction.getInventory(HOLDER_ID));
+            transaction.getActorInventory().moveItems(ItemStack.of(GOLD, 20), escrow);
+        });
+
+        world.revertThief();
+
+        assertThat(world.countItems(HOLDER_ID, GOLD)).isEqualTo(refundCount);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(40);
+    }
+
+    /** Equal payments do not show who received the stolen one. */
+    @ParameterizedTest
+    @CsvSource({"30, 20", "10, 20", "20, 0"})
+    void takesNoUnrelatedPaymentOfTheSameEdit(int otherCount, int expectedRecoveredCount) {
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.grantItems(ADMIN_ID, GOLD, otherCount);
+        world.saveEdit(ADMIN_ID, transaction -> {
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(GOLD, 20), transaction.getInventory(CUSTOMER_ID));
+            transaction
+                    .getActorInventory()
+                    .moveItems(ItemStack.of(GOLD, otherCount), transaction.getInventory(HOLDER_ID));
+        });
+
+        world.revertThief();
+
+        assertThat(world.countItems(HOLDER_ID, GOLD)).isEqualTo(otherCount);
+        assertThat(world.countItems(CUSTOMER_ID, GOLD)).isEqualTo(20 - expectedRecoveredCount);
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(40 + expectedRecoveredCount);
+    }
+
+    @Test
+    void followsItemsThatOneEditMovesAlongSeveralPublicContainers() {
+        BlockPosition lastChest = world.createChest(8, GOLD, 0);
+        world.withdrawItems(THIEF_ID, chest, GOLD, 20);
+        world.saveEdit(OWNER_ID, transaction -> {
+            transaction.getInventory(THIEF_ID).moveItems(ItemStack.of(GOLD, 20), transaction.getContainer(otherChest));
+            transaction.getContainer(otherChest).moveItems(ItemStack.of(GOLD, 20), transaction.getContainer(lastChest));
+        });
+
+        world.revertThief();
+
+        assertThat(world.countItems(chest, GOLD)).isEqualTo(60);
     }
 
     @Test

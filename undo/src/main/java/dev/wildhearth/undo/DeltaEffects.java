@@ -54,6 +54,21 @@ record DeltaEffects(Map<Location, List<ValueChange>> locations, Map<Holding, Lis
                 .forEach((holding, slots) -> consumer.accept(holding, sumAddedCount(slots)));
     }
 
+    /** Like {@link #forEachItemChange}, but passes the change of each mutation, also if a later one cancels it. */
+    static void forEachSlotWrite(ResourceDelta delta, BiConsumer<Holding, Long> consumer) {
+        List<Mutation.Reversible> mutations = delta.listReversibleMutations();
+        List<Mutation.Reversible> inverses = delta.decodeInverses();
+        var effects = new DeltaEffects(Map.of(), new LinkedHashMap<>());
+        for (int index = 0; index < inverses.size(); index++) {
+            if (inverses.get(index) instanceof Mutation.SetSlot before
+                    && mutations.get(index) instanceof Mutation.SetSlot after) {
+                effects.addSlotChange(delta.resourceId(), before, after);
+            }
+        }
+        effects.items.forEach(
+                (holding, slots) -> slots.forEach(slot -> consumer.accept(holding, (long) slot.addedCount())));
+    }
+
     private static long sumAddedCount(List<SlotChange> slots) {
         return slots.stream().mapToLong(SlotChange::addedCount).sum();
     }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.wildhearth.cluster.store.DeltaFilter;
 import dev.wildhearth.world.Container;
+import dev.wildhearth.world.ContainerSpec;
 import dev.wildhearth.world.Mutation;
 import dev.wildhearth.world.ResourceDelta;
 import dev.wildhearth.world.ResourceId;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Supplier;
@@ -39,6 +41,7 @@ final class TransferLog {
 
     private final Map<Holding, List<Transfer>> withdrawalsByHolding = new HashMap<>();
     private final Map<EditId, List<Transfer>> depositsByEdit = new HashMap<>();
+    private final Map<EditId, SlotTotals> slotTotalsByEdit = new HashMap<>();
     private final Map<ResourceId, Map<Integer, Container>> containersByResource = new HashMap<>();
     private final Map<Location, Long> containerReplacementVersions = new HashMap<>();
     private final Map<ResourceId, Long> lostVersions = new HashMap<>();
@@ -87,6 +90,22 @@ final class TransferLog {
         return getOrRequest(depositsByEdit, editId, unreadEditIds, List.of());
     }
 
+    /**
+     * Returns the holdings that may count as recipients of {@code withdrawal}, or nothing if those are unknown. The trail
+     * does not record who paid whom in an edit with several senders and recipients, and a guess could take anyone's own items.
+     */
+    Optional<List<Holding>> findRecipients(Transfer withdrawal) {
+        Holding sender = withdrawal.holding();
+        SlotTotals totals = getOrRequest(slotTotalsByEdit, withdrawal.editId(), unreadEditIds, new SlotTotals());
+        List<Holding> recipients = totals.listRecipients(sender);
+        if (recipients.size() <= 1
+                || totals.isOnlySender(sender)
+                || areInterchangeable(withdrawal.editId(), recipients)) {
+            return Optional.of(recipients);
+        }
+        return totals.findRecipientByCount(sender).map(List::of);
+    }
+
     @Nullable
     Container findContainer(Holding holding) {
         return getOrRequest(containersByResource, holding.resourceId(), unreadResourceIds, Map.of())
@@ -111,6 +130,22 @@ final class TransferLog {
     boolean isClaimable(Transfer deposit) {
         ResourceId resourceId = deposit.holding().resourceId();
         return resourceId.isPlayer() || (resourceId.isChunk() && !dataWriterIds.contains(deposit.editId()));
+    }
+
+    /** Returns whether {@code recipients} are plain containers that are public or have one owner, like those of a conveyor. */
+    private boolean areInterchangeable(EditId editId, List<Holding> recipients) {
+        if (dataWriterIds.contains(editId)
+                || !recipients.stream().allMatch(holding -> holding.resourceId().isChunk())) {
+            return false;
+        }
+        var ownerIds = new HashSet<Long>();
+        for (Holding recipient : recipients) {
+            Container container = findContainer(recipient);
+            if (container != null && container.getSpec().ownerId() != ContainerSpec.NO_OWNER) {
+                ownerIds.add(container.getSpec().ownerId());
+            }
+        }
+        return ownerIds.size() <= 1;
     }
 
     private static <K, V> V getOrRequest(Map<K, V> values, K key, Set<K> unreadKeys, V absentValue) {
@@ -147,6 +182,7 @@ final class TransferLog {
 
     private void readDeposits() {
         unreadEditIds.forEach(editId -> depositsByEdit.put(editId, new ArrayList<>()));
+        unreadEditIds.forEach(editId -> slotTotalsByEdit.put(editId, new SlotTotals()));
         history.readEdits(unreadEditIds, DeltaFilter.ALL, UndoProgress.Phase.TRACING, this::addDeposits);
         unreadEditIds.forEach(
                 editId -> requireNonNull(depositsByEdit.get(editId)).sort(LOCATION_ORDER));
@@ -158,6 +194,7 @@ final class TransferLog {
                 requireNonNull(depositsByEdit.get(editId)).add(createTransfer(editId, delta, holding, addedCount));
             }
         });
+        requireNonNull(slotTotalsByEdit.get(editId)).addDelta(delta);
         if (delta.mutations().stream()
                 .filter(mutation ->
                         mutation instanceof Mutation.SetCustomData || mutation instanceof Mutation.SetBlockData)

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 
@@ -72,12 +73,14 @@ final class TransferWalker {
     }
 
     private void followDeposits(Transfer withdrawal, long count, List<Hop> path, Visitor visitor) {
+        Optional<List<Holding>> recipients = log.findRecipients(withdrawal);
+        if (recipients.isEmpty()) {
+            return;
+        }
         long remainingCount = count;
         for (Transfer deposit : log.listDeposits(withdrawal.editId())) {
             long depositedCount =
-                    deposit.holding().item().equals(withdrawal.holding().item())
-                            ? useTransfer(deposit, remainingCount)
-                            : 0;
+                    recipients.get().contains(deposit.holding()) ? useTransfer(deposit, remainingCount) : 0;
             if (depositedCount > 0) {
                 remainingCount -= depositedCount;
                 var longerPath = new ArrayList<>(path);
