@@ -162,6 +162,13 @@ class StudioIT {
     }
 
     @Test
+    void printsReasonOfRefusedBan() {
+        cluster.runCommand("ban --player 40 --suspend-machines").assertSuccess();
+
+        cluster.runCommand("ban --player 40").assertFailure("error: the active ban suspends the player's machines");
+    }
+
+    @Test
     void reportsTrimmedAuditTrail() {
         WildhearthClient player = cluster.connectPlayer(cluster.issueToken(7));
         String search = "audit --area 50,50,1,1 --limit 1";
