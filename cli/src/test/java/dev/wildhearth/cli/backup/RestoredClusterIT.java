@@ -100,6 +100,18 @@ class RestoredClusterIT {
         }
     }
 
+    /** Like the restore of a deployed version, this deployment replaces no other jars. */
+    @Test
+    void refusesRollbackToTheRunningVersion() throws IOException {
+        ClusterDirectory target = restoreBackup("rollback", "");
+        DurableFiles.createDirectories(target.getPluginDirectory());
+        try (var cluster = new RunningCluster(target.root())) {
+            cluster.runCommand("plugins deploy").assertSuccess();
+
+            cluster.runCommand("plugins rollback").assertFailure("no previous version");
+        }
+    }
+
     private static ClusterDirectory restoreBackup(String name, String options) {
         CommandResult.runCommand(
                         root.resolve(name),

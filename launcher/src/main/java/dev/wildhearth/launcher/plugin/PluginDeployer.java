@@ -75,6 +75,11 @@ public final class PluginDeployer implements AutoCloseable {
         if (current.number() == 0) {
             throw new ClusterException("no plug-ins have been deployed, so there is no previous version");
         }
+        if (current.previousVersion().equals(current.version())) {
+            throw new ClusterException(
+                    "the deployed plug-ins have replaced no others, so there is no previous version; deploy the jars instead: version="
+                            + current.version());
+        }
         return activateVersion(
                 listWorkers(RunningPlugins.groupWorkers(cluster, LIST_TIMEOUT)),
                 current,
