@@ -94,6 +94,8 @@ export class PlayerClient {
   private clientId = (crypto.getRandomValues(new BigUint64Array(1))[0] ?? 0n) >> 1n;
   private readonly edits = new EditWindow();
   private readonly queries = new QueryWindow();
+  /** The index of the last waypoint to which this connection has moved the gateway, or -1. */
+  private passedIndex = -1;
   private pacer = new RequestPacer();
   private pacingTimer?: ReturnType<typeof setTimeout>;
   private pose?: { yaw: number; pitch: number; state: Uint8Array };
@@ -163,9 +165,10 @@ export class PlayerClient {
     return result;
   }
 
-  /** Runs a plug-in's read-only query. */
+  /** Runs a plug-in's read-only query, after earlier moves. */
   sendQuery(queryId: number, payload: Uint8Array): Promise<QueryResult> {
-    const result = this.queries.addQuery(queryId, payload);
+    const origin = this.currentPosition && this.path.createWaypoint(this.currentPosition);
+    const result = this.queries.addQuery(queryId, payload, origin);
     if (this.state === "closed") this.queries.abandonQueries(this.closeReason);
     this.sendRequests();
     return result;
@@ -386,6 +389,7 @@ export class PlayerClient {
   private applyWelcome(welcome: Welcome): void {
     this.pacer = new RequestPacer(welcome);
     this.queries.startConnection();
+    this.passedIndex = -1;
     this.nearbyPlayers.clear();
     this.isPoseSent = false;
     this.unsentCloses = [];
@@ -458,7 +462,7 @@ export class PlayerClient {
   private sendAllowedRequests(): void {
     if (this.unacknowledgedCorrectionNumber) this.sendFrame({ correctionNumber: this.unacknowledgedCorrectionNumber });
     this.unacknowledgedCorrectionNumber = 0n;
-    for (const query of this.queries.takeSendableQueries()) this.sendFrame({ queries: [query] });
+    this.sendQueries();
     if (this.pose && !this.isPoseSent) this.sendFrame({ pose: this.pose });
     this.isPoseSent = true;
     while (this.unsentCloses.length > 0) {
@@ -497,7 +501,18 @@ export class PlayerClient {
       if (hasNewNumber) this.sentMoveNumber = this.moveNumber;
       this.gatewayPosition = step;
       this.sendFrame({ move, moveNumber: hasNewNumber ? this.moveNumber : undefined });
+      if (isSamePosition(step, destination.position)) this.passedIndex = destination.index;
+      this.sendQueries();
     }
+  }
+
+  private sendQueries(): void {
+    const isGatewayAt = (position?: Position) =>
+      !position || !this.gatewayPosition || isSamePosition(this.gatewayPosition, position);
+    const queries = this.queries.takeSendableQueries(
+      (origin) => origin.index <= this.passedIndex || isGatewayAt(origin.position) || isGatewayAt(this.currentPosition),
+    );
+    for (const query of queries) this.sendFrame({ queries: [query] });
   }
 
   private sendIfConnected(frame: MessageInitShape<typeof ClientFrameSchema>): void {

@@ -1,4 +1,5 @@
 import { QueryReply_Status, type QueryReply } from "./generated/wildhearth/player_pb.js";
+import type { Waypoint } from "./player-path.js";
 
 export interface QueryResult {
   /** After "unavailable", the query may be sent again. */
@@ -19,10 +20,15 @@ const MAX_PAYLOAD_BYTES = 8192;
 
 /** The unanswered queries. A query changes nothing, so a new connection sends it again. */
 export class QueryWindow {
-  private readonly pending: { query: Query; isSent: boolean; resolve: (result: QueryResult) => void }[] = [];
+  private readonly pending: {
+    query: Query;
+    origin: Waypoint | undefined;
+    isSent: boolean;
+    resolve: (result: QueryResult) => void;
+  }[] = [];
   private lastRequestId = 0n;
 
-  addQuery(queryId: number, payload: Uint8Array): Promise<QueryResult> {
+  addQuery(queryId: number, payload: Uint8Array, origin?: Waypoint): Promise<QueryResult> {
     const isValid = queryId === queryId >>> 0 && payload.length <= MAX_PAYLOAD_BYTES;
     if (!isValid || this.pending.length >= MAX_PENDING_QUERIES) {
       const reason = `limit exceeded: queryId=${queryId} payloadBytes=${payload.length} pendingQueries=${this.pending.length}`;
@@ -31,6 +37,7 @@ export class QueryWindow {
     return new Promise((resolve) =>
       this.pending.push({
         query: { requestId: ++this.lastRequestId, queryId, payload: new Uint8Array(payload) },
+        origin,
         isSent: false,
         resolve,
       }),
@@ -41,8 +48,11 @@ export class QueryWindow {
     for (const entry of this.pending) entry.isSent = false;
   }
 
-  takeSendableQueries(): Query[] {
-    const entries = this.pending.slice(0, MAX_OUTSTANDING_QUERIES).filter((entry) => !entry.isSent);
+  /** `isReached` returns whether the gateway has the player at a query's `origin`, or at a later waypoint. */
+  takeSendableQueries(isReached: (origin: Waypoint) => boolean): Query[] {
+    const entries = this.pending
+      .slice(0, MAX_OUTSTANDING_QUERIES)
+      .filter(({ isSent, origin }) => !isSent && (!origin || isReached(origin)));
     for (const entry of entries) entry.isSent = true;
     return entries.map((entry) => entry.query);
   }

@@ -146,3 +146,20 @@ test("limits outstanding queries, and resends them after a reconnection although
   assert.equal(gateway.frames.flatMap((frame) => frame.queries).length, 5);
   assert.deepEqual(await result, { status: "answered", reason: "", payload: Uint8Array.of(9) });
 });
+
+test("sends a query after a paced move", async (context) => {
+  const gateway = new FakeGateway(context);
+  await gateway.advanceSeconds(1);
+  gateway.handler?.onOpen();
+  gateway.sendFrame({ welcome: { position: { x: 1, y: 2, z: 3 }, speedLimit: { perSecond: 20, burst: 60 } } });
+
+  gateway.client.moveTo({ x: 21, y: 2, z: 3 });
+  void gateway.client.sendQuery(1000, new Uint8Array());
+  await gateway.advanceSeconds(3);
+
+  const frames = gateway.frames.filter((frame) => frame.move?.x === 21 || frame.queries.length > 0);
+  assert.deepEqual(
+    frames.map((frame) => frame.queries.length),
+    [0, 1],
+  );
+});

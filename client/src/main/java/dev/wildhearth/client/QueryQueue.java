@@ -15,17 +15,21 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
-/** Sends queries a few at a time, and sends the unanswered ones again after a reconnection. */
+/** Sends queries a few at a time, each after the moves that precede it, and sends the unanswered ones again after a reconnection. */
 final class QueryQueue {
     private static final int MAX_QUERY_COUNT = 256;
     private static final Duration TIMEOUT = Duration.ofSeconds(10);
     private static final Duration PACING_INTERVAL = Duration.ofMillis(20);
 
-    private record PendingQuery(Query query, Consumer<QueryReply> callback) {}
+    /** {@code origin} is null if the player had no position yet. */
+    private record PendingQuery(Query query, PlayerPath.@Nullable Waypoint origin, Consumer<QueryReply> callback) {}
 
     private final Scheduler scheduler;
     private final GatewayConnector connector;
+    private final PlayerPath path;
+    private final RequestSender sender;
     private final Map<Long, PendingQuery> queries = new LinkedHashMap<>();
 
     /** The requests that the current connection has sent, and that have no reply. */
@@ -35,9 +39,11 @@ final class QueryQueue {
     private boolean isSupported;
     private boolean isPacing;
 
-    QueryQueue(Scheduler scheduler, GatewayConnector connector) {
+    QueryQueue(Scheduler scheduler, GatewayConnector connector, PlayerPath path, RequestSender sender) {
         this.scheduler = scheduler;
         this.connector = connector;
+        this.path = path;
+        this.sender = sender;
     }
 
     static QueryReply createFailure(QueryReply.Status status, String reason) {
@@ -61,6 +67,7 @@ final class QueryQueue {
                                     .setQueryId(queryId)
                                     .setPayload(payload)
                                     .build(),
+                            path.getCurrent(),
                             callback));
             scheduler.schedule(
                     TIMEOUT,
@@ -93,6 +100,11 @@ final class QueryQueue {
         }
     }
 
+    private boolean awaitsMove(PendingQuery pending) {
+        PlayerPath.Waypoint origin = pending.origin();
+        return origin != null && !sentIds.contains(pending.query().getRequestId()) && !sender.hasSentMovesUpTo(origin);
+    }
+
     private void sendQueries() {
         if (connector.isLoggedIn() && !isSupported) {
             failQueries("the gateway does not support queries");
@@ -101,7 +113,7 @@ final class QueryQueue {
             if (isPacing || !connector.isLoggedIn() || sentIds.size() == RequestLimits.MAX_OUTSTANDING_QUERIES) {
                 return;
             }
-            if (!connector.prepareToSend()) {
+            if (!connector.prepareToSend() || awaitsMove(pending)) {
                 isPacing = true;
                 scheduler.schedule(PACING_INTERVAL, () -> {
                     isPacing = false;

@@ -53,6 +53,9 @@ final class RequestSender {
     /** The last move number that was sent on this connection. It exceeds all numbers if the connection uses none. */
     private long sentMoveNumber;
 
+    /** The index of the last waypoint to which this connection has moved the gateway, or -1. */
+    private long passedIndex;
+
     RequestSender(
             Scheduler scheduler,
             RandomGenerator random,
@@ -73,11 +76,19 @@ final class RequestSender {
     }
 
     void startConnection(Welcome welcome) {
+        passedIndex = -1;
         sentMoveNumber = welcome.getFeaturesList().contains(Feature.PREDICTION) ? 0 : Long.MAX_VALUE;
         RateLimit limit = welcome.getEditLimit();
         editAllowance = welcome.hasEditLimit()
                 ? TokenBucket.fromMessage(limit, JITTER_SECONDS * limit.getPerSecond(), scheduler.getMonotonicNanos())
                 : null;
+    }
+
+    /** Returns whether the gateway has the player at {@code waypoint}, or at a later one. Requires a login. */
+    boolean hasSentMovesUpTo(PlayerPath.Waypoint waypoint) {
+        return waypoint.index() <= passedIndex
+                || path.isGatewayAt(waypoint)
+                || path.isGatewayAt(requireNonNull(path.getCurrent()));
     }
 
     void scheduleFlush() {
@@ -143,6 +154,9 @@ final class RequestSender {
             if (move != null) {
                 frame.setMove(move);
             }
+        }
+        if (path.isGatewayAt(target)) {
+            passedIndex = target.index();
         }
         if (path.isGatewayAt(target) && getMoveNumber(target) > sentMoveNumber) {
             sentMoveNumber = getMoveNumber(target);

@@ -93,7 +93,7 @@ public final class WildhearthClient {
         path = new PlayerPath(scheduler);
         sender = new RequestSender(scheduler, random, connector, window, path, containers);
         viewRadius = new ViewRadius(scheduler, connector, settings.viewRadiusChunks());
-        queries = new QueryQueue(scheduler, connector);
+        queries = new QueryQueue(scheduler, connector, path, sender);
         poseSender = new PoseSender(scheduler, connector);
         cachedView = settings.chunkCache()
                 .map(cache -> new CachedView(cache, scheduler, connector::sendFrame))
@@ -140,7 +140,7 @@ public final class WildhearthClient {
     }
 
     /**
-     * Runs a read-only query, from any thread. Its state includes every edit whose result has been reported. The future
+     * Runs a read-only query, from any thread, after earlier moves. Its state includes every edit whose result has been reported. The future
      * completes within 10 s: on the scheduler, or at once if that has stopped.
      */
     public CompletableFuture<QueryReply> queryAsync(int queryId, ByteString payload) {

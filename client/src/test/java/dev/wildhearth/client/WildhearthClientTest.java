@@ -12,9 +12,11 @@ import dev.wildhearth.protocol.ClientFrame;
 import dev.wildhearth.protocol.ContainerUpdate;
 import dev.wildhearth.protocol.Disconnect;
 import dev.wildhearth.protocol.EditReply;
+import dev.wildhearth.protocol.Feature;
 import dev.wildhearth.protocol.Hello;
 import dev.wildhearth.protocol.Outcome;
 import dev.wildhearth.protocol.Position;
+import dev.wildhearth.protocol.RateLimit;
 import dev.wildhearth.protocol.ServerFrame;
 import dev.wildhearth.protocol.Welcome;
 import java.time.Duration;
@@ -69,6 +71,30 @@ class WildhearthClientTest {
         client.close();
 
         assertThat(connection.frames).map(ClientFrame::getMove).contains(POSITION);
+    }
+
+    @Test
+    void sendsQueryAfterPacedMove() {
+        connection.handler.onClose("reset");
+        connection = network.waitForConnection();
+        connection.handler.onOpen();
+        connection.deliverFrame(ServerFrame.newBuilder()
+                .setWelcome(Welcome.newBuilder()
+                        .setPlayerId(1)
+                        .setWorldSideChunks(16)
+                        .setLastSequenceNumber(LAST_SEQUENCE_NUMBER)
+                        .addFeatures(Feature.QUERIES)
+                        .setSpeedLimit(RateLimit.newBuilder().setPerSecond(20).setBurst(60))));
+        Position target = Actions.createPosition(20, 0, 0);
+
+        client.moveTo(target);
+        var _ = client.queryAsync(1000, ByteString.EMPTY);
+        network.advanceTime(Duration.ofSeconds(2));
+
+        assertThat(connection.frames)
+                .filteredOn(frame -> frame.getMove().equals(target) || frame.getQueriesCount() > 0)
+                .map(ClientFrame::getQueriesCount)
+                .containsExactly(0, 1);
     }
 
     @Test
